@@ -1,10 +1,8 @@
 package baton.cli.cluster;
 
 import baton.command.UsageException;
-import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,8 +16,6 @@ import java.util.stream.Stream;
 
 /** A cluster's folder: {@code cluster.json}, and each node's data and output. */
 public record ClusterFolder(Path path) {
-  private static final ObjectMapper JSON = new ObjectMapper();
-
   record Listing(List<NodeEntry> nodes) {
     Listing {
       nodes = List.copyOf(nodes);
@@ -131,16 +127,13 @@ public record ClusterFolder(Path path) {
 
   private List<NodeEntry> listed() throws IOException {
     Path file = path.resolve("cluster.json");
-    try {
-      return Files.exists(file) ? JSON.readValue(file.toFile(), Listing.class).nodes() : List.of();
-    } catch (JacksonException damaged) {
-      throw new UsageException(
-          file + " is damaged; stop the nodes, delete it and run `cluster up`.");
-    }
+    String advice = "Mend it, or stop the nodes, delete it and run `cluster up`.";
+    return Files.exists(file)
+        ? FolderJson.read(file, new TypeReference<Listing>() {}, advice).nodes()
+        : List.of();
   }
 
   void list(List<NodeEntry> nodes) throws IOException {
-    String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(new Listing(nodes));
-    DurableFiles.replace(path.resolve("cluster.json"), text);
+    FolderJson.write(path.resolve("cluster.json"), new Listing(nodes));
   }
 }

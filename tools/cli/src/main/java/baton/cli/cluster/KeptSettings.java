@@ -1,52 +1,51 @@
 package baton.cli.cluster;
 
+import static baton.cli.cluster.KeptFlags.LOG;
+import static baton.cli.cluster.KeptFlags.PEER_FLAGS;
+import static baton.cli.cluster.KeptFlags.TOPIC;
+import static baton.cli.cluster.KeptFlags.UP;
+import static baton.cli.cluster.KeptFlags.VARIABLES;
+import static baton.cli.cluster.KeptFlags.isFile;
+
+import baton.command.Flags;
 import baton.command.TokenFiles;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import baton.server.net.Address;
+import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /**
- * The flags that say which log a cluster has, and how it is protected. They are kept in its folder,
- * so a command that leaves one out neither serves another history nor lets strangers in.
+ * All the flags that describe a cluster. They are kept in its folder, so a command that leaves one
+ * out does not serve another history, let strangers in, or stop sending effects.
  *
  * <p>They are not in {@code cluster.json}, which may list no workers, and is safe to delete.
  */
 final class KeptSettings {
   static final String FILE = "cluster-settings.json";
 
-  private static final ObjectMapper JSON = new ObjectMapper();
-  private static final String LOG = "--log";
-  private static final String TOPIC = "--topic";
   private static final String DEFAULT_TOPIC = "baton";
   private static final String SECRETS = "cluster-secrets";
-  private static final Set<String> TEXT_FLAGS = Set.of(TOPIC, "--listen");
-  private static final Set<String> PEER_FLAGS = Set.of("--peer-cert", "--peer-key", "--peer-ca");
-  private static final Set<String> OTHER_FILE_FLAGS =
-      Set.of("--kafka-config", "--tls-cert", "--tls-key");
 
-  /** Each flag that names a file of secrets, and the variable that may stand for it. */
-  private static final Map<String, String> VARIABLES =
-      Map.of(
-          "--call-token-file", TokenFiles.CALL_VARIABLE,
-          "--admin-token-file", TokenFiles.ADMIN_VARIABLE,
-          "--monitor-token-file", TokenFiles.MONITOR_VARIABLE,
-          "--effect-secret-file", TokenFiles.EFFECT_VARIABLE);
+  /** A file without this is of 0.2.1, which kept only some flags. */
+  private static final String FORMAT = "format";
 
   private final ClusterFolder folder;
 
@@ -60,43 +59,123 @@ final class KeptSettings {
   static KeptSettings of(ClusterFolder folder) throws IOException {
     KeptSettings settings = new KeptSettings(folder);
     Path file = folder.path().resolve(FILE);
-    if (Files.exists(file)) {
-      try {
-        settings.values.putAll(JSON.readerForMapOf(String.class).readValue(file.toFile()));
-      } catch (JacksonException damaged) {
-        throw new UsageException(
-            file
-                + " is damaged; delete it, and give `cluster up` all the flags that it first had.");
-      }
-    } else {
+    if (!Files.exists(file)) {
       settings.takeFromListing(folder.nodes());
+    } else if (!settings.readIsWhole(file)) {
+      settings.takeWhatWasNotKept(folder.nodes());
     }
     return settings;
+  }
+
+  private boolean readIsWhole(Path file) throws IOException {
+    String advice = "A comma must follow each flag but the last.";
+    values.putAll(FolderJson.read(file, new TypeReference<Map<String, String>>() {}, advice));
+    values.remove("served"); // Only 0.2.1 had a use for it.
+    boolean isWhole = values.remove(FORMAT) != null;
+    values.forEach(
+        (key, value) -> {
+          if (!KeptFlags.isKnown(key)) {
+            throw new UsageException(
+                "%s has \"%s\", which is no flag that it can keep; correct or delete that line."
+                    .formatted(file, key));
+          } else if (value == null || value.isBlank() || !isWellFormed(key, value)) {
+            throw new UsageException(
+                "%s has no proper value for \"%s\"; correct or delete that line."
+                    .formatted(file, key));
+          }
+        });
+    return isWhole;
+  }
+
+  private static boolean isWellFormed(String key, String value) {
+    try {
+      if (key.equals(LOG)) {
+        Stream.of(value.split(",", -1)).forEach(Address::parse);
+      }
+      return !key.endsWith(KeptFlags.OPEN) || value.matches("true|false");
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   /** A folder of 0.2.0 has only its nodes' arguments to go by. */
   private void takeFromListing(List<NodeEntry> nodes) {
     for (NodeEntry node : nodes) {
-      values.putAll(keptAmong(node.arguments(), new ArrayList<>()));
+      values.putAll(givenTo(node, nodes));
       if (nodes.stream().noneMatch(each -> each.hasRole(NodeEntry.LOG))) {
         values.put(LOG, node.arguments().get(node.arguments().indexOf(LOG) + 1));
       }
     }
   }
 
+  /** The rest is as the file says, since its lines may have been deleted on purpose. */
+  private void takeWhatWasNotKept(List<NodeEntry> nodes) {
+    for (NodeEntry node : nodes) {
+      Map<String, String> given = givenTo(node, nodes);
+      given.keySet().removeIf(key -> isFile(key) || key.equals(TOPIC) || key.equals("--listen"));
+      given.forEach(values::putIfAbsent);
+    }
+  }
+
+  /** What the operator gave that node, without what {@code cluster up} may have added. */
+  private Map<String, String> givenTo(NodeEntry node, List<NodeEntry> all) {
+    int workerCount = (int) all.stream().filter(each -> each.hasRole(NodeEntry.WORKER)).count();
+    List<String> words = new ArrayList<>(node.arguments());
+    HostResources.thisOne().workerFlags(workerCount).forEach(words::remove);
+    Map<String, String> given = keptAmong(words, _ -> {});
+    given
+        .keySet()
+        .removeIf(
+            key -> !KeptFlags.isKnown(key) || key.equals("--zone") || key.equals(KeptFlags.OPEN));
+    return given;
+  }
+
+  /**
+   * Takes the flags of {@code cluster up} itself, in place of those that were kept.
+   *
+   * @return the value of each that was kept and not given
+   */
+  Map<String, String> takeOwn(Map<String, String> given) {
+    Map<String, String> leftOut = new TreeMap<>();
+    for (String flag : KeptFlags.UP_FLAGS) {
+      if (given.containsKey(flag)) {
+        values.put(UP + flag, given.get(flag));
+      } else if (values.containsKey(UP + flag)) {
+        leftOut.put(flag, values.get(UP + flag));
+      }
+    }
+    return leftOut;
+  }
+
+  /** The keys, which hold no secret. */
+  Set<String> keys() {
+    return new TreeSet<>(values.keySet());
+  }
+
   /**
    * Takes what {@code cluster up} was given, in place of what was kept.
    *
    * @param log null if none was named
-   * @return the worker flags that are not of the kinds that are kept
+   * @return the worker flags that apply only to this start
    */
   List<String> take(String log, List<String> workerFlags, Map<String, String> environment)
       throws IOException {
     List<String> others = new ArrayList<>();
-    Map<String, String> given = keptAmong(workerFlags, others);
+    Map<String, String> given = keptAmong(workerFlags, others::add);
+    for (String word : others) {
+      if (!KeptFlags.ONCE.contains(word)) {
+        throw new UsageException(
+            word.split("=", 2)[0]
+                + " after -- is no flag of a worker's, or one that `cluster up` sets itself.");
+      }
+    }
     given.forEach(
         (flag, value) -> {
-          if (isFile(flag) && !Files.isReadable(folder.path().resolve(value))) {
+          if (!KeptFlags.isKnown(flag)) {
+            throw new UsageException(flag + " names no setting.");
+          } else if (value.isBlank() || !isWellFormed(flag, value)) {
+            throw new UsageException(flag + " has no proper value.");
+          } else if (isFile(flag) && !Files.isReadable(folder.path().resolve(value))) {
             throw new UsageException("Cannot read " + value + ", which " + flag + " names.");
           }
         });
@@ -132,7 +211,7 @@ final class KeptSettings {
 
   /** Gives a worker the secrets that it would otherwise have from one shell and not the next. */
   NodeEntry withSecrets(NodeEntry worker, Map<String, String> environment) throws IOException {
-    Set<String> present = keptAmong(worker.arguments(), new ArrayList<>()).keySet();
+    Set<String> present = keptAmong(worker.arguments(), _ -> {}).keySet();
     List<String> arguments = new ArrayList<>(worker.arguments());
     for (String flag : VARIABLES.keySet()) {
       if (!values.containsKey(flag)) {
@@ -161,8 +240,9 @@ final class KeptSettings {
   }
 
   void save() throws IOException {
-    String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(values);
-    DurableFiles.replace(folder.path().resolve(FILE), text);
+    Map<String, String> whole = new LinkedHashMap<>(Map.of(FORMAT, "2"));
+    whole.putAll(values);
+    FolderJson.write(folder.path().resolve(FILE), whole);
   }
 
   /** Empty if the cluster has log nodes of its own. */
@@ -171,7 +251,7 @@ final class KeptSettings {
   }
 
   List<String> workerFlags() {
-    return flags(Set.copyOf(values.keySet().stream().filter(KeptSettings::isKept).toList()));
+    return flags(Set.copyOf(values.keySet().stream().filter(KeptFlags::isOfAWorker).toList()));
   }
 
   /** How the workers reach the log. */
@@ -191,8 +271,8 @@ final class KeptSettings {
     values.forEach(
         (flag, value) -> {
           if (wanted.contains(flag)) {
-            flags.add(flag);
-            flags.add(isFile(flag) ? folder.path().resolve(value).toString() : value);
+            String given = isFile(flag) ? folder.path().resolve(value).toString() : value;
+            flags.addAll(KeptFlags.wordsOf(flag, given));
           }
         });
     return flags;
@@ -234,20 +314,9 @@ final class KeptSettings {
     return PrivateFolders.create(folder.path().resolve(SECRETS));
   }
 
-  /** Adds the remaining words to {@code others}. */
-  private Map<String, String> keptAmong(List<String> words, List<String> others) {
-    Map<String, String> kept = new TreeMap<>();
-    for (int i = 0; i < words.size(); i++) {
-      String[] parts = words.get(i).split("=", 2);
-      if (!isKept(parts[0])) {
-        others.add(words.get(i));
-      } else if (parts.length == 1 && i + 1 == words.size()) {
-        throw new UsageException(parts[0] + " needs a value.");
-      } else {
-        String value = parts.length == 2 ? parts[1] : words.get(++i);
-        kept.put(parts[0], isFile(parts[0]) ? stored(Path.of(value)) : value);
-      }
-    }
+  private Map<String, String> keptAmong(List<String> words, Consumer<String> others) {
+    Map<String, String> kept = KeptFlags.parse(words, others);
+    kept.replaceAll((key, value) -> isFile(key) ? stored(Flags.path(value)) : value);
     return kept;
   }
 
@@ -256,15 +325,5 @@ final class KeptSettings {
     Path absolute = file.toAbsolutePath();
     boolean isWithin = absolute.startsWith(folder.path()) && absolute.equals(absolute.normalize());
     return (isWithin ? folder.path().relativize(absolute) : absolute).toString();
-  }
-
-  private static boolean isKept(String flag) {
-    return TEXT_FLAGS.contains(flag) || isFile(flag);
-  }
-
-  private static boolean isFile(String flag) {
-    return VARIABLES.containsKey(flag)
-        || PEER_FLAGS.contains(flag)
-        || OTHER_FILE_FLAGS.contains(flag);
   }
 }

@@ -12,21 +12,28 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code baton cluster up}. */
 @Command(
     name = "up",
     showDefaultValues = true,
     description =
-        "Starts every node, and returns when they serve. On a used folder it resumes, with its log, topic and tokens, and the application that the log holds.")
+        "Starts every node, and returns when they serve. On a used folder it resumes, with the flags that it had before and the application that the log holds.")
 final class UpCommand implements Callable<Integer> {
   private static final int LOG_NODE_COUNT = 3;
   private static final int MAX_WORKERS = 4_096;
@@ -109,6 +116,8 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait.")
   int timeoutSeconds = 570;
 
+  @Spec CommandSpec spec;
+
   private List<String> peerFlags;
 
   @Override
@@ -185,7 +194,7 @@ final class UpCommand implements Callable<Integer> {
     if (workerCount < 1 || workerCount > MAX_WORKERS) {
       throw new UsageException("--workers must be from 1 to " + MAX_WORKERS + ".");
     }
-    if (new NodePorts(port).last(workerCount) > Address.LAST_PORT) {
+    if (port < 1 || new NodePorts(port).last(workerCount) > Address.LAST_PORT) {
       throw new UsageException("--port " + port + " leaves too few ports below 65536.");
     }
     if (megabytesEach != null && megabytesEach < HostResources.MIN_WORKER_MEGABYTES) {
@@ -198,6 +207,23 @@ final class UpCommand implements Callable<Integer> {
   private KeptSettings resolveSettings(ClusterFolder folder)
       throws IOException, InterruptedException {
     KeptSettings settings = KeptSettings.of(folder);
+    Set<String> leftOut = settings.keys();
+    Map<String, String> given = new HashMap<>();
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      given.put(option.longestName(), textOf(option.getValue()));
+      leftOut.remove(
+          option.longestName().equals(KeptFlags.LOG)
+              ? KeptFlags.LOG
+              : KeptFlags.UP + option.longestName());
+    }
+    leftOut.removeAll(KeptFlags.parse(workerFlags, _ -> {}).keySet());
+    settings.takeOwn(given).forEach(this::setAsKept);
+    checkFlags();
+    if (!leftOut.isEmpty()) {
+      System.out.printf(
+          "As before, by %s: %s%n",
+          KeptSettings.FILE, String.join(", ", leftOut).replace(KeptFlags.UP + "--", "--"));
+    }
     String log = remoteLog == null ? null : Flags.joined(remoteLog);
     workerFlags = new ArrayList<>(settings.take(log, workerFlags, System.getenv()));
     remoteLog =
@@ -219,6 +245,28 @@ final class UpCommand implements Callable<Integer> {
     }
     peerFlags = settings.peerFlags();
     return settings;
+  }
+
+  private static String textOf(Object value) {
+    return value instanceof List<?> list
+        ? list.stream().map(Object::toString).collect(Collectors.joining(","))
+        : value.toString();
+  }
+
+  private void setAsKept(String flag, String text) {
+    OptionSpec option = spec.findOption(flag);
+    try {
+      option.setValue(
+          option.type() == List.class
+              ? List.of(text.split(","))
+              : option.type() == String.class
+                  ? text
+                  : option.type() == boolean.class ? Boolean.valueOf(text) : Integer.valueOf(text));
+    } catch (NumberFormatException _) {
+      throw new UsageException(
+          "%s must give %s a whole number, not %s."
+              .formatted(path.resolve(KeptSettings.FILE), flag, text));
+    }
   }
 
   private boolean workersServeOtherHosts() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.cli.FreePorts;
 import baton.cli.Main;
+import baton.command.UsageException;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,10 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 @Tag("processes")
 class KeptSettingsTest {
@@ -33,12 +40,121 @@ class KeptSettingsTest {
   @Test
   void whatACommandLeavesOutIsAsBefore() throws IOException {
     String tokens = Files.writeString(path.resolve("tokens"), "t").toString();
-    up("a:1,b:1", Map.of(), "--topic=shop", "--set", "x=1", "--call-token-file", tokens);
+    up("a:1,b:1", Map.of(), "--topic=shop", "--set", "maxBatchSize=9", "--call-token-file", tokens);
     KeptSettings resumed = up(null, Map.of("BATON_CALL_TOKEN", "a-clients"));
 
     assertThat(resumed.workerFlags())
-        .containsExactly("--call-token-file", tokens, "--topic", "shop");
+        .containsExactly("--call-token-file", tokens, "--set", "maxBatchSize=9", "--topic", "shop");
     assertThat(resumed.remoteLog()).contains(List.of("a:1", "b:1"));
+  }
+
+  @Test
+  void anEffectIsKeptUntilThatOneIsGivenAnotherUrl() throws IOException {
+    up(null, Map.of(), "--effect", "Charge=http://a/?k=1", "--effect=Mail=http://b/", "--open");
+    up(null, Map.of(), "--effect", "Mail=http://c/", "--had-no-token");
+
+    assertThat(up(null, Map.of()).workerFlags())
+        .containsExactly(
+            "--effect", "Charge=http://a/?k=1", "--effect", "Mail=http://c/", "--open");
+    assertThat(up(null, Map.of(), "--open=false").workerFlags()).doesNotContain("--open");
+  }
+
+  @Test
+  void everyFlagIsKeptOrRefusedOrAppliesToOneCommand() {
+    Set<String> refused =
+        Set.of("--name", "--address", "--dir", "--kafka", "--port", "--expect-workers");
+    for (String flag : flagsOf(Main.commandLine().getSubcommands().get("worker"))) {
+      assertThat(
+              KeptFlags.isKnown(flag)
+                  || KeptFlags.isKnown(flag + " maxBatchSize")
+                  || KeptFlags.ONCE.contains(flag))
+          .as(flag)
+          .isEqualTo(!refused.contains(flag));
+    }
+    assertThat(
+            flagsOf(Main.commandLine().getSubcommands().get("cluster").getSubcommands().get("up")))
+        .filteredOn(flag -> !KeptFlags.UP_FLAGS.contains(flag))
+        .containsExactlyInAnyOrder("--log", "--dir", "--log-only", "--timeout");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--efect=Charge=http://a/",
+        "--set=noSuchSetting=1",
+        "--port=1",
+        "--effect=Charge"
+      })
+  void aFlagThatNoWorkerWouldTakeIsRefusedAndNotKept(String flag) throws IOException {
+    assertThatThrownBy(() -> up(null, Map.of(), flag)).isInstanceOf(UsageException.class);
+    assertThat(up(null, Map.of()).workerFlags()).isEmpty();
+  }
+
+  @Test
+  void theCommandsOwnFlagsAreKeptToo() throws IOException {
+    KeptSettings first = up(null, Map.of());
+    first.takeOwn(Map.of("--workers", "0", "--zone", "a,b,c", "--open", "true", "--timeout", "1"));
+    first.save();
+
+    assertThat(KeptSettings.of(folder).takeOwn(Map.of("--open", "false")))
+        .isEqualTo(Map.of("--workers", "0", "--zone", "a,b,c"));
+    assertThat(errorsOf("cluster", "up", "unused", "--dir=" + folder.path()))
+        .contains("--workers must be");
+  }
+
+  @Test
+  void aFolderOfVersion021KeepsTheEffectsThatItsWorkersHad() throws IOException {
+    folder.list(List.of(worker("worker", "--listen", "0.0.0.0", "--effect", "Charge=http://a/")));
+    writeSettings("{\"served\": \"true\"}");
+
+    assertThat(up(null, Map.of()).workerFlags()).containsExactly("--effect", "Charge=http://a/");
+    writeSettings("{\"format\": \"2\"}");
+    assertThat(up(null, Map.of()).workerFlags()).as("its line was deleted").isEmpty();
+  }
+
+  @Test
+  void theFileIsReadAsEditorsSaveIt() throws IOException {
+    writeSettings("\uFEFF{\r\n\t\"--topic\": \"shop\"\r\n}\r\n");
+
+    assertThat(up(null, Map.of()).workerFlags()).containsExactly("--topic", "shop");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {~"--topic": "shop",~}              | line 3
+          {~"--topic": "a"~"--listen": "b"}   | line 3
+          {"--topic": "a",~"--topic": "b"}    | Duplicate field '--topic'
+          {}~{"--topic": "shop"}              | line 2
+          {~// "--topic": "shop"~}            | line 2
+          {"--topik": "shop"}                 | --topik
+          {"--topic": null}                   | --topic
+          {"--call-token-file": ""}           | --call-token-file
+          {"--log": "a:1,"}                   | --log
+          {"--open": "no"}                    | --open
+          null                                | JSON object
+          ~                                   | No content
+          """)
+  void aFileThatCouldMeanSomethingElseIsRefusedWithItsCause(String text, String cause)
+      throws IOException {
+    writeSettings(text.replace('~', '\n'));
+
+    assertThatThrownBy(() -> KeptSettings.of(folder))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll(KeptSettings.FILE, cause);
+  }
+
+  private void writeSettings(String text) throws IOException {
+    Files.writeString(folder.path().resolve(KeptSettings.FILE), text);
+  }
+
+  private static List<String> flagsOf(CommandLine command) {
+    return command.getCommandSpec().options().stream()
+        .filter(option -> !option.usageHelp() && !option.versionHelp())
+        .map(OptionSpec::longestName)
+        .toList();
   }
 
   @Test
