@@ -1,6 +1,6 @@
 # UNTESTED: never applied to a cluster. See ../README.md.
-# Anyone may reach a worker's HTTP port, where tokens are checked. Workers reach each other and Kafka's broker port.
-# Only log nodes reach the log's other ports. Whoever can give a pod these labels can write to the log, so keep Baton in
+# Anyone may reach a worker's HTTP port, where tokens are checked. Workers reach each other, Kafka's broker port and the status port.
+# Only log nodes reach the controllers' port. Whoever can give a pod these labels can write to the log, so keep Baton in
 # a namespace of its own.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
@@ -36,6 +36,7 @@ spec:
             matchLabels: {app: baton, role: init}
       ports:
         - port: 9092
+        - port: 9094
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

@@ -116,12 +116,14 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("min.insync.replicas", "2");
     kafka.put("unclean.leader.election.enable", "false");
     kafka.put("auto.create.topics.enable", "false");
+    kafka.put("log.retention.ms", "-1");
+    kafka.put("alter.config.policy.class.name", RetentionPolicy.class.getName());
     // A gap counts as damage, and compaction leaves gaps, as in the topic of consumer groups.
     kafka.put("log.cleaner.min.compaction.lag.ms", Long.toString(Long.MAX_VALUE));
     // Only this note tells a damaged copy's committed records from the rest, if a peer's disk is
     // old.
     kafka.put("replica.high.watermark.checkpoint.interval.ms", "250");
-    // Only a purge dates records, by a worker's clock, which this node's may be any way behind.
+    // Workers date their records far ahead, so that no retention time expires them.
     kafka.put("log.message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
     // An idle controller still appends this often, which is what makes an old disk recognisable.
     kafka.put("metadata.max.idle.interval.ms", "200");

@@ -12,7 +12,7 @@ import baton.server.kafka.Topic;
 import baton.server.kafka.status.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +148,7 @@ class LogNodeTest {
     writers.assertNothingLost();
   }
 
-  /** Or a log node whose clock is an hour behind a worker's would refuse them. */
+  /** Their one date is such that no retention time could expire them. */
   private void recordsCarryNoClock() throws Exception {
     KafkaSettings log = nodes.settings();
     Map<TopicPartition, OffsetSpec> newest = new HashMap<>();
@@ -157,7 +157,8 @@ class LogNodeTest {
     }
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", log.bootstrapServers()))) {
       var found = admin.listOffsets(newest).all().get().values();
-      assertThat(found.stream().mapToLong(each -> each.timestamp()).max()).hasValue(0);
+      assertThat(found.stream().mapToLong(each -> each.timestamp()).max())
+          .hasValue(Instant.parse("9000-01-01T00:00:00Z").toEpochMilli());
     }
   }
 
@@ -189,11 +190,11 @@ class LogNodeTest {
     }
   }
 
-  /** The log nodes' clocks are behind the first purge's, and so is that of the second purge. */
+  /** An earlier purge has begun the present segments, with a later date than the usual one. */
   private void aPurgeBeginsNewFilesWhateverTheClocksSay() throws Exception {
     KafkaSettings purged = nodes.settings("purged", new Properties());
     Topic.prepare(purged);
-    long aheadMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    long aheadMillis = Instant.parse("9001-01-01T00:00:00Z").toEpochMilli();
     var bytes = new ByteArraySerializer();
     Map<String, Object> client = Map.of("bootstrap.servers", purged.bootstrapServers());
     try (var producer = new KafkaProducer<>(client, bytes, bytes)) {

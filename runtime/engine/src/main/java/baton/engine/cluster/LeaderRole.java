@@ -98,7 +98,7 @@ final class LeaderRole {
             settings.membership(), clock, telemetry, channel, services.membership().dismissals());
     handover = new Periodic(clock);
     this.clusterClock = clusterClock;
-    clusterClock.leadFrom(ordering.firstTimeMillis(), settings.membership().expectedWorkers() > 1);
+    clusterClock.leadFrom(ordering.firstTimeMillis());
     announcement = new Periodic(clock);
   }
 

@@ -8,6 +8,12 @@ import baton.engine.cluster.port.Log;
  */
 public interface PurgeableLog extends Log {
   /**
+   * Brings the files that an earlier release wrote up to date. It may append, so only a leader that
+   * serves calls it.
+   */
+  default void finishUpgrade() throws InterruptedException {}
+
+  /**
    * Keeps later records out of the files that hold those so far. Returns an offset for each stream,
    * which a trim must reach to free those files.
    */

@@ -17,9 +17,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One Kafka producer, made when it is first used. Safe for several threads. */
 final class KafkaAppender implements AutoCloseable {
-  /** A broker may refuse a time that is an hour ahead of its own, and nothing here reads it. */
-  private static final long NO_TIME = 0;
-
   private final KafkaSettings settings;
   private final ProducerProfile profile;
   private final Runnable late;
@@ -34,7 +31,7 @@ final class KafkaAppender implements AutoCloseable {
   }
 
   long[] append(int stream, List<byte[]> records) {
-    return append(stream, records, NO_TIME);
+    return append(stream, records, RecordDates.USUAL_MILLIS);
   }
 
   long[] append(int stream, List<byte[]> records, long timeMillis) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DeleteRecordsOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaException;
@@ -30,7 +31,6 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final KafkaSettings settings;
-  private final Time system;
   private final BrokerProber prober;
   private final LogNodeMonitor monitor;
   private final ReplicaClient replicas;
@@ -49,7 +49,6 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   KafkaLog(KafkaSettings settings, Time system) {
     this.settings = settings;
-    this.system = system;
     prober = new BrokerProber(settings, this::reconnect);
     monitor = new LogNodeMonitor(settings);
     replicas = new ReplicaClient(settings);
@@ -165,27 +164,44 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     }
   }
 
-  /**
-   * Kafka deletes only whole segments, and begins one when a record's time is {@code segment.ms}
-   * past that of the segment's first. All other records have the time zero, so only these do that.
-   */
+  @Override
+  public void finishUpgrade() throws InterruptedException {
+    Config config = config();
+    if (RecordDates.areSegmentsHeld(config)) {
+      for (int stream = 0; stream < Streams.COUNT; stream++) {
+        appendMark(stream, RecordDates.USUAL_MILLIS);
+      }
+      RecordDates.resumeSegments(admin(), settings, config);
+    }
+  }
+
+  /** Kafka deletes only whole segments. */
   @Override
   public long[] beginNewFiles() throws InterruptedException {
-    Topic.requireShortSegmentTime(admin(), settings);
-    // The last purge may have begun the present segments, and by a clock that was ahead.
-    long dateMillis =
-        Math.max(
-            system.milliseconds(),
-            Topic.latestDateMillis(admin(), settings) + 2 * Topic.SEGMENT_MILLIS);
+    finishUpgrade();
+    RecordDates.resumeSegments(admin(), settings, config());
+    long dateMillis = RecordDates.ofNewSegments(admin(), settings);
     long[] offsets = new long[Streams.COUNT];
     for (int stream = 0; stream < Streams.COUNT; stream++) {
       if (stream != Streams.CODE) {
-        byte[] harmless = new ControlRecord.LeaderProbe().toBytes();
-        offsets[stream] =
-            clients.appenderFor(stream).append(stream, List.of(harmless), dateMillis)[0];
+        offsets[stream] = appendMark(stream, dateMillis);
       }
     }
     return offsets;
+  }
+
+  private long appendMark(int stream, long dateMillis) {
+    byte[] harmless = new ControlRecord.LeaderProbe().toBytes();
+    return clients.appenderFor(stream).append(stream, List.of(harmless), dateMillis)[0];
+  }
+
+  private Config config() throws InterruptedException {
+    try {
+      return Topic.configOf(admin(), settings);
+    } catch (ExecutionException failure) {
+      throw new LogUnavailable(
+          "Cannot read the topic's settings: " + failure.getMessage(), failure);
+    }
   }
 
   /** A broker cannot be asked, so this waits as long as Baton's own log nodes take. */

@@ -19,15 +19,13 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -39,10 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class Topic {
   private static final Logger LOG = LoggerFactory.getLogger(Topic.class);
 
-  /** Only a purge dates its records, so only a purge begins a segment by time. */
-  static final long SEGMENT_MILLIS = 1_000;
+  static final short REPLICAS = 3;
 
-  private static final short REPLICAS = 3;
   private static final int RETRY_MILLIS = 100;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long CREATION_NANOS = Duration.ofMinutes(2).toNanos();
@@ -111,35 +107,6 @@ public final class Topic {
     }
   }
 
-  static void requireShortSegmentTime(Admin admin, KafkaSettings settings)
-      throws InterruptedException {
-    try {
-      Config config = configOf(admin, settings);
-      if (Long.parseLong(valueOf(config, "segment.ms")) > SEGMENT_MILLIS) {
-        throw new FatalException(
-            "A purge needs segment.ms=" + SEGMENT_MILLIS + " on " + settings + ".");
-      }
-    } catch (ExecutionException failure) {
-      throw new LogUnavailable(
-          "Cannot read the topic's settings: " + failure.getMessage(), failure);
-    }
-  }
-
-  /** Of all the records in the topic, or 0. */
-  static long latestDateMillis(Admin admin, KafkaSettings settings) throws InterruptedException {
-    Map<TopicPartition, OffsetSpec> streams = new HashMap<>();
-    for (int stream = 0; stream < Streams.COUNT; stream++) {
-      streams.put(new TopicPartition(settings.topic(), stream), OffsetSpec.maxTimestamp());
-    }
-    try {
-      return admin.listOffsets(streams).all().get().values().stream()
-          .mapToLong(ListOffsetsResultInfo::timestamp)
-          .reduce(0, Math::max);
-    } catch (ExecutionException failure) {
-      throw new LogUnavailable("Cannot read the log's dates: " + failure.getMessage(), failure);
-    }
-  }
-
   static Config configOf(Admin admin, KafkaSettings settings)
       throws ExecutionException, InterruptedException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
@@ -157,7 +124,9 @@ public final class Topic {
         failure.getCause() instanceof IllegalArgumentException
             ? "its client settings, perhaps sasl.jaas.config, are malformed"
             : cause.getMessage();
-    return new FatalException("Cannot use " + settings + ": " + reason + ".");
+    String advice =
+        cause instanceof InvalidConfigurationException ? " Baton needs Kafka 3.6 or later." : "";
+    return new FatalException("Cannot use " + settings + ": " + reason + "." + advice);
   }
 
   private static boolean isPassing(Throwable cause) {
@@ -187,10 +156,8 @@ public final class Topic {
         Map<String, String> settings = new HashMap<>(EXACTLY);
         settings.put("min.insync.replicas", "2");
         settings.put("max.message.bytes", Integer.toString(4 << 20));
-        settings.put("message.timestamp.before.max.ms", Long.toString(Long.MAX_VALUE));
         settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
-        settings.put("segment.ms", Long.toString(SEGMENT_MILLIS));
-        settings.put("message.timestamp.type", "CreateTime");
+        settings.putAll(RecordDates.settingsOfANewTopic());
         settings.put("segment.index.bytes", Integer.toString(256 << 10));
         NewTopic topic = placed(name, brokers).configs(settings);
         admin.createTopics(List.of(topic)).all().get();
@@ -250,7 +217,13 @@ public final class Topic {
 
   private static String checked(Admin admin, KafkaSettings settings, TopicDescription topic)
       throws ExecutionException, InterruptedException {
-    List<String> flaws = flaws(topic, configOf(admin, settings));
+    Config config = configOf(admin, settings);
+    // A topic with other flaws may be somebody else's, and stays as it is.
+    if (flaws(topic, config).equals(RecordDates.flaws(config))
+        && RecordDates.adopt(admin, settings, config)) {
+      config = configOf(admin, settings);
+    }
+    List<String> flaws = flaws(topic, config);
     if (!flaws.isEmpty()) {
       throw new FatalException(refusal(settings, flaws));
     }
@@ -286,6 +259,7 @@ public final class Topic {
         flaws.add(min.getKey() + " must be at least " + min.getValue());
       }
     }
+    flaws.addAll(RecordDates.flaws(config));
     return flaws;
   }
 

@@ -19,10 +19,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,13 +46,16 @@ final class JvmPlatform implements Platform {
   private final CrashMarkers markers;
   private final EffectReceivers receivers;
   private final Spans spans;
+  private final Supplier<OptionalLong> logClock;
 
   JvmPlatform(
       EngineThread engine,
       BiConsumer<String, byte[]> sender,
       CrashMarkers markers,
       Webhooks webhooks,
-      Spans spans) {
+      Spans spans,
+      Supplier<OptionalLong> logClock) {
+    this.logClock = logClock;
     receivers = webhooks.answeringOn(callback -> engine.post(_ -> callback.run()), spans);
     this.spans = spans;
     this.markers = markers;
@@ -147,6 +152,11 @@ final class JvmPlatform implements Platform {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public OptionalLong logMillis() {
+    return logClock.get();
   }
 
   @Override

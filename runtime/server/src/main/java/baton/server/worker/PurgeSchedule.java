@@ -2,11 +2,14 @@ package baton.server.worker;
 
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.settings.Settings;
+import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,12 @@ final class PurgeSchedule implements Runnable {
   /** Unless a period is set, since the feed may then keep as little as half of one. */
   private static final int MIN_USUAL_SECONDS = 60;
 
+  /** With no period set and no expiry. */
+  private static final Duration DEFAULT_PERIOD = Duration.ofDays(1);
+
+  /** A process begins no purge in this part of a period, since it is busiest just after a start. */
+  private static final int PERIOD_IN_WARM_UPS = 1_000;
+
   /** A period is stretched so that rewriting a large state takes at most a tenth of it. */
   private static final int PERIOD_IN_REWRITES = 10;
 
@@ -35,6 +44,8 @@ final class PurgeSchedule implements Runnable {
   private final Purger purger;
   private final LogReader reader;
   private final HashDisk disk;
+  private final long startNanos = System.nanoTime();
+  private boolean isLogUpgraded;
   private long nextRenewalNanos = System.nanoTime();
   private long nextStoreTryNanos = System.nanoTime();
 
@@ -47,17 +58,16 @@ final class PurgeSchedule implements Runnable {
     this.disk = disk;
   }
 
-  /** The time between two rewrites of that many bytes, or zero for never. */
+  /** The time between two rewrites of that many bytes. */
   static Duration period(Settings settings, long bytes) {
-    if (settings.snapshots().purgeSeconds() == 0 && settings.batches().keepRepliesSeconds() == 0) {
-      return Duration.ZERO;
+    long seconds = settings.snapshots().purgeSeconds();
+    if (seconds == 0) {
+      int keptSeconds = settings.batches().keepRepliesSeconds();
+      seconds =
+          keptSeconds == 0 ? DEFAULT_PERIOD.toSeconds() : Math.max(MIN_USUAL_SECONDS, keptSeconds);
     }
     return Duration.ofSeconds(
-        Math.max(
-            settings.snapshots().purgeSeconds() > 0
-                ? settings.snapshots().purgeSeconds()
-                : Math.max(MIN_USUAL_SECONDS, settings.batches().keepRepliesSeconds()),
-            PERIOD_IN_REWRITES * bytes / settings.snapshots().baseBytesPerSecond()));
+        Math.max(seconds, PERIOD_IN_REWRITES * bytes / settings.snapshots().baseBytesPerSecond()));
   }
 
   @Override
@@ -77,11 +87,18 @@ final class PurgeSchedule implements Runnable {
   }
 
   private void doWhatIsDue() throws InterruptedException {
-    if (!(engine.status() instanceof WorkerStatus status && status.ready())
-        || periodFor(0).isZero()) {
+    if (!(engine.status() instanceof WorkerStatus status && status.ready())) {
       return;
     }
-    if (status.members().getFirst().equals(self) && System.nanoTime() - nextRenewalNanos >= 0) {
+    boolean isLeader = status.members().getFirst().equals(self);
+    if (isLeader && !isLogUpgraded) {
+      purger.finishUpgrade();
+      isLogUpgraded = true;
+    }
+    if (System.nanoTime() - startNanos < periodFor(0).toNanos() / PERIOD_IN_WARM_UPS) {
+      return;
+    }
+    if (isLeader && System.nanoTime() - nextRenewalNanos >= 0) {
       renewLog();
     }
     Duration period = periodFor(disk.sizeBytes());
@@ -93,12 +110,30 @@ final class PurgeSchedule implements Runnable {
   }
 
   private void renewLog() throws InterruptedException {
-    Snapshot.Base base = reader.head().snapshot().base();
+    LogHead head = reader.head();
+    Snapshot.Base base = head.snapshot().base();
     Duration period = periodFor(base.bytes());
+    Duration wait = timeUntilFirstPurge(head, period, System.currentTimeMillis());
+    if (wait.isPositive()) {
+      nextRenewalNanos = System.nanoTime() + wait.toNanos();
+      return;
+    }
     nextRenewalNanos = System.nanoTime() + period.toNanos();
     // A busy cluster writes bases by itself, and so may the leader before this one have done.
     long baseAgeMillis = System.currentTimeMillis() - reader.timeMillisOf(base);
     purger.renewLog(needsBase(baseAgeMillis, period));
+  }
+
+  /** A cluster has nothing to purge until its first batch is half a period old. */
+  static Duration timeUntilFirstPurge(LogHead head, Duration period, long nowMillis) {
+    List<Timeline.Epoch> epochs = head.timeline().epochs();
+    Duration half = period.dividedBy(2);
+    if (head.endPosition() == 0) {
+      return half;
+    } else if (epochs.isEmpty() || epochs.getFirst().firstPosition() > 0) {
+      return Duration.ZERO; // It is older than its timeline.
+    }
+    return half.minusMillis(Math.abs(nowMillis - epochs.getFirst().firstTimeMillis()));
   }
 
   /** A base that seems to lie in the future was dated by another clock, and may be of any age. */

@@ -89,6 +89,10 @@ final class Purger {
     droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
   }
 
+  void finishUpgrade() throws InterruptedException {
+    log.finishUpgrade();
+  }
+
   /** The horizon of request IDs moves only with a batch, and an idle cluster has none. */
   private void moveHorizon() throws InterruptedException {
     List<Submission> anything = List.of(new Submission.Lookup("purge"));

@@ -24,19 +24,23 @@ import baton.server.timing.TimedLog;
 import io.netty.channel.DefaultChannelId;
 import java.net.URI;
 import java.security.SecureRandom;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** A worker whose threads have been started. They end with the process. */
 public final class RunningWorker {
   /**
    * What a worker is started on.
    *
+   * @param logClock the time of day where the log is. It must not block.
    * @param collector where spans go, or null
    */
   public record Parts(
       Settings settings,
       PurgeableLog log,
+      Supplier<OptionalLong> logClock,
       HashDisk disk,
       MappedCrashMarkers markers,
       Webhooks webhooks,
@@ -64,7 +68,7 @@ public final class RunningWorker {
             : new OtlpSpans(
                 parts.collector(), self.name(), contexts, parts.webhooks().hasReceivers());
     JvmPlatform platform =
-        new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans);
+        new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans, parts.logClock());
     end = engine.end().thenRun(parts.markers()::discard);
     VisitWatch.start(parts.settings(), parts.markers(), engine::fail);
     Admin admin =

@@ -27,6 +27,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -88,6 +89,7 @@ public final class DevCommand implements Callable<Integer> {
               new RunningWorker.Parts(
                   settings,
                   log,
+                  () -> OptionalLong.of(System.currentTimeMillis()),
                   disk,
                   new MappedCrashMarkers(folder.resolve("visits")),
                   webhooks,

@@ -11,6 +11,7 @@ import baton.server.http.HttpServer;
 import baton.server.http.HttpSettings;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
+import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
 import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
@@ -86,8 +87,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--expect-workers",
       paramLabel = "N",
-      description =
-          "A cold start waits a little longer while there are fewer. Above 1, a lone worker doubts a clock that is far ahead of the log. Default: 1.")
+      description = "A cold start waits a little longer while there are fewer. Default: 1.")
   int expectedWorkers = 1;
 
   @Override
@@ -112,6 +112,7 @@ public final class WorkerCommand implements Callable<Integer> {
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       PeerIdentity identity = new PeerIdentity(address, Topic.await(kafka), tls);
+      LogClock logClock = LogClock.read(kafka);
       times.ended("waiting for the log");
       Thread.ofPlatform().name("connect").daemon().start(log::warmUp);
       HeapWarmer.start();
@@ -123,6 +124,7 @@ public final class WorkerCommand implements Callable<Integer> {
               new RunningWorker.Parts(
                   settings,
                   log,
+                  logClock::millis,
                   disk,
                   new MappedCrashMarkers(folder.resolve("visits")),
                   webhooks,

@@ -36,6 +36,11 @@ final class EventLoop {
     this.trace = trace;
   }
 
+  /** The true time of day. */
+  long wallMillis() {
+    return 1_700_000_000_000L + now() / MILLI;
+  }
+
   long now() {
     return nowMicros;
   }

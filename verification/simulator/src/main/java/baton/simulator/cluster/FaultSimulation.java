@@ -196,6 +196,7 @@ public final class FaultSimulation {
     cluster.machines.forEach(
         machine ->
             machine.wallSkewMillis += Math.max(0, oracle.timeMillis() - machine.wallMillis()));
+    cluster.log.wallSkewMillis += Math.max(0, oracle.timeMillis() - cluster.log.wallMillis());
     await(
         "woken every timer and answered every effect",
         oracle.reference()::awaitsNothing,

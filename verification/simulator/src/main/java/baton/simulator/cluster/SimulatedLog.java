@@ -48,12 +48,22 @@ final class SimulatedLog {
   /** Likewise between a sub-batch and its manifest. */
   Runnable inputObserver = () -> {};
 
+  /** That of the median of the log nodes' clocks. */
+  long wallSkewMillis;
+
+  /** False for a Kafka that does not let workers read its clocks. */
+  boolean hasClocks = true;
+
   SimulatedLog(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
   }
 
   void observeControl(ObjLongConsumer<byte[]> observer) {
     controlObserver = observer;
+  }
+
+  long wallMillis() {
+    return eventLoop.wallMillis() + wallSkewMillis;
   }
 
   long appendCount() {

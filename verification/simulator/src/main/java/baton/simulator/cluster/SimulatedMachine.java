@@ -103,6 +103,6 @@ final class SimulatedMachine {
   }
 
   long wallMillis() {
-    return 1_700_000_000_000L + cluster.eventLoop.now() / EventLoop.MILLI + wallSkewMillis;
+    return cluster.eventLoop.wallMillis() + wallSkewMillis;
   }
 }

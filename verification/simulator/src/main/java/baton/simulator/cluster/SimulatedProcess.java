@@ -24,6 +24,7 @@ import baton.steps.PendingEffect;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -181,6 +182,11 @@ final class SimulatedProcess implements Platform {
   @Override
   public long wallMillis() {
     return machine.wallMillis();
+  }
+
+  @Override
+  public OptionalLong logMillis() {
+    return cluster.log.hasClocks ? OptionalLong.of(cluster.log.wallMillis()) : OptionalLong.empty();
   }
 
   @Override

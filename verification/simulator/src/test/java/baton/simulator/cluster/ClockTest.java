@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.batch.Submission;
@@ -17,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockTest extends ClusterFixture {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -62,7 +63,8 @@ class ClockTest extends ClusterFixture {
   }
 
   @Test
-  void aWorkerThatStartsAloneWaitsForASecondClockBeforeALongStep() {
+  void withoutTheLogsClocksAWorkerThatStartsAloneWaitsForASecondClock() {
+    cluster.log.hasClocks = false;
     form(3);
     SimulatedMachine first = machineOf(2);
     clients.sendOver(40 * SECOND);
@@ -80,21 +82,53 @@ class ClockTest extends ClusterFixture {
     assertThat(oracle.timeMillis()).isCloseTo(first.wallMillis(), within(3_000L));
   }
 
-  /** In the README's known issues. All that it can see is as after an outage of that length. */
-  @Test
-  void knownIssueAWorkerThatStartsAloneBelievesAClockThatIsMinutesAhead() {
+  @ParameterizedTest
+  @ValueSource(longs = {5_000, HOUR_MILLIS / 12, 9_000 * HOUR_MILLIS})
+  void aWorkerThatStartsAloneDoesNotBelieveAClockThatIsAhead(long aheadMillis) {
     form(3);
     timeOfCall(0);
-    SimulatedMachine right = machineOf(0);
     SimulatedMachine wrong = machineOf(2);
     cluster.machines.forEach(SimulatedMachine::stop);
-    wrong.wallSkewMillis = HOUR_MILLIS / 12;
+    wrong.wallSkewMillis = aheadMillis;
 
     wrong.start();
-    long timeMillis = timeOfCall(1);
 
-    assertThatThrownBy(() -> assertThat(timeMillis).isLessThan(right.wallMillis() + 30_000))
-        .isInstanceOf(AssertionError.class);
+    assertThat(timeOfCall(1)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void norDoesTheOnlyWorkerOfANewCluster() {
+    form(1);
+    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+
+    assertThat(timeOfCall(0)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void aLoneWorkerHasTheTrueTimeAfterALongOutage() {
+    form(3);
+    timeOfCall(0);
+    SimulatedMachine first = machineOf(2);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    moveAllClocks(9_000 * HOUR_MILLIS);
+
+    first.start();
+
+    assertThat(timeOfCall(1)).isCloseTo(first.wallMillis(), within(1_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void wrongClocksOnTheLogNodesNeitherStopNorHastenALoneWorkersTime(long skewMillis) {
+    form(1);
+    timeOfCall(0);
+    cluster.log.wallSkewMillis = skewMillis;
+    restartAll();
+    timeOfCall(1);
+    long startedMillis = eventLoop.wallMillis();
+    eventLoop.runFor(60 * SECOND);
+
+    assertThat(timeOfCall(2)).isBetween(startedMillis + 45_000, eventLoop.wallMillis());
   }
 
   @Test
@@ -129,11 +163,11 @@ class ClockTest extends ClusterFixture {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 2);
     form(1);
     clients.sendOver(20 * SECOND);
-    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+    moveAllClocks(HOUR_MILLIS);
     eventLoop.runFor(4 * SECOND);
     long newest = checkpoints().getLast().number();
 
-    machineOf(0).wallSkewMillis = 0;
+    moveAllClocks(0);
     eventLoop.runFor(10 * SECOND);
 
     assertThat(checkpoints().getFirst().number()).isGreaterThan(newest);
@@ -143,10 +177,10 @@ class ClockTest extends ClusterFixture {
   void norDoesItIfLeadersChangeMoreOftenThanCheckpointsAreMade() {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 80);
     form(1);
-    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+    moveAllClocks(HOUR_MILLIS);
     timeOfCall(0);
     eventLoop.runFor(4 * SECOND);
-    machineOf(0).wallSkewMillis = 0;
+    moveAllClocks(0);
     long newest = checkpoints().getLast().number();
 
     for (int count = 1; count <= 35; count++) {
@@ -165,10 +199,10 @@ class ClockTest extends ClusterFixture {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 160);
     form(1);
     SimulatedMachine first = machineOf(0);
-    first.wallSkewMillis = HOUR_MILLIS;
+    moveAllClocks(HOUR_MILLIS);
     clients.sendOver(150 * SECOND);
     eventLoop.runFor(4 * SECOND);
-    first.wallSkewMillis = 0;
+    moveAllClocks(0);
     SimulatedMachine second = cluster.addMachine();
     second.start();
     eventLoop.runFor(10 * SECOND);
@@ -188,6 +222,11 @@ class ClockTest extends ClusterFixture {
 
     assertThat(machineOf(0)).isSameAs(first);
     assertThat(checkpoints()).startsWith(oldest);
+  }
+
+  private void moveAllClocks(long skewMillis) {
+    cluster.machines.forEach(machine -> machine.wallSkewMillis = skewMillis);
+    cluster.log.wallSkewMillis = skewMillis;
   }
 
   private List<Checkpoint> checkpoints() {

@@ -256,19 +256,21 @@ class WitnessTest {
     assertOnlyANoteIsAppendedOnceTheLogIsPutBack();
   }
 
-  /** In the README's known issues. All that it can see is as after a real loss of every disk. */
+  /**
+   * Not tolerated, by the guarantees. All that it can see is as after a real loss of every disk.
+   */
   @Test
-  void knownIssueAWorkerOnAnEmptyDiskServesALogThatWasPutBackIfNoWitnessHasCome() {
+  void aWorkerOnAnEmptyDiskServesALogThatWasPutBackIfNoWitnessHasCome() {
     putTheLogBack.run();
 
     cluster.addMachine().start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
-    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(serves).isTrue();
   }
 
-  /** In the README's known issues. Its disk is the same as if that request had never come. */
+  /** Not tolerated, by the guarantees. Its disk is the same as if that request had never come. */
   @Test
-  void knownIssueItMissesTheLossOfRequestsSinceItsLastSnapshot() {
+  void itMissesTheLossOfRequestsSinceItsLastSnapshot() {
     witness.start();
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
     Runnable loseTheRequest = cluster.log.copy();
@@ -281,7 +283,7 @@ class WitnessTest {
 
     witness.start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
-    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(serves).isTrue();
   }
 
   /** Nothing tells it whether the restore was meant for it. */

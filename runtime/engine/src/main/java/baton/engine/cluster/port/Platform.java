@@ -5,6 +5,7 @@ import baton.engine.run.RehearsalLane;
 import baton.engine.run.SpareThreads;
 import baton.steps.RequestLog;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The network, threads, clocks and randomness that the engine gets from its process. It is called
@@ -46,6 +47,12 @@ public interface Platform extends SpareThreads {
 
   /** For the time of a batch. It may jump either way. */
   long wallMillis();
+
+  /**
+   * The median of the log nodes' clocks, carried forward from their last readings. Empty if they
+   * have given none.
+   */
+  OptionalLong logMillis();
 
   /** For the seeds of batches, so clients must not be able to predict it. */
   long secretRandom();

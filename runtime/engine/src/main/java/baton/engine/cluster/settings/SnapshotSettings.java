@@ -21,7 +21,7 @@ import baton.steps.Range;
  *     make it keep more.
  * @param purgeSeconds how often stores are compacted and a base is written, so that old copies
  *     leave even a quiet cluster. Zero means {@code keepRepliesSeconds} but at least a minute, and
- *     never without that.
+ *     a day without that.
  */
 public record SnapshotSettings(
     @Agreed @Range(min = Settings.TICK_MILLIS) int snapshotMillis,

@@ -11,18 +11,13 @@ import java.util.OptionalLong;
  * ahead would wake every timer early, and then hold the time still. So the leader believes its own
  * clock only while that is near the median of itself and the workers that report to it.
  *
- * <p>A leader that hears no other clock goes on from the cluster's last known time, if its own is
- * far ahead of that. So this outlives generations.
+ * <p>A leader that hears no other worker takes the earlier of its own clock and the log nodes'. If
+ * theirs is behind or unknown, it goes on from the cluster's last known time. So this outlives
+ * generations.
  */
 public final class ClusterClock {
   /** Well above the delay of a report, so that clocks which are right are not corrected. */
   private static final long TOLERANCE_MILLIS = 1_000;
-
-  /** A leader's last word may have been read late, by a worker that was about to lose it. */
-  private static final long MAX_AHEAD_OF_LAST_LEADER_MILLIS = 10_000;
-
-  /** Nothing tells a longer outage from a wrong clock, except a second clock. */
-  private static final long MAX_AHEAD_OF_LOG_MILLIS = 600_000;
 
   private final WorkerClock clock;
   private final Telemetry telemetry;
@@ -30,10 +25,9 @@ public final class ClusterClock {
   // An offset is a time of day, less this worker's monotonic time.
   private final Map<Integer, Long> offsetsByWorker = new HashMap<>();
   private OptionalLong agreedOffset = OptionalLong.empty();
-  private long knownOffset;
+  private OptionalLong knownOffset = OptionalLong.empty();
   private long steadyOffset;
 
-  private long maxAheadOfKnownMillis = Long.MAX_VALUE;
   private boolean isAlone;
   private boolean hasWarned;
 
@@ -50,17 +44,14 @@ public final class ClusterClock {
 
   /**
    * @param loggedMillis the time of the last batch in the log, or zero if there is none
-   * @param expectsOthers false if this may be the cluster's only clock for good
    */
-  public void leadFrom(long loggedMillis, boolean expectsOthers) {
-    knownOffset = loggedMillis - clock.realMillis();
-    if (agreedOffset.isPresent()) {
-      knownOffset = Math.max(knownOffset, agreedOffset.getAsLong());
-      maxAheadOfKnownMillis = MAX_AHEAD_OF_LAST_LEADER_MILLIS;
-    } else {
-      maxAheadOfKnownMillis =
-          expectsOthers && loggedMillis > 0 ? MAX_AHEAD_OF_LOG_MILLIS : Long.MAX_VALUE;
-    }
+  public void leadFrom(long loggedMillis) {
+    knownOffset =
+        later(
+            agreedOffset,
+            loggedMillis > 0
+                ? OptionalLong.of(loggedMillis - clock.realMillis())
+                : OptionalLong.empty());
   }
 
   /** A worker has reported its own clock. */
@@ -80,7 +71,7 @@ public final class ClusterClock {
     long ownMillis = clock.wallMillis();
     long realMillis = clock.realMillis();
     if (offsetsByWorker.isEmpty()) {
-      return unconfirmed(ownMillis, realMillis + knownOffset);
+      return withoutOtherWorkers(ownMillis, realMillis);
     }
     long[] clocks = new long[offsetsByWorker.size() + 1];
     int count = 0;
@@ -108,18 +99,33 @@ public final class ClusterClock {
     return realMillis + steadyOffset;
   }
 
-  private long unconfirmed(long ownMillis, long knownMillis) {
-    if (ownMillis - knownMillis <= maxAheadOfKnownMillis) {
+  private long withoutOtherWorkers(long ownMillis, long realMillis) {
+    OptionalLong logMillis = clock.logMillis();
+    OptionalLong knownMillis =
+        knownOffset.isPresent()
+            ? OptionalLong.of(realMillis + knownOffset.getAsLong())
+            : OptionalLong.empty();
+    long confirmedMillis = later(logMillis, knownMillis).orElse(ownMillis);
+    if (ownMillis - confirmedMillis <= TOLERANCE_MILLIS) {
       return ownMillis;
     }
     if (isAlone && !hasWarned) {
       hasWarned = true;
       telemetry.notice(
           LifecycleEvent.DOUBTED_OWN_CLOCK,
-          "it is %d s ahead of the cluster's last known time, which goes on until a second worker joins."
-                  .formatted((ownMillis - knownMillis) / 1_000)
-              + " If the clock is right and none will, start this worker with --expect-workers 1");
+          "it is %d s ahead of %s, so this worker goes by that"
+              .formatted(
+                  (ownMillis - confirmedMillis) / 1_000,
+                  logMillis.equals(OptionalLong.of(confirmedMillis))
+                      ? "the log nodes' time"
+                      : "the cluster's last known time, and no log node's clock confirms it"));
     }
-    return knownMillis;
+    return confirmedMillis;
+  }
+
+  private static OptionalLong later(OptionalLong one, OptionalLong other) {
+    return one.isEmpty() || (other.isPresent() && other.getAsLong() > one.getAsLong())
+        ? other
+        : one;
   }
 }

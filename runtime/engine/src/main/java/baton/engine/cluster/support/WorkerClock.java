@@ -2,6 +2,7 @@ package baton.engine.cluster.support;
 
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.settings.Settings;
+import java.util.OptionalLong;
 
 /** One worker's own readings of time. */
 public final class WorkerClock {
@@ -40,6 +41,11 @@ public final class WorkerClock {
   /** The time of day, which may jump either way. */
   public long wallMillis() {
     return platform.wallMillis();
+  }
+
+  /** The time of day by the log nodes, if they have given it. */
+  public OptionalLong logMillis() {
+    return platform.logMillis();
   }
 
   public void tick() {

@@ -6,14 +6,18 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.OptionalLong;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
@@ -30,12 +34,17 @@ import org.slf4j.LoggerFactory;
  * <p>A caller that sends a {@link BatchRequest} as it connects gets records after the first status,
  * and with certificates both go only over TLS. A batch does not name its stream, so whoever could
  * change the request could have another stream's records put into a file.
+ *
+ * <p>A caller that sends {@code TIME_REQUEST} as it connects gets the node's time of day after the
+ * status.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
   private static final int TIMEOUT_MILLIS = 2_000;
   private static final int HANDSHAKE_MILLIS = 1_000;
   private static final int MAX_HANDSHAKES = 128;
+  private static final int TIME_REQUEST = 'T';
+  private static final int TIME_ATTEMPTS = 5;
 
   public interface Source {
     NodeStatus status() throws IOException;
@@ -89,6 +98,26 @@ public final class StatusServer {
     } catch (IOException unreachable) {
       return Optional.empty();
     }
+  }
+
+  /** Empty if the node is down or cannot be reached, or is no log node of Baton's. */
+  public static OptionalLong askForTime(Address address) {
+    for (int attempt = 0; attempt < TIME_ATTEMPTS; attempt++) {
+      try (Socket socket = new Socket()) {
+        socket.setTcpNoDelay(true);
+        socket.connect(address.resolve(), TIMEOUT_MILLIS);
+        socket.getOutputStream().write(TIME_REQUEST);
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        var _ = StatusCodec.read(in);
+        return OptionalLong.of(in.readLong());
+      } catch (SocketTimeoutException silent) {
+        break;
+      } catch (IOException failure) {
+        LOG.trace("No time given; the request may have come after the status was sent", failure);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Whether the node's host says that nothing listens there, as when the process has died. */
@@ -188,6 +217,8 @@ public final class StatusServer {
           BatchRequest request = BatchRequest.read(peer.getInputStream());
           BatchRequest.writeAnswer(batches.answer(request), peer.getOutputStream());
         }
+      } else if (first == TIME_REQUEST) {
+        new DataOutputStream(socket.getOutputStream()).writeLong(System.currentTimeMillis());
       } else if (first >= 0 && tls.isPresent()) {
         try (Socket peer = certify(socket, tls.get(), new byte[] {(byte) first})) {
           peer.getOutputStream().write(status);

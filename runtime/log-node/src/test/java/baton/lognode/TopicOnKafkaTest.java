@@ -1,0 +1,194 @@
+package baton.lognode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import baton.engine.cluster.port.Streams;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
+import baton.server.kafka.LogClock;
+import baton.server.kafka.Topic;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.server.policy.AlterConfigPolicy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The topic's creation, retention and clocks, on real brokers. */
+@Tag("processes")
+@Timeout(300)
+class TopicOnKafkaTest {
+  private static final List<Integer> WRITTEN = List.of(Streams.CONTROL, Streams.CODE);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  LogNodes nodes;
+  Admin admin;
+
+  /** As in a Kafka that is not Baton's. */
+  public static final class AnyChange implements AlterConfigPolicy {
+    @Override
+    public void validate(RequestMetadata request) {}
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @AfterEach
+  void stop() {
+    admin.close();
+    nodes.close();
+  }
+
+  @Test
+  void onBatonsOwnLogNodes() throws Exception {
+    start("");
+    aWorkerWaitsForTheTopicAndDoesNotCreateIt();
+
+    for (String change :
+        List.of("retention.ms=60000", "retention.bytes=1", "cleanup.policy=compact")) {
+      String[] parts = change.split("=", 2);
+      assertThatThrownBy(() -> nodes.configure("baton", parts[0], parts[1]))
+          .hasCauseInstanceOf(PolicyViolationException.class);
+    }
+    assertThat(LogClock.read(nodes.settings()).millis().orElseThrow())
+        .isCloseTo(System.currentTimeMillis(), within(5_000L));
+    assertThat(admin.listTopics().names().get()).containsExactly("baton");
+  }
+
+  @Test
+  void onAKafkaWithItsUsualDefaults() throws Exception {
+    start(
+        """
+        alter.config.policy.class.name=%s
+        log.message.timestamp.after.max.ms=3600000
+        log.retention.check.interval.ms=200
+        """
+            .formatted(AnyChange.class.getName()));
+    noRetentionTimeExpiresARecordOfThisReleaseOrTheLast();
+    aPurgeStillBeginsNewFiles();
+
+    // The status port of this address is closed, and the clients go to the real brokers.
+    Properties real = new Properties();
+    real.put("bootstrap.servers", nodes.settings().bootstrapServers());
+    var foreign = new KafkaSettings("127.0.0.1:" + LogNodes.freePorts(3), "new", real);
+    assertThat(LogClock.read(foreign).millis().orElseThrow())
+        .isCloseTo(System.currentTimeMillis(), within(5_000L));
+    assertThat(admin.listTopics().names().get()).contains("new-clock");
+  }
+
+  private void aWorkerWaitsForTheTopicAndDoesNotCreateIt() throws Exception {
+    FutureTask<String> waiting = new FutureTask<>(() -> Topic.await(nodes.settings()));
+    Thread.ofPlatform().daemon().start(waiting);
+    Thread.sleep(2_000);
+    assertThat(Topic.isMissing(nodes.settings())).isTrue();
+    assertThat(waiting).isNotDone();
+
+    Topic.prepare(nodes.settings());
+    assertThat(waiting.get()).isNotEmpty();
+  }
+
+  private void noRetentionTimeExpiresARecordOfThisReleaseOrTheLast() throws Exception {
+    writeAsTheLastReleaseDid("upgraded");
+    writeAsTheLastReleaseDid("control");
+    Topic.await(settings("upgraded"));
+    Topic.prepare(settings("new"));
+    for (String topic : List.of("upgraded", "new")) {
+      try (KafkaLog log = new KafkaLog(settings(topic))) {
+        Writers.patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
+        log.finishUpgrade();
+        Writers.patiently(() -> log.append(Streams.CODE, List.of(new byte[1])));
+      }
+      nodes.configure(topic, "retention.ms", "1");
+    }
+
+    nodes.configure("control", "retention.ms", "86400000");
+    for (int stream : WRITTEN) {
+      while (firstOffset("control", stream) == 0) {
+        Thread.sleep(100);
+      }
+    }
+    Thread.sleep(2_000); // Ten more of Kafka's checks.
+    for (int stream : WRITTEN) {
+      assertThat(firstOffset("upgraded", stream)).isZero();
+      assertThat(firstOffset("new", stream)).isZero();
+    }
+  }
+
+  private void aPurgeStillBeginsNewFiles() throws Exception {
+    try (KafkaLog log = new KafkaLog(settings("upgraded"))) {
+      for (int purge = 0; purge < 2; purge++) {
+        long offset = Writers.patiently(log::beginNewFiles)[Streams.CONTROL];
+        String segment = "log-%d/upgraded-%d/%020d.log";
+        assertThat(Stream.of(0, 1, 2))
+            .map(node -> folder.resolve(segment.formatted(node, Streams.CONTROL, offset)))
+            .anyMatch(Files::exists);
+      }
+    }
+  }
+
+  private void writeAsTheLastReleaseDid(String topic) throws Exception {
+    Map<String, String> config = new HashMap<>();
+    config.put("retention.ms", "-1");
+    config.put("segment.ms", "1000");
+    config.put("message.timestamp.type", "CreateTime");
+    admin
+        .createTopics(List.of(new NewTopic(topic, Streams.COUNT, (short) 3).configs(config)))
+        .all()
+        .get();
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(client(), bytes, bytes)) {
+      for (int stream : WRITTEN) {
+        producer.send(new ProducerRecord<>(topic, stream, 0L, null, new byte[1])).get();
+      }
+    }
+  }
+
+  private long firstOffset(String topic, int stream) throws Exception {
+    TopicPartition partition = new TopicPartition(topic, stream);
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.earliest()))
+        .partitionResult(partition)
+        .get()
+        .offset();
+  }
+
+  private void start(String kafkaSettings) throws Exception {
+    nodes = new LogNodes(folder);
+    admin = Admin.create(client());
+    Path file = Files.writeString(folder.resolve("kafka.properties"), kafkaSettings);
+    nodes.flags.addAll(List.of("--kafka-config", file.toString()));
+    nodes.startAll();
+  }
+
+  private Map<String, Object> client() {
+    return Map.of("bootstrap.servers", nodes.settings().bootstrapServers());
+  }
+
+  private KafkaSettings settings(String topic) {
+    return nodes.settings(topic, new Properties());
+  }
+}
