@@ -37,11 +37,11 @@ class Node:
     def secrets(self, **files: str) -> list[str]:
         return [f"--{flag.replace('_', '-')}={self.kit}/secrets/{file}" for flag, file in files.items() if self.kit]
 
-    def log_secrets(self) -> list[str]:
-        return self.secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem", kafka_config="worker.properties")
+    def peer_secrets(self, properties: str = "worker.properties") -> list[str]:
+        return self.secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem", kafka_config=properties)
 
     def found_cluster(self) -> None:
-        subprocess.run([BATON, "init", self.app, "--log", self.logs, *self.log_secrets()], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([BATON, "init", self.app, "--log", self.logs, *self.peer_secrets()], check=True, stdout=subprocess.DEVNULL)
 
     def command(self):
         common = ["--dir", self.data, *self.flags]
@@ -49,10 +49,10 @@ class Node:
         front = self.secrets(call_token_file="call.tokens", admin_token_file="admin.tokens", tls_cert="api.pem",
                              tls_key="api.key")
         if self.is_log:
-            return ["log", *(["--open"] if self.kit else []), *common, *member, *self.secrets(kafka_config="log.properties")]
+            return ["log", *common, *member, *self.peer_secrets("log.properties")]
         if not self.logs:
             return ["dev", self.app, *common, *front]
-        return ["worker", "--name", self.name, *common, *member, *front, *self.log_secrets()]
+        return ["worker", "--name", self.name, *common, *member, *front, *self.peer_secrets()]
 
     def start(self):
         if self.is_alive():

@@ -59,7 +59,7 @@ final class Admission {
   private volatile long writtenMillis;
   private volatile boolean isAboutToRun;
 
-  /** The latest from each node. It stays empty under {@code --trust-disk}. */
+  /** The latest from each node. It stays empty on a trusted disk. */
   private List<NodeStatus> nodes = List.of();
 
   private RaftPosition mark = RaftPosition.NONE;

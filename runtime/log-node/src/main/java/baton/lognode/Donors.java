@@ -33,7 +33,7 @@ record Donors(Peers peers, KafkaFolder folder) {
     List<Mender.Donor> donors = new ArrayList<>();
     for (int node : peers.settings().others()) {
       Replica copy = nodes.get(node).holdings().of(stream);
-      if (isAllowed() && (copy.endOffset() > 0 || nodes.get(node).holdings().isMending())) {
+      if (copy.endOffset() > 0 || nodes.get(node).holdings().isMending()) {
         donors.add(
             new Mender.Donor(
                 copy.firstOffset(),
@@ -46,16 +46,11 @@ record Donors(Peers peers, KafkaFolder folder) {
 
   byte[] answer(BatchRequest request) {
     try {
-      return isAllowed() ? folder.batchesFrom(request.stream(), request.offset()) : new byte[0];
+      return folder.batchesFrom(request.stream(), request.offset());
     } catch (IOException trimmedOrUnreadable) {
       LOG.warn("Cannot read what a peer asks for: {}", trimmedOrUnreadable.toString());
       return new byte[0];
     }
-  }
-
-  /** Records never take a way that is less guarded than Kafka's own. */
-  private boolean isAllowed() {
-    return peers.tls().isPresent() || !peers.settings().mayRestrictAccess();
   }
 
   private byte[] ask(int node, BatchRequest request) throws Unreachable {

@@ -65,11 +65,6 @@ public final class LogCommand implements Callable<Integer> {
               + " data, and run code on the workers.")
   boolean open;
 
-  @Option(
-      names = "--trust-disk",
-      description = "Start without hearing from every other node. On an old disk, this loses data.")
-  boolean trustDisk;
-
   @Override
   public Integer call() throws Exception {
     if (nodes.size() < 3 || Set.copyOf(nodes).size() < nodes.size()) {
@@ -80,7 +75,7 @@ public final class LogCommand implements Callable<Integer> {
     }
     Properties kafka = KafkaProperties.read(overrides, KafkaConfig.configDef());
     if (peerFiles != null) {
-      peerFiles.forLogNode().forEach(kafka::putIfAbsent);
+      peerFiles.forLogNode(kafka).forEach(kafka::putIfAbsent);
     }
     if (zone != null) {
       kafka.setProperty("broker.rack", zone);
@@ -89,9 +84,16 @@ public final class LogCommand implements Callable<Integer> {
         new LogNodeSettings(nodes, nodes.indexOf(address), folder.toAbsolutePath(), kafka);
     try {
       settings.openListener().ifPresent(this::requireConsent);
+      if (peerFiles == null && settings.mayRestrictAccess()) {
+        // Records never take a way that is less guarded than Kafka's own.
+        throw new UsageException(
+            "--kafka-config guards Kafka, so the log nodes could not give each other the records"
+                + " that mend a damaged file. Give every log node --peer-cert, --peer-key and"
+                + " --peer-ca, which guard that way too.");
+      }
       Flags.requireFreePorts(address, LogNodePorts.COUNT);
       Optional<PeerTls> tls = peerFiles == null ? Optional.empty() : Optional.of(peerFiles.load());
-      new LogNode(settings, tls).run(trustDisk);
+      new LogNode(settings, tls).run();
     } catch (KafkaException failure) {
       throw new UsageException(
           "Kafka cannot run in " + folder + ": " + failure.getMessage(), failure);

@@ -4,6 +4,7 @@ import baton.command.Protections;
 import baton.command.StartTimes;
 import baton.command.UsageException;
 import baton.lognode.folder.CommittedOffsets;
+import baton.lognode.folder.DiskTrust;
 import baton.lognode.folder.ForeignFolders;
 import baton.lognode.folder.IdentityCopy;
 import baton.lognode.folder.KafkaFolder;
@@ -23,6 +24,7 @@ import baton.server.kafka.status.StreamId;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,19 +73,18 @@ public final class LogNode {
     admission = new Admission(settings, folder, peers, pledges);
   }
 
-  /**
-   * Runs until the process is told to end.
-   *
-   * @param trustDisk skips the question to the other nodes, on the operator's word
-   */
-  public void run(boolean trustDisk) throws Exception {
+  /** Runs until the process is told to end. */
+  public void run() throws Exception {
     try (var _ = FolderLock.take(settings.folder())) {
       new DiskSpace(settings.folder()).watch();
       new Protections().with("--peer-cert", peers.tls().isPresent()).keepIn(settings.folder());
-      start(trustDisk).awaitShutdown();
+      start(new DiskTrust(settings.folder()).take(Instant.now())).awaitShutdown();
     }
   }
 
+  /**
+   * @param trustDisk skips the question to the other nodes, on the operator's word
+   */
   private RunningKafka start(boolean trustDisk) throws Exception {
     StartTimes times = new StartTimes();
     times.ended("launch");
@@ -208,10 +209,11 @@ public final class LogNode {
     files.damagedEssential().ifPresent(damaged::add);
     if (!damaged.isEmpty()) {
       throw new UsageException(
-          damaged.getFirst() + " is damaged; start this node without --trust-disk.");
+          damaged.getFirst()
+              + " is damaged, so this disk cannot be trusted; start this node again.");
     }
     if (folder.clusterId().isEmpty()) {
-      throw new UsageException("--trust-disk needs a folder that holds this node's data.");
+      throw new UsageException("A trusted folder must hold this node's data.");
     }
   }
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.ScopeType;
     version = Launcher.VERSION,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = LogCommand.class)
+    subcommands = {LogCommand.class, TrustDiskCommand.class})
 public final class LogNodeMain {
   private LogNodeMain() {}
 

@@ -15,7 +15,7 @@ final class LostMajority {
   static final int POLL_MILLIS = 2_000;
   static final String ADVICE =
       "Most log nodes have lost their disks. If those are gone for good, leave them running on"
-          + " their empty folders, and start the one that has its disk again with --trust-disk.";
+          + " their empty folders, and restart the one that has its disk after `baton trust-disk`.";
 
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLLS_BETWEEN_REMINDERS = 5;

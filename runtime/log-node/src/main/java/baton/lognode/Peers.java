@@ -85,7 +85,7 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   private void remindOf(int node) {
     LOG.warn(
         "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
-            + " it, on an empty folder if need be, or restart this one with --trust-disk.",
+            + " it, on an empty folder if need be, or restart this one after `baton trust-disk`.",
         settings.nodes().get(node));
   }
 }

@@ -238,7 +238,7 @@ final class Pledges {
       LOG.warn(
           "Waiting for the log node at {}, which may vouch for this one, before working with log"
               + " node {}. Start it, on an empty folder if need be. If it has stopped for good and"
-              + " this disk is current, you can restart this node with --trust-disk instead.",
+              + " this disk is current, you can restart this node after `baton trust-disk` instead.",
           peers.settings().nodes().get(pledge.besides(peer)),
           peer);
     }

@@ -22,8 +22,9 @@ import scala.Option;
 
 /**
  * Kafka's followers, but before one drops records that it knows to be committed, it keeps a copy of
- * them for the operator. That takes a leader which lacks them, as after {@code --trust-disk} on an
- * old disk, or an unclean election by hand. They also copy no gap, and use {@link FetchBackoffs}.
+ * them for the operator. That takes a leader which lacks them, as after {@code baton trust-disk} on
+ * an old disk, or an unclean election by hand. They also copy no gap, and use {@link
+ * FetchBackoffs}.
  */
 final class TruncationGuard extends ReplicaFetcherManager {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationGuard.class);

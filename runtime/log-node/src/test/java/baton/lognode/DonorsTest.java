@@ -1,7 +1,6 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Mender;
@@ -79,32 +78,6 @@ class DonorsTest {
     assertThat(firstBatches(donor)).isEqualTo(batch);
     assertThat(giver.answer(new BatchRequest(STREAM, 1))).isEmpty();
     assertThat(giver.answer(new BatchRequest(new StreamId("other", 3), 0))).isEmpty();
-  }
-
-  @Test
-  void recordsDoNotBypassAPasswordThatKafkaAsksFor() throws Exception {
-    Properties sasl = new Properties();
-    sasl.setProperty("listener.security.protocol.map", "BROKER:SASL_SSL,CONTROLLER:SSL");
-    assertThat(donors(1, sasl).answer(new BatchRequest(STREAM, 0))).isEmpty();
-    assertThat(donors(0, sasl).of(STREAM, List.of(STATUS, STATUS))).isEmpty();
-  }
-
-  /** In the README's known issues. The nodes have no way to tell each other from strangers. */
-  @Test
-  void knownIssueNothingIsMendedWithListenersOfTheOperatorsOwnAndNoPeerCertificate()
-      throws Exception {
-    Properties sasl = new Properties();
-    sasl.setProperty("listener.security.protocol.map", "BROKER:SASL_SSL,CONTROLLER:SSL");
-    List<Mender.Donor> donors = donors(0, sasl).of(STREAM, List.of(STATUS, STATUS));
-    assertThatThrownBy(() -> assertThat(donors).isNotEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void recordsDoNotBypassAListOfTheHostsThatKafkaAdmits() throws Exception {
-    Properties hosts = new Properties();
-    hosts.setProperty("max.connections.per.ip", "0");
-    hosts.setProperty("max.connections.per.ip.overrides", "127.0.0.2:100");
-    assertThat(donors(1, hosts).answer(new BatchRequest(STREAM, 0))).isEmpty();
   }
 
   private static byte[] firstBatches(Mender.Donor donor) throws IOException {

@@ -94,9 +94,9 @@ class IdentityCheckTest {
     assertNoneStarts(earlier, node(ClusterIds.draw(1_001), "topic", 2, 1_500, false));
   }
 
-  /** In the README's known issues. The clocks were set back between the two logs. */
+  /** Not tolerated, by the guarantees. The clocks were set back between the two logs. */
   @Test
-  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
+  void twoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
     NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
     NodeStatus latest = node(ClusterIds.draw(500), "topic", 2, 600, false);
     assertThatThrownBy(() -> assertNoneStarts(earlier, latest)).isInstanceOf(AssertionError.class);

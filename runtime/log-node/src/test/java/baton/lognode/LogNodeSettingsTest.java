@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.server.net.Address;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogNodeSettingsTest {
   @ParameterizedTest
@@ -65,6 +71,43 @@ class LogNodeSettingsTest {
 
     assertThat(new LogConfig(kafka.extractLogConfigMap()).compactionLagMs)
         .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aTopicThatLosesItsOwnRetentionTimeStillKeepsEveryRecord() throws IOException {
+    KafkaConfig kafka =
+        KafkaConfig.fromProps(settings("127.0.0.1", "log.retention.hours=1").forKafka(), false);
+
+    assertThat(new LogConfig(kafka.extractLogConfigMap()).retentionMs).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "listener.security.protocol.map=BROKER:SASL_SSL,CONTROLLER:SSL",
+        "max.connections.per.ip=0\nmax.connections.per.ip.overrides=127.0.0.2:100"
+      })
+  @Timeout(60)
+  void aNodeThatCouldMendNothingDoesNotStart(String lines, @TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("kafka.properties"), lines);
+    int port = LogNodes.freePorts(9);
+    String log = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3, port + 6);
+    StringWriter errors = new StringWriter();
+
+    int status =
+        LogNodeMain.commandLine()
+            .setErr(new PrintWriter(errors))
+            .execute(
+                "log",
+                "--address=127.0.0.1:" + port,
+                "--log=" + log,
+                "--dir=" + folder.resolve("data"),
+                "--kafka-config=" + file);
+
+    assertThat(status).isNotZero();
+    assertThat(errors.toString()).contains("mend a damaged file", "--peer-cert");
+    assertThat(folder.resolve("data")).doesNotExist();
   }
 
   private static LogNodeSettings settings(String host, String lines) throws IOException {

@@ -187,6 +187,10 @@ final class LogNodes implements AutoCloseable {
     shell("cd '%s' && rm -r baton-[0-9]* && mv '%<s.old'/baton-[0-9]* .", data(node));
   }
 
+  void trustDisk(int node) {
+    assertThat(LogNodeMain.commandLine().execute("trust-disk", "--dir", data(node))).isZero();
+  }
+
   void wipeDisk(int node) throws Exception {
     shell("rm -r '%s'", data(node));
   }
@@ -270,7 +274,7 @@ final class LogNodes implements AutoCloseable {
     return bytes;
   }
 
-  /** Has the first stream begin a second file, with a record whose date is a day later. */
+  /** Has the first stream begin a second file, with a record whose date is later. */
   void rollSegments() throws Exception {
     Map<String, Object> client = Map.of("bootstrap.servers", settings().bootstrapServers());
     var bytes = new ByteArraySerializer();
@@ -278,7 +282,7 @@ final class LogNodes implements AutoCloseable {
       for (int count = 0; count < 2; count++) { // Enough for an entry in the first file's index.
         producer.send(new ProducerRecord<>("baton", 0, 0L, null, new byte[8_000])).get();
       }
-      producer.send(new ProducerRecord<>("baton", 0, 86_400_000L, null, new byte[8])).get();
+      producer.send(new ProducerRecord<>("baton", 0, Long.MAX_VALUE / 2, null, new byte[8])).get();
     }
   }
 

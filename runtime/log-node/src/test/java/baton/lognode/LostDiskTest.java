@@ -135,7 +135,7 @@ class LostDiskTest {
     nodes.start(1, 2);
     nodes.status(1);
     nodes.status(2);
-    nodes.flags.add("--trust-disk");
+    nodes.trustDisk(0);
     nodes.start(0);
     nodes.awaitServing(0, 1, 2);
     writers.resume();
@@ -155,10 +155,10 @@ class LostDiskTest {
     nodes.wipeDisk(2);
     writers.resume();
     nodes.start(1, 2);
-    nodes.awaitOutput("start the one that has its disk again with --trust-disk");
+    nodes.awaitOutput("restart the one that has its disk after `baton trust-disk`");
 
     nodes.kill(0);
-    nodes.flags.add("--trust-disk");
+    nodes.trustDisk(0);
     nodes.start(0);
     nodes.awaitServing(0, 1, 2);
     nodes.awaitInSync(0, 1, 2);
@@ -185,7 +185,7 @@ class LostDiskTest {
     nodes.start(1, 2);
     nodes.status(1);
     assertThat(nodes.status(2).election().epoch()).isEqualTo(epoch);
-    nodes.flags.add("--trust-disk");
+    nodes.trustDisk(0);
     nodes.start(0);
     nodes.awaitServing(0, 1, 2);
     writers.resume();
@@ -331,7 +331,8 @@ class LostDiskTest {
     byte[] records = Files.readAllBytes(segments(2).getFirst().file());
     nodes.restoreStreams(0);
     nodes.restoreStreams(1);
-    nodes.flags.add("--trust-disk");
+    nodes.trustDisk(0);
+    nodes.trustDisk(1);
     nodes.start(0, 1);
     nodes.awaitServing(0, 1);
     nodes.awaitInSync(0, 1);

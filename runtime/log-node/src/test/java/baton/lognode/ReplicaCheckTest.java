@@ -78,12 +78,12 @@ class ReplicaCheckTest {
   }
 
   /**
-   * In the README's known issues. The first two nodes acknowledged up to 90, and the second is back
-   * on a disk from just before. The damage is in record 60, which no disk has any more. A leader
-   * that died under load looks the same.
+   * Not tolerated, by the guarantees. The first two nodes acknowledged up to 90, and the second is
+   * back on a disk from just before. The damage is in record 60, which no disk has any more. A
+   * leader that died under load looks the same.
    */
   @Test
-  void knownIssueAnOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
+  void anOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
     Replica cut = whole(3, 60).with(new Cut(60, 3, 90));
     List<Integer> leaders = check(cut, whole(3, 60), whole(3, 60)).longest(STREAM);
     assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);

@@ -66,6 +66,10 @@ class SecureLogTest {
     Path brokerSettings = Files.writeString(folder.resolve("broker.properties"), brokerSettings());
     try (LogNodes nodes = new LogNodes(folder)) {
       nodes.flags.addAll(List.of("--kafka-config", brokerSettings.toString()));
+      nodes.start(0);
+      assertThat(nodes.awaitExit(0)).as("it could mend no file").isNotZero();
+      assertThat(nodes.output()).contains("Give every log node --peer-cert");
+      nodes.flags.addAll(peerFlags());
       nodes.startAll();
       try (Writers writers = new Writers(nodes.settings("baton", client("password=" + SECRET)))) {
         writers.assertNothingLost();

@@ -68,6 +68,7 @@ public final class Main {
       """
 
       To run one node of the replicated log, in the foreground: log
+      To let one start once without hearing the others: trust-disk
 
       In a clone of the repository there are more.
       To see it work:  demo

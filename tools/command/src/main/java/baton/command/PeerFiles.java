@@ -39,8 +39,16 @@ public final class PeerFiles {
     return kafka;
   }
 
-  public Properties forLogNode() throws IOException {
+  /** Kafka takes one key and one set of authorities, so the operator's replace these whole. */
+  public Properties forLogNode(Properties operators) throws IOException {
     Properties kafka = credentials();
+    if (operators.containsKey("ssl.keystore.location")) {
+      kafka.keySet().removeIf(name -> name.toString().startsWith("ssl.keystore."));
+    }
+    if (operators.containsKey("ssl.truststore.location")) {
+      kafka.keySet().removeIf(name -> name.toString().startsWith("ssl.truststore."));
+      kafka.remove("ssl.endpoint.identification.algorithm");
+    }
     kafka.put("listener.security.protocol.map", "BROKER:SSL,CONTROLLER:SSL");
     kafka.put("ssl.client.auth", "required");
     return kafka;

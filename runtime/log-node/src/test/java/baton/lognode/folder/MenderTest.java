@@ -166,10 +166,11 @@ class MenderTest {
   }
 
   /**
-   * In the README's known issues. Beside an old disk and a laggard, the log goes on without them.
+   * Not tolerated, by the guarantees. Beside an old disk and a laggard, the log goes on without
+   * them.
    */
   @Test
-  void knownIssueRecordsBehindAGapAreGivenUpIfNothingSaysInWhichEpochItWas() throws Exception {
+  void recordsBehindAGapAreGivenUpIfNothingSaysInWhichEpochItWas() throws Exception {
     Files.delete(LeaderEpochs.fileOf(replica));
     Files.write(file(0), Arrays.copyOf(batches(4, 0, 4), 100));
     Replica repaired = repair(donor(4, 4));
