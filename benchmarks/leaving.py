@@ -83,14 +83,14 @@ COPY = r"COPY incoming FROM STDIN (FORMAT csv, QUOTE e'\x01', DELIMITER e'\x02')
 SCHEMA = '''
 DROP SCHEMA IF EXISTS baton CASCADE; CREATE SCHEMA baton;
 CREATE TABLE baton.entities (name text PRIMARY KEY, fields jsonb NOT NULL);
-CREATE TABLE baton.mark AS SELECT -1::bigint AS through;
+CREATE TABLE baton.mark AS SELECT -1::bigint AS through, '-1'::text AS token;
 CREATE TEMPORARY TABLE incoming (line jsonb) ON COMMIT DELETE ROWS;
 '''
 APPLY = '''\\.
 DELETE FROM baton.entities WHERE name IN (SELECT line->>'entity' FROM incoming WHERE line->'fields' = 'null');
 INSERT INTO baton.entities SELECT line->>'entity', line->'fields' FROM incoming WHERE line->'fields' <> 'null'
   ON CONFLICT (name) DO UPDATE SET fields = excluded.fields;
-UPDATE baton.mark SET through = {};
+UPDATE baton.mark SET token = '{0}', through = substring('{0}' FROM '^-?[0-9]+')::bigint;
 COMMIT;
 BEGIN;
 ''' + COPY
@@ -113,7 +113,7 @@ def load_and_follow(export, mark, feed):
         psql.stdin.write(APPLY.format(mark))
         for line in feed.stdout:
             if line.startswith('{"kind":"mark"'):
-                psql.stdin.write(APPLY.format(json.loads(line)['through']))
+                psql.stdin.write(APPLY.format(json.loads(line)['mark']))
                 psql.stdin.flush()
             else:
                 psql.stdin.write(line)

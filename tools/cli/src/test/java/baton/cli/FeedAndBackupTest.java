@@ -9,6 +9,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.server.archive.LogReader;
+import baton.server.archive.Mark;
 import baton.server.feed.Feed;
 import baton.server.feed.LargeValues;
 import baton.server.filelog.FileLog;
@@ -38,7 +39,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +69,7 @@ class FeedAndBackupTest {
   private final String url = "http://127.0.0.1:" + port;
   private final HttpClient http = HttpClient.newHttpClient();
   private final List<Add> adds = new ArrayList<>();
+  private Path served;
   private Process dev;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -81,8 +82,7 @@ class FeedAndBackupTest {
     addUntilBases(2);
     add(List.of("long"), 5_000); // An inspection would cut this short.
 
-    long mark =
-        Long.parseLong(run("export", "--log", data, "-o", folder.resolve("export")).strip());
+    String mark = run("export", "--log", data, "-o", folder.resolve("export")).strip();
     Map<String, List<Integer>> state = new HashMap<>();
     apply(Files.readString(folder.resolve("export/Tally.jsonl")), state);
     assertThat(state).isEqualTo(serialState(Long.MAX_VALUE));
@@ -119,7 +119,9 @@ class FeedAndBackupTest {
       }
     }
     assertThat(replies).containsExactlyInAnyOrderElementsOf(adds.stream().map(Add::reply).toList());
-    assertThat(get("/v1/admin/feed?after=" + (lastPosition() + 1_000)).statusCode()).isEqualTo(409);
+    Mark beyond = new Mark(lastPosition() + 1_000, markAt(lastPosition()).history());
+    assertThat(get("/v1/admin/feed?after=" + beyond).statusCode()).isEqualTo(409);
+    assertThat(get("/v1/admin/feed?after=" + lastPosition()).statusCode()).isEqualTo(400);
     assertThat(get("/v1/admin/feed?shard=3/3").statusCode()).isEqualTo(400);
 
     showsAWakeAndTheDeletionThatItMakes(data);
@@ -331,12 +333,7 @@ class FeedAndBackupTest {
         };
     try (FileLogView log = new FileLogView(data.resolve("log"))) {
       LogReader reader = new LogReader(log, Duration.ofSeconds(30));
-      Feed.open(
-              reader,
-              reader.head(),
-              OptionalLong.empty(),
-              Set.of(Feed.Kind.REPLY),
-              Feed.shard(0, 1))
+      Feed.open(reader, reader.head(), -1, Set.of(Feed.Kind.REPLY), Feed.shard(0, 1))
           .writeTo(output, new LargeValues(Runtime.getRuntime().maxMemory()));
     }
     return lines.toString();
@@ -459,7 +456,9 @@ class FeedAndBackupTest {
 
     run("purge", "--url", url);
     assertThat(filesWith(email, data)).isZero();
-    assertThat(get("/v1/admin/feed?after=" + lastPosition()).statusCode()).isEqualTo(410);
+    assertThat(get("/v1/admin/feed?after=" + markAt(lastPosition())).statusCode()).isEqualTo(410);
+    assertThat(get("/v1/admin/feed").statusCode()).isEqualTo(410);
+    assertThat(Commands.run("feed", "--url", url).errors()).contains("start again from an export");
 
     kill();
     start(data, "one", 600);
@@ -515,7 +514,7 @@ class FeedAndBackupTest {
         .singleElement()
         .asString()
         .contains("Hold/kept", "$wakeAt");
-    String lines = feed("--after", hurried, "--until", mark, "--only", "wake,change");
+    String lines = feed("--after", markAt(hurried), "--until", mark, "--only", "wake,change");
     assertThat(lines)
         .containsPattern(
             "\"wake\",\"entity\":\"Hold/gone\",\"id\":\"§(\\d+)\",\"status\":\"committed\",\"position\":\\1,")
@@ -531,14 +530,14 @@ class FeedAndBackupTest {
             .at("/0/position")
             .asLong();
     String effect =
-        parse(feed("--after", paid - 1, "--until", paid, "--only", "change"))
+        parse(feed("--after", markAt(paid - 1), "--until", paid, "--only", "change"))
             .getFirst()
             .at("/fields/$effects/0/id")
             .asText();
     run("answer", "Hold/kept", effect, "\"thanks\"", "--url", url);
 
     JsonNode line =
-        parse(feed("--after", paid, "--until", echoPosition(), "--only", "answer")).stream()
+        parse(feed("--after", markAt(paid), "--until", echoPosition(), "--only", "answer")).stream()
             .filter(each -> each.has("answer"))
             .findAny()
             .orElseThrow();
@@ -566,7 +565,7 @@ class FeedAndBackupTest {
                   && get("/metrics").body().contains("baton_feed_blocked_readers 1.0"));
       long before = lastPosition();
       add(List.of("beside"), 1);
-      assertThat(feed("--after", before, "--until", lastPosition(), "--only", "change"))
+      assertThat(feed("--after", markAt(before), "--until", lastPosition(), "--only", "change"))
           .contains("Tally/beside");
     }
     Await.until(() -> get("/metrics").body().contains("baton_feed_readers 0.0"));
@@ -712,6 +711,10 @@ class FeedAndBackupTest {
         HttpResponse.BodyHandlers.ofString());
   }
 
+  private Mark markAt(long position) throws IOException {
+    return Marks.at(position, served);
+  }
+
   private String feed(Object... flags) {
     return run(Stream.concat(Stream.of("feed", "--url", url), Stream.of(flags)).toArray());
   }
@@ -730,6 +733,7 @@ class FeedAndBackupTest {
   }
 
   private void start(Path data, String version, int keepSeconds, String... more) throws Exception {
+    served = data;
     Path output = Files.createTempFile(folder, "output", null);
     List<Object> arguments =
         new ArrayList<>(

@@ -22,7 +22,7 @@ class LostOutputTest {
       textBlock =
           """
           list | Tally     | {"keys":["a"],"cursor":null}
-          feed | --until=1 | {"kind":"mark","through":1}
+          feed | --until=1 | {"kind":"mark","through":1,"mark":"1-0123456789abcdef"}
           """)
   void aCommandWhoseOutputIsLostFails(String command, String argument, String answer)
       throws IOException {

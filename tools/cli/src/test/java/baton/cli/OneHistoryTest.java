@@ -3,6 +3,7 @@ package baton.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.server.archive.Mark;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -114,7 +115,7 @@ class OneHistoryTest {
         "--url",
         "http://127.0.0.1:" + port,
         "--after",
-        "" + (abandoned - 1),
+        "" + Marks.at(abandoned - 1, data),
         "--until",
         "" + (abandoned + 5)
       };
@@ -204,17 +205,12 @@ class OneHistoryTest {
       for (int i = 0; i < 2 || last <= mark; i++) {
         last = addAndAwaitSnapshot(dev, "restored");
       }
-      String feed =
-          "feed --url http://127.0.0.1:%d --after %d --until %d".formatted(port, mark, last);
-      assertThat(run(feed + clusterFlagOf(data)).errors()).contains("before a restore");
-      String own =
-          "feed --url http://127.0.0.1:%d --after %d --until %d".formatted(port, last - 1, last);
-      assertThat(run(own + clusterFlagOf(restored)).status()).isZero();
-      assertThat(run(own + clusterFlagOf(data)).errors()).contains("before a restore");
-
-      Commands.Outcome bare = run(feed);
-      assertThat(bare.status()).isOne();
-      assertThat(bare.errors()).contains("before a restore");
+      String feed = "feed --url http://127.0.0.1:%d --until %d --after ".formatted(port, last);
+      assertThat(run(feed + exportedMarkOf(data)).errors()).contains("before a restore");
+      assertThat(run(feed + Marks.at(last - 1, restored)).status()).isZero();
+      Mark borrowed = new Mark(last - 1, Marks.at(mark, data).history());
+      assertThat(run(feed + borrowed).errors()).contains("before a restore");
+      assertThat(run(feed + mark).errors()).contains("not a whole mark");
     }
   }
 
@@ -235,8 +231,8 @@ class OneHistoryTest {
       try (DevProcess dev = new DevProcess(port, application, each, OFTEN)) {
         long last = addAndAwaitSnapshot(dev, "last");
         String feed = "feed --url http://127.0.0.1:" + port + " --until " + last + " --after ";
-        assertThat(outputOf(feed + end)).contains("Tally/after", "Tally/last");
-        assertThat(run(feed + (end + 1)).errors()).contains("before a restore");
+        assertThat(outputOf(feed + Marks.at(end, each))).contains("Tally/after", "Tally/last");
+        assertThat(run(feed + Marks.at(end + 1, data)).errors()).contains("before a restore");
       }
     }
   }
@@ -246,13 +242,12 @@ class OneHistoryTest {
     int port = FreePorts.run(1);
     String url = " --url http://127.0.0.1:" + port;
     long mark;
-    String name;
+    String token;
     String cursor;
     try (DevProcess dev = new DevProcess(port, application, data, OFTEN)) {
       mark = addAndAwaitSnapshot(dev, "abandoned");
-      name =
-          outputOf("feed --cluster any --until " + mark + url)
-              .replaceFirst("(?s).*\"cluster\":\"(\\w+).*", "$1");
+      token =
+          outputOf("feed --until " + mark + url).replaceFirst("(?s).*\"mark\":\"([^\"]+).*", "$1");
       cursor = dev.get("/v1/admin/entities/Tally?limit=1").path("cursor").asText();
       assertThat(backUp(data).status()).isZero();
     }
@@ -261,26 +256,19 @@ class OneHistoryTest {
       for (long last = 0; last <= mark + 1; ) {
         last = addAndAwaitSnapshot(dev, "other");
       }
-      String feed = "feed --after %d --until %d --cluster %s".formatted(mark, mark + 1, name);
-      assertThat(run(feed + url).errors()).contains("put back");
+      String feed = "feed --until " + (mark + 1) + url + " --after ";
+      assertThat(run(feed + token).errors()).contains("put back");
       assertThat(dev.get("/v1/admin/entities/Tally?cursor=" + cursor).toString())
           .contains("put back");
-      knownIssueABareMarkIsTakenAfterALogWasPutBack(
-          run(feed.replace(" --cluster " + name, "") + url));
+      assertThat(run(feed + mark).errors()).contains("not a whole mark");
       assertThat(run("purge" + url).status()).isZero();
     }
     assertThat(backUp(copy).errors()).contains("use a new folder");
   }
 
-  /** In the README's known issues. The same request is right for a follower of the new history. */
-  private static void knownIssueABareMarkIsTakenAfterALogWasPutBack(Commands.Outcome feed) {
-    assertThatThrownBy(() -> assertThat(feed.status()).isOne()).isInstanceOf(AssertionError.class);
-  }
-
-  private String clusterFlagOf(Path log) throws IOException {
+  private String exportedMarkOf(Path log) throws IOException {
     Path export = Files.createTempDirectory(folder, "export");
-    Commands.Outcome outcome = Commands.run("export", "--log", log, "-o", export);
-    return outcome.errors().replaceFirst("(?s).*( --cluster \\w+).*", "$1");
+    return outputOf("export --log " + log + " -o " + export).strip();
   }
 
   private static Commands.Outcome run(String line) {

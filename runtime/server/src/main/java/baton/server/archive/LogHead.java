@@ -35,24 +35,19 @@ public record LogHead(
         || manifests.getFirst().batch().firstPosition() >= snapshot.position();
   }
 
-  /** Names the history up to that position, which the log must have reached. */
-  public String nameThrough(long position) {
-    return timeline
-        .epochBefore(position + 1)
-        .map(
-            epoch ->
-                "%s_%s_%d".formatted(hashOf(snapshot.clusterId()), hashOf(epoch.id()), position))
-        .orElse(hashOf(snapshot.clusterId()));
+  /** The mark of that position, which the log must have reached. */
+  public Mark markAt(long position) {
+    if (position < 0) {
+      return Mark.BEGINNING;
+    }
+    String epoch =
+        timeline.epochBefore(position + 1).map(last -> "_" + hashOf(last.id())).orElse("");
+    return new Mark(position, hashOf(snapshot.clusterId()) + epoch);
   }
 
-  /** Whether the log goes on from the history that {@link #nameThrough} gave that name. */
-  public boolean continues(String name) {
-    if (!name.matches(hashOf(snapshot.clusterId()) + "_\\p{XDigit}+_\\d{1,18}")) {
-      return name.equals(hashOf(snapshot.clusterId()));
-    }
-    long position = Long.parseLong(name.substring(name.lastIndexOf('_') + 1));
-    return position < endPosition()
-        && (timeline.hasForgotten(position + 1) || name.equals(nameThrough(position)));
+  /** Whether the log is known to go on from that mark. Its epoch must not have been forgotten. */
+  public boolean continues(Mark mark) {
+    return mark.position() < endPosition() && mark.equals(markAt(mark.position()));
   }
 
   /** The IDs of clusters and epochs are secrets. */

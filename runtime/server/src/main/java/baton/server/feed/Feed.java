@@ -17,8 +17,6 @@ import baton.steps.calls.JsonWriter;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -48,48 +46,35 @@ public final class Feed {
   private final Set<Kind> kinds;
   private final BitSet partitions;
   private final long after;
-  private final boolean beginsWithMark;
   private JsonWriter out = new JsonWriter();
-  private boolean namesMarks;
   private volatile Snapshot reached;
 
-  private Feed(
-      LogReader log,
-      Set<Kind> kinds,
-      BitSet partitions,
-      Snapshot start,
-      long after,
-      boolean beginsWithMark) {
+  private Feed(LogReader log, Set<Kind> kinds, BitSet partitions, Snapshot start, long after) {
     this.log = log;
     this.kinds = kinds;
     this.partitions = partitions;
     this.after = after;
-    this.beginsWithMark = beginsWithMark;
     reached = start;
   }
 
   /**
-   * Starts after that position, or else at the oldest mark that the log keeps. Throws {@link
-   * LogTrimmed}.
+   * Starts after that position. Throws {@link LogTrimmed} unless the log has all that follows it.
    *
    * @param after at most the head's last position
    */
   public static Feed open(
-      LogReader log, LogHead head, OptionalLong after, Set<Kind> kinds, BitSet partitions) {
+      LogReader log, LogHead head, long after, Set<Kind> kinds, BitSet partitions) {
     RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
     long oldest = head.snapshot().oldestKeptNumber();
-    if (after.isEmpty()) {
-      return new Feed(log, kinds, partitions, snapshots.get(oldest), -1, oldest > 0);
-    }
     Snapshot start =
         snapshots
-            .lastBefore(after.getAsLong() + 1)
+            .lastBefore(after + 1)
             .orElseThrow(
                 () ->
                     new LogTrimmed(
                         "the feed now begins after position "
                             + (snapshots.get(oldest).position() - 1)));
-    return new Feed(log, kinds, partitions, start, after.getAsLong(), false);
+    return new Feed(log, kinds, partitions, start, after);
   }
 
   /** The partitions of one of several readers, which between them get each line once. */
@@ -97,11 +82,6 @@ public final class Feed {
     BitSet partitions = new BitSet();
     partitions.set(index * Partitions.COUNT / count, (index + 1) * Partitions.COUNT / count);
     return partitions;
-  }
-
-  /** Has each mark name its history. */
-  public void nameMarks() {
-    namesMarks = true;
   }
 
   /** The last mark that it has written. Any thread may ask. */
@@ -114,12 +94,7 @@ public final class Feed {
    * behind.
    */
   public void writeTo(Output output, LargeValues large) throws IOException {
-    LogHead head = log.head();
-    if (beginsWithMark) {
-      writeMark(head, through());
-      flush(output);
-    }
-    for (; output.isOpen(); head = log.poll()) {
+    for (LogHead head = log.head(); output.isOpen(); head = log.poll()) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
       requireReachedIn(head, snapshots);
       while (head.isSnapshotChecked() && reached.number() < head.snapshot().number()) {
@@ -157,15 +132,10 @@ public final class Feed {
     }
     Snapshot next = snapshots.get(delta.number());
     if (next.position() > reached.position()) {
-      writeMark(head, next.position() - 1);
+      FeedLines.mark(head.markAt(next.position() - 1), out);
     }
     flush(output);
     reached = next;
-  }
-
-  private void writeMark(LogHead head, long through) {
-    FeedLines.mark(
-        through, namesMarks ? Optional.of(head.nameThrough(through)) : Optional.empty(), out);
   }
 
   /** The turn is held for the whole of a large part, and otherwise for each large entity. */

@@ -3,6 +3,7 @@ package baton.server.feed;
 import baton.abi.EntityType;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.state.StateKey;
+import baton.server.archive.Mark;
 import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
@@ -11,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /** Writes the lines of the feed and of an export, each one JSON object. */
 final class FeedLines {
@@ -23,10 +23,9 @@ final class FeedLines {
     program.entityTypes().forEach(type -> types.put(type.name(), type));
   }
 
-  static void mark(long through, Optional<String> cluster, JsonWriter out) {
-    out.ascii("{\"kind\":\"mark\",\"through\":").number(through);
-    cluster.ifPresent(name -> out.ascii(",\"cluster\":").string(name));
-    out.ascii("}\n");
+  static void mark(Mark mark, JsonWriter out) {
+    out.ascii("{\"kind\":\"mark\",\"through\":").number(mark.position());
+    out.ascii(",\"mark\":").string(mark.toString()).ascii("}\n");
   }
 
   static void reply(String id, SubmissionReply reply, JsonWriter out) {

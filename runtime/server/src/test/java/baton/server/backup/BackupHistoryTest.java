@@ -11,6 +11,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
+import baton.server.archive.Mark;
 import baton.server.filelog.FileLog;
 import baton.server.files.SyncedFiles;
 import java.io.IOException;
@@ -119,8 +120,8 @@ class BackupHistoryTest {
   void aNameIsOfTheLogsThatHaveAllOfItsHistory() {
     old.lead(1).batch(10, 2).batch(10, 3);
     other.lead(1).batch(10, 2);
-    String shared = headOf(old).nameThrough(19);
-    String lost = headOf(old).nameThrough(20);
+    Mark shared = headOf(old).markAt(19);
+    Mark lost = headOf(old).markAt(20);
 
     assertThat(headOf(other).continues(lost)).isFalse();
     assertThat(headOf(other.lead(2).batch(20, 4)).continues(lost)).isFalse();

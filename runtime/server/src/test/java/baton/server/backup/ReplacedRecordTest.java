@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,12 +58,7 @@ class ReplacedRecordTest {
     new MadeHistory(before).batch(10, 1).cut();
     new MadeHistory(after).batch(10, 1).batch(7, 3).cut();
     Feed feed =
-        Feed.open(
-            reader,
-            reader.head(),
-            OptionalLong.of(9),
-            EnumSet.allOf(Feed.Kind.class),
-            Feed.shard(0, 1));
+        Feed.open(reader, reader.head(), 9, EnumSet.allOf(Feed.Kind.class), Feed.shard(0, 1));
 
     shown = after;
 

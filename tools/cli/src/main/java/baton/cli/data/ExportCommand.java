@@ -3,6 +3,7 @@ package baton.cli.data;
 import baton.command.UsageException;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
+import baton.server.archive.Mark;
 import baton.server.feed.Export;
 import baton.server.files.PrivateFolders;
 import java.io.IOException;
@@ -55,11 +56,11 @@ public final class ExportCommand implements Callable<Integer> {
       }
     }
     PrivateFolders.create(folder);
-    spec.commandLine().getOut().println(log.read(this::export).snapshot().position() - 1);
+    spec.commandLine().getOut().println(log.read(this::export));
     return 0;
   }
 
-  private LogHead export(LogReader reader) throws IOException {
+  private Mark export(LogReader reader) throws IOException {
     PrintWriter notes = spec.commandLine().getErr();
     Optional<LogHead> complete = reader.awaitSnapshot();
     if (complete.isEmpty()) {
@@ -81,9 +82,6 @@ public final class ExportCommand implements Callable<Integer> {
       throw new UsageException(
           incomplete.getMessage() + "; give --allow-unreadable to export the other entities.");
     }
-    notes.printf(
-        "Follow the feed from this mark with --cluster %s%n",
-        head.nameThrough(head.snapshot().position() - 1));
-    return head;
+    return head.markAt(head.snapshot().position() - 1);
   }
 }

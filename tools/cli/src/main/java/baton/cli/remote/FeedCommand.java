@@ -1,7 +1,7 @@
 package baton.cli.remote;
 
 import baton.command.UsageException;
-import baton.server.http.admin.FeedRoutes;
+import baton.server.archive.Mark;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -11,7 +11,6 @@ import java.io.Writer;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -19,17 +18,18 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /**
  * {@code baton feed}. It holds lines in a temporary file until their mark has come, so a change of
@@ -40,9 +40,8 @@ import picocli.CommandLine.Spec;
     description =
         "Prints replies and changed entities as lines of JSON, and follows them through failovers.")
 public final class FeedCommand implements Callable<Integer> {
-  private static final String MARK_START = "{\"kind\":\"mark\",\"through\":";
   private static final Pattern MARK =
-      Pattern.compile(Pattern.quote(MARK_START) + "(-?\\d+)(?:,\"cluster\":\"(\\w+)\")?}");
+      Pattern.compile("\\{\"kind\":\"mark\",\"through\":\\d+,\"mark\":\"([^\"]+)\"}");
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   /** An idle cluster and a frozen worker look alike, and it does no harm to leave either. */
@@ -50,21 +49,17 @@ public final class FeedCommand implements Callable<Integer> {
 
   @Option(
       names = "--after",
-      paramLabel = "P",
-      description = "The last mark that you have. Default: the oldest that the log keeps.")
-  Long after;
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "NAME",
+      paramLabel = "MARK",
+      converter = MarkConverter.class,
       description =
-          "The name that came with that mark, or `any`. Another history is refused, and each mark has a name.")
-  String cluster = "";
+          "The last mark that you have, from an export or the feed. Default: -1, the beginning.")
+  Mark after = Mark.BEGINNING;
 
   @Option(
       names = "--until",
       paramLabel = "P",
-      description = "Stop at the first mark at or past this position.")
+      converter = PositionConverter.class,
+      description = "Stop at the first mark at or past this position, or this mark.")
   long until = Long.MAX_VALUE;
 
   @Option(
@@ -83,13 +78,10 @@ public final class FeedCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private final AtomicLong heardAtNanos = new AtomicLong();
-  private boolean printsNames;
   private volatile boolean isPrinting;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    printsNames = !cluster.isEmpty();
-    cluster = printsNames ? cluster : FeedRoutes.ANY_CLUSTER;
     AdminClient admin = new AdminClient(connection);
     HttpClient http = admin.newHttpClient();
     try (FileChannel spool =
@@ -102,7 +94,7 @@ public final class FeedCommand implements Callable<Integer> {
       boolean hasConnected = false;
       for (int attempt = 0; !isDone(); attempt++) {
         URI worker = admin.workers().get(attempt % admin.workers().size());
-        try (InputStream body = open(admin, http, worker)) {
+        try (InputStream body = admin.open(http, worker, path()).body()) {
           hasConnected = true;
           follow(body, spool);
           deadline = Instant.now().plus(admin.timeout());
@@ -125,26 +117,13 @@ public final class FeedCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Every later stream must be of the same history, or its marks would mean other things. */
-  private InputStream open(AdminClient admin, HttpClient http, URI worker)
-      throws IOException, InterruptedException {
-    HttpResponse<InputStream> response = admin.open(http, worker, path());
-    if (cluster.equals(FeedRoutes.ANY_CLUSTER)) {
-      cluster = response.headers().firstValue(FeedRoutes.CLUSTER_HEADER).orElse(cluster);
-    }
-    return response.body();
-  }
-
   private boolean isDone() {
-    return (after != null && after >= until) || spec.commandLine().getOut().checkError();
+    return after.position() >= until || spec.commandLine().getOut().checkError();
   }
 
   private String path() {
     return "/v1/admin/feed?after=%s&only=%s&shard=%s"
-            .formatted(
-                after == null ? "" : after, AdminClient.encode(kinds), AdminClient.encode(shard))
-        + "&cluster="
-        + AdminClient.encode(cluster);
+        .formatted(after, AdminClient.encode(kinds), AdminClient.encode(shard));
   }
 
   /** Returns when the stream ends, or enough has been printed. */
@@ -156,15 +135,14 @@ public final class FeedCommand implements Callable<Integer> {
     try {
       for (String line = nextLine(lines); line != null; line = nextLine(lines)) {
         heardAtNanos.set(System.nanoTime());
+        held.append(line).append('\n');
         Matcher mark = MARK.matcher(line); // A stream that breaks may end with part of a line.
         if (!mark.matches()) {
-          held.append(line).append('\n');
           continue;
         }
-        held.append(printsNames ? line : MARK_START + mark.group(1) + "}").append('\n').flush();
+        held.flush();
         print(spool);
-        after = Long.parseLong(mark.group(1));
-        cluster = Objects.requireNonNullElse(mark.group(2), cluster);
+        after = Mark.parse(mark.group(1)).orElseThrow();
         if (isDone()) {
           return;
         }
@@ -200,6 +178,27 @@ public final class FeedCommand implements Callable<Integer> {
       body.close();
     } catch (InterruptedException | IOException ended) {
       // The stream is over either way.
+    }
+  }
+
+  static final class MarkConverter implements ITypeConverter<Mark> {
+    @Override
+    public Mark convert(String text) {
+      return Mark.parse(text)
+          .orElseThrow(
+              () ->
+                  new TypeConversionException(
+                      "'%s' is not a whole mark, as an export prints it or the feed gives it in \"mark\""
+                          .formatted(text)));
+    }
+  }
+
+  static final class PositionConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return text.matches("\\d{1,18}")
+          ? Long.parseLong(text)
+          : new MarkConverter().convert(text).position();
     }
   }
 }

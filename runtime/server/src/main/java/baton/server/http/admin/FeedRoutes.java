@@ -1,10 +1,12 @@
 package baton.server.http.admin;
 
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.state.Partitions;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.LogTrimmed;
+import baton.server.archive.Mark;
 import baton.server.archive.RetainedSnapshots;
 import baton.server.feed.Feed;
 import baton.server.feed.KeyPages;
@@ -27,7 +29,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,12 +44,6 @@ import org.slf4j.LoggerFactory;
  * bounded by the heap, and they share nothing with calls.
  */
 public final class FeedRoutes {
-  /** Names the history whose positions a feed's marks are. A log that is put back has another. */
-  public static final String CLUSTER_HEADER = "Baton-Cluster";
-
-  /** For a reader that has no name yet, and wants one with each mark. */
-  public static final String ANY_CLUSTER = "any";
-
   private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
   private static final int HEAP_BYTES_FOR_A_READER = 32 << 20;
   private static final int MAX_LISTINGS = 2;
@@ -96,9 +91,8 @@ public final class FeedRoutes {
   }
 
   public void feed(HttpExchange exchange) {
-    Query query = new Query(exchange.head.uri(), "after", "cluster", "only", "shard");
-    Optional<String> cluster = query.text("cluster");
-    OptionalLong after = query.number("after", -1, Long.MAX_VALUE);
+    Query query = new Query(exchange.head.uri(), "after", "only", "shard");
+    Mark after = query.text("after").map(FeedRoutes::mark).orElse(Mark.BEGINNING);
     Set<Feed.Kind> kinds =
         query.text("only").map(FeedRoutes::kinds).orElse(EnumSet.allOf(Feed.Kind.class));
     BitSet partitions = shard(query.text("shard").orElse("0/1"));
@@ -110,20 +104,13 @@ public final class FeedRoutes {
         feedThreads,
         log -> {
           LogHead head = log.head();
-          if (cluster.filter(name -> !name.equals(ANY_CLUSTER) && !head.continues(name)).isPresent()
-              || head.timeline().isAbandonedEnd(after.orElse(-1) + 1)) {
+          if (!head.continues(after)) {
             throw new Refusal(
                 Refusal.Kind.CONFLICT,
-                "the mark is of another cluster, or of this one before a restore or before its log was put back; export it again");
-          } else if (after.orElse(-1) >= head.endPosition()) {
-            throw new Refusal(
-                Refusal.Kind.CONFLICT,
-                "the log ends at position %d; if it was restored from a backup, export it again"
-                    .formatted(head.endPosition() - 1));
+                "the mark is of another cluster, or of this one before a restore or before its log was put back, or is over %d generations old; export it again"
+                    .formatted(Timeline.MAX_EPOCHS));
           }
-          Feed feed = Feed.open(log, head, after, kinds, partitions);
-          cluster.ifPresent(_ -> feed.nameMarks());
-          stream(exchange, head.nameThrough(head.endPosition() - 1), feed);
+          stream(exchange, Feed.open(log, head, after.position(), kinds, partitions));
         });
   }
 
@@ -148,12 +135,16 @@ public final class FeedRoutes {
                   ? log.head()
                   : log.awaitSnapshot()
                       .orElseThrow(() -> unavailable("the cluster takes no snapshots"));
-          if (given.filter(parts -> parts.length > 1 && !head.continues(parts[1])).isPresent()) {
+          if (given
+              .filter(
+                  parts ->
+                      parts.length > 1 && Mark.parse(parts[1]).filter(head::continues).isEmpty())
+              .isPresent()) {
             throw new Refusal(
                 Refusal.Kind.CONFLICT,
                 "the cursor is of another cluster, or of this one before a restore or before its log was put back; list it again");
           }
-          String history = head.nameThrough(head.snapshot().position() - 1);
+          Mark history = head.markAt(head.snapshot().position() - 1);
           KeyPages.Page page =
               KeyPages.read(
                   new RetainedSnapshots(log, head.snapshot()),
@@ -198,13 +189,13 @@ public final class FeedRoutes {
     };
   }
 
-  private void stream(HttpExchange exchange, String cluster, Feed feed) {
+  private void stream(HttpExchange exchange, Feed feed) {
     CompletableFuture<BodyStream> begun = new CompletableFuture<>();
     exchange.respondLater(
         () ->
             Response.streaming(
                 "application/x-ndjson",
-                Map.of(CLUSTER_HEADER, cluster),
+                Map.of(),
                 stream -> {
                   if (!begun.complete(stream)) {
                     stream.abort();
@@ -230,6 +221,14 @@ public final class FeedRoutes {
       readers.remove(reader);
       body.abort();
     }
+  }
+
+  private static Mark mark(String text) {
+    return Mark.parse(text)
+        .orElseThrow(
+            () ->
+                Refusal.malformed(
+                    "after takes a whole mark, as an export prints it or the feed gives it in \"mark\", or -1"));
   }
 
   private static Set<Feed.Kind> kinds(String names) {
