@@ -3,10 +3,10 @@ package baton.cli;
 import java.util.concurrent.Callable;
 
 /** Waits with no deadline of its own, since speed is not what tests judge. */
-final class Await {
+public final class Await {
   private Await() {}
 
-  static void until(Callable<Boolean> condition) throws Exception {
+  public static void until(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
       pause();
     }

@@ -1,5 +1,8 @@
 package baton.cli.users;
 
+import java.util.List;
+import java.util.UUID;
+import baton.cli.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -89,6 +92,54 @@ class ConsoleTest {
         .allMatch(message -> message.matches(".*/v1/.*status of (40[134]|422).*"));
   }
 
+  @Test
+  void aCallTakesEffectOnceAndNoOldAnswerStaysUnderANewQuestion() throws Exception {
+    browser = newBrowser();
+    bank = new GuardedBank(folder);
+    bank.openAccounts();
+    client = new BatonClient(bank.asCaller());
+    client.call(call("open", HOSTILE_KEY, 1));
+    signIn();
+    await("#signature", "\\w");
+    browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "committed");
+    callAgain(); // The second half of a double click, once the first is answered.
+    type("key", "bob");
+    await("#state", "\"cents\": 1\\b");
+    browser.findElement(By.id("new-call")).click();
+    callAgain();
+    type("key", "bob");
+    await("#state", "\"cents\": 2\\b");
+
+    bank.terminal.run("kill -STOP $!");
+    try {
+      type("arguments", "[\"ada\", \"bob\", 10]");
+      type("key", "ada");
+      assertThat(List.of(textOf("#call-reply"), textOf("#state"))).containsOnly("Waiting…");
+      Await.until(() -> textOf("#call-reply").contains("may or may not have run"));
+    } finally {
+      bank.terminal.run("kill -CONT $!");
+    }
+    String id = browser.findElement(By.name("callId")).getDomProperty("value");
+    assertThat(UUID.fromString(id).version()).isEqualTo(7);
+    callAgain();
+    assertThat(textOf("#call-reply")).contains(id);
+    type("key", "bob");
+    await("#state", "\"cents\": 12\\b");
+  }
+
+  private void callAgain() throws InterruptedException {
+    browser.findElement(By.id("send-call")).click();
+    await("#call-reply", "committed");
+  }
+
+  private String textOf(String selector) {
+    return browser.findElement(By.cssSelector(selector)).getText();
+  }
+
   private void signIn() throws InterruptedException {
     browser.get(bank.url + "/console");
     await("#phase", "locked");
@@ -114,7 +165,7 @@ class ConsoleTest {
           .toList()
           .forEach(CompletableFuture::join);
       Thread.sleep(100);
-      text = browser.findElement(By.cssSelector(selector)).getText();
+      text = textOf(selector);
     } while (!text.matches(wanted) && Instant.now().isBefore(deadline));
     assertThat(text).as(selector).matches(wanted);
   }

@@ -21,6 +21,13 @@ function fill(element, attributes, children) {
   return element;
 }
 
+/** Replaces the last answer, which would otherwise pass for that of the new question. */
+export function showWaiting(output) {
+  output.textContent = 'Waiting…';
+  output.className = 'quiet';
+  output.hidden = false;
+}
+
 export function formatCount(value) {
   if (!Number.isFinite(value)) return '–';
   return value.toLocaleString('en', {maximumFractionDigits: value < 10 ? 1 : 0});

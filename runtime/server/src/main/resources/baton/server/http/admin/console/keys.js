@@ -7,6 +7,7 @@ import {inspect} from './lookups.js';
 const PAGE_KEYS = 50;
 const form = byId('list');
 const next = byId('next-keys');
+let latestAsked;
 
 export function showListableClasses(names) {
   form.elements.listed.replaceChildren(...names.map(name => html('option', {}, name)));
@@ -20,7 +21,10 @@ form.onsubmit = event => {
 async function showPage(className, cursor) {
   next.hidden = true;
   byId('keys').replaceChildren(html('li', {class: 'quiet'}, 'Reading the log…'));
-  const {status, body} = await getWith({cursor, limit: PAGE_KEYS}, 'v1', 'admin', 'entities', className);
+  const asked = getWith({cursor, limit: PAGE_KEYS}, 'v1', 'admin', 'entities', className);
+  latestAsked = asked;
+  const {status, body} = await asked;
+  if (latestAsked !== asked) return;
   if (status !== 200) {
     byId('keys').replaceChildren(html('li', {class: 'bad'}, body.error.message));
   } else if (body.keys.length === 0 && body.cursor) {

@@ -1,10 +1,11 @@
 // The forms: an object by its name, a request by its ID, and the timers and effects that are pending.
 
 import {get, indent} from './api.js';
-import {byId, html} from './dom.js';
+import {byId, html, showWaiting} from './dom.js';
 
 const objectForm = byId('inspect');
 const requestForm = byId('look-up');
+const latestAsked = new Map();
 
 export function showEntityClasses(names) {
   objectForm.elements.className.replaceChildren(...names.map(name => html('option', {}, name)));
@@ -19,25 +20,29 @@ export function inspect(name) {
   objectForm.scrollIntoView({block: 'nearest'});
 }
 
-objectForm.onsubmit = async event => {
+objectForm.onsubmit = event => {
   event.preventDefault();
   const {className, key} = objectForm.elements;
-  show(byId('state'), await get('v1', 'admin', 'entities', className.value, key.value));
+  show(byId('state'), get('v1', 'admin', 'entities', className.value, key.value));
 };
 
-requestForm.onsubmit = async event => {
+requestForm.onsubmit = event => {
   event.preventDefault();
-  show(byId('reply'), await get('v1', 'requests', requestForm.elements.requestId.value));
+  show(byId('reply'), get('v1', 'requests', requestForm.elements.requestId.value));
 };
 
-byId('pending').onsubmit = async event => {
+byId('pending').onsubmit = event => {
   event.preventDefault();
-  show(byId('overdue'), await get('v1', 'admin', 'pending'));
+  show(byId('overdue'), get('v1', 'admin', 'pending'));
 };
 
-function show(output, {status, body, text}) {
+/** An answer that comes after a later question is dropped. */
+async function show(output, asked) {
+  latestAsked.set(output, asked);
+  showWaiting(output);
+  const {status, body, text} = await asked;
+  if (latestAsked.get(output) !== asked) return;
   const isFound = status === 200 || status === 422;
   output.textContent = isFound ? indent(text) : body.error.message;
   output.className = isFound ? '' : 'bad';
-  output.hidden = false;
 }
