@@ -217,7 +217,9 @@ class OneHistoryTest {
   @Test
   void theFirstRequestAfterARestoreIsReplayedAndRestoredLikeAnyOther() throws Exception {
     long end = Long.parseLong(outputOf("backup --log " + data + " -o " + backup).strip());
-    Path restored = restore("restored");
+    Path restored = folder.resolve("restored");
+    assertThat(Commands.run("restore", backup, "--log", restored).errors())
+        .contains("--after " + Marks.at(end, restored));
     long first;
     try (DevProcess dev = new DevProcess(application, restored, SELDOM)) {
       first = add(dev, "after");

@@ -1,8 +1,11 @@
 package baton.cli.data;
 
 import baton.command.UsageException;
+import baton.server.archive.LogHead;
+import baton.server.archive.LogReader;
 import baton.server.backup.BackupRestorer;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -42,6 +45,19 @@ public final class RestoreCommand implements Callable<Integer> {
             folder, position == null ? OptionalLong.empty() : OptionalLong.of(position));
     long restored = log.write(restorer::fill);
     spec.commandLine().getOut().println(restored);
+    noteMark();
     return 0;
+  }
+
+  /** The restore has succeeded by now, so a log that does not answer only costs this note. */
+  private void noteMark() throws IOException {
+    PrintWriter notes = spec.commandLine().getErr();
+    try {
+      LogHead head = log.read(LogReader::head);
+      notes.println(
+          "The feed goes on from here with --after " + head.markAt(head.endPosition() - 1));
+    } catch (UsageException unreadable) {
+      notes.println("The log is restored, but its mark is not known. " + unreadable.getMessage());
+    }
   }
 }

@@ -1,11 +1,9 @@
 package baton.cli.users;
 
-import java.util.List;
-import java.util.UUID;
-import baton.cli.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import baton.cli.Await;
 import baton.client.BatonClient;
 import baton.client.Call;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
