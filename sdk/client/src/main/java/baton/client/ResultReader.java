@@ -141,7 +141,7 @@ final class ResultReader {
     return declared;
   }
 
-  /** A date's text has no milliseconds. */
+  /** A date's text has no milliseconds in the replies of 0.2.1. */
   private Date readDate(String place) {
     if (!details.path(place).isTextual()) {
       throw new IllegalArgumentException("the reply has only the text of a date");

@@ -93,7 +93,7 @@ public final class CompiledProgram implements Program {
       TypeDictionary dictionary = TypeDictionary.fromBytes(loader.entry(TypeDictionary.RESOURCE));
       codecs = new CodecTable(classes, entityTypes, retired, dictionary, lazyConstants);
       depthLimit = Math.min(depthLimit, lazyConstants.finish());
-      catalogue = Catalogue.of(classes, entityTypes);
+      catalogue = Catalogue.of(classes, entityTypes, isOutdated);
     } finally {
       Context.install(outer);
     }

@@ -344,7 +344,7 @@ final class StepRunner implements Runner {
   String json(EntityType type, String key, byte[] state, StateJson.Length length) {
     execution.meter.begin(Limits.DEFAULT);
     Entity entity = decode(type, key, state, null);
-    return asCurrent(() -> StateJson.of(entity, length));
+    return asCurrent(() -> StateJson.of(entity, length, execution.program.isOutdated()));
   }
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {

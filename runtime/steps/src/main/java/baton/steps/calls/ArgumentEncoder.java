@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -211,7 +212,9 @@ final class ArgumentEncoder {
    * values, such as the year 10000, print in a form that cannot be parsed back.
    */
   private static String respell(String text, Shape shape) {
-    Object value = ScalarConversions.text(text, shape);
+    boolean isStrict =
+        !shape.shapes.isOutdated && (shape.form == JsonKind.UUID || shape.form == JsonKind.TIME);
+    Object value = isStrict ? TextForms.read(text, shape.raw) : ScalarConversions.text(text, shape);
     if (value == null) {
       return null;
     }
@@ -316,12 +319,20 @@ final class ArgumentEncoder {
     } else {
       tag(CallBytes.MAP, Containers.mapFor(shape.raw) != null, shape);
       Set<String> keys = new HashSet<>();
+      Set<ByteBuffer> keysAsLogged = new HashSet<>();
+      boolean mayRespell = shape.key().form != JsonKind.STRING && !shape.shapes.isOutdated;
       for (String name; (name = json.nextFieldName()) != null; ) {
         if (!keys.add(name)) {
           throw BadCall.malformed(BadCall.quote(name) + " is given twice");
         }
         try {
+          int start = out.size();
           mapKey(name, shape.key());
+          if (mayRespell
+              && !keysAsLogged.add(
+                  ByteBuffer.wrap(Arrays.copyOfRange(out.array(), start, out.size())))) {
+            throw BadCall.malformed("this key is given twice, in two spellings");
+          }
           json.nextToken();
           value(shape.element());
         } catch (BadCall e) {
@@ -365,7 +376,7 @@ final class ArgumentEncoder {
           case ENUM -> ", one of " + shape.constants();
           case ENTITY -> ", as its key";
           case SOME_ENTITY -> ", as \"Class/key\"";
-          default -> "";
+          default -> shape.shapes.isOutdated ? "" : TextForms.hintFor(shape.raw);
         };
     return BadCall.malformed("expected " + shape + hint + ", but got " + found);
   }

@@ -59,7 +59,13 @@ public final class Catalogue {
 
   /** Finds the workflows among all of an application's classes, without initialising any. */
   public static Catalogue of(Collection<? extends Class<?>> classes, List<EntityType> types) {
-    Shapes shapes = new Shapes(classes, types);
+    return of(classes, types, false);
+  }
+
+  /** The same, with the JSON forms of 0.2.1 if its jar is outdated. */
+  public static Catalogue of(
+      Collection<? extends Class<?>> classes, List<EntityType> types, boolean isOutdated) {
+    Shapes shapes = new Shapes(classes, types, isOutdated);
     Catalogue catalogue = new Catalogue(shapes);
     classes.stream()
         .sorted(Comparator.comparing(Class::getName))

@@ -176,7 +176,10 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     if (value instanceof Number && Context.current() instanceof Context running) {
       Numbers.converted(value, running.meter);
     }
-    return value instanceof Enum<?> constant ? constant.name() : value.toString();
+    if (value instanceof Enum<?> constant) {
+      return constant.name();
+    }
+    return declared.shapes.isOutdated ? value.toString() : TextForms.write(value);
   }
 
   private void fraction(Number number) {
@@ -286,7 +289,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   /** The contract gives these no form. Those with no obvious one, such as lambdas, are null. */
   private void other(Object value, Shape any) {
     switch (value) {
-      case Object text when isText(text) -> out.string(text.toString());
+      case Object text when isText(text) -> out.string(text(text, any));
       case Number number -> fraction(number);
       case BitSet bits -> indices(bits, any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);

@@ -31,6 +31,9 @@ final class ScalarConversions {
   /** An integer is logged with all its digits, which must not be many more than were sent. */
   private static final int MAX_IMPLIED_ZEROS = 40;
 
+  /**
+   * These read the forms that are in the log. What a client sends goes through {@link TextForms}.
+   */
   private static final Map<Class<?>, Function<String, Object>> PARSERS =
       Map.ofEntries(
           Map.entry(UUID.class, UUID::fromString),
@@ -118,7 +121,7 @@ final class ScalarConversions {
         || text.equals("-0.0");
   }
 
-  private static Object parse(String text, Function<String, Object> parser) {
+  static Object parse(String text, Function<String, Object> parser) {
     try {
       return parser == null ? null : parser.apply(text);
     } catch (DateTimeException | IllegalArgumentException | ArithmeticException e) {

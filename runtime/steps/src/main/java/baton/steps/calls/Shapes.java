@@ -31,6 +31,12 @@ final class Shapes {
    */
   final boolean hasMarks;
 
+  /**
+   * Whether the jar is of 0.2.0 or 0.2.1, which had no {@link TextForms}. Its replies and answers
+   * must replay as they first ran, and a retry of one of its calls must be read as it was then.
+   */
+  final boolean isOutdated;
+
   /** The classes that another of the application's extends. Empty in a jar without marks. */
   final Set<Class<?>> superclasses = new HashSet<>();
 
@@ -39,7 +45,8 @@ final class Shapes {
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
   private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
 
-  Shapes(Collection<? extends Class<?>> classes, List<EntityType> types) {
+  Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, boolean isOutdated) {
+    this.isOutdated = isOutdated;
     applicationClasses = Set.copyOf(classes);
     hasMarks = classes.stream().anyMatch(type -> type.isAnnotationPresent(FromJson.class));
     Map<String, EntityType> typesByName = new HashMap<>();

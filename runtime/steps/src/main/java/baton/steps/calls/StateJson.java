@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.abi.OwnSerialForm;
 import baton.abi.codec.EncodableThrowable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.PendingEffect;
@@ -8,6 +9,7 @@ import baton.steps.PendingSummary;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
@@ -15,6 +17,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An entity's fields as JSON, cut short with "…" where they lead back to themselves or pass a
@@ -44,7 +48,10 @@ public final class StateJson {
   public enum Length {
     /** For people to read. */
     SHORT(20_000, 1_000, 32),
-    /** For programs. It still has bounds, since a shared object is written wherever it appears. */
+    /**
+     * For programs, without transient fields. It still has bounds, since a shared object is written
+     * wherever it appears.
+     */
     WHOLE(Integer.MAX_VALUE, Integer.MAX_VALUE, 400);
 
     private final int mostValues;
@@ -78,19 +85,25 @@ public final class StateJson {
   private final Set<Object> path = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Length length;
   private final StringWriter text;
+  private final Entity root;
+  private final boolean isOutdated;
   private int valuesLeft;
 
-  private StateJson(JsonGenerator json, StringWriter text, Length length) {
+  private StateJson(
+      JsonGenerator json, StringWriter text, Length length, Entity root, boolean isOutdated) {
+    this.root = root;
+    this.isOutdated = isOutdated;
     this.text = text;
     this.length = length;
     valuesLeft = length.mostValues;
     this.json = json;
   }
 
-  public static String of(Entity entity, Length length) {
+  /** Takes whether the entity's jar is outdated. */
+  public static String of(Entity entity, Length length, boolean isOutdated) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(text)) {
-      new StateJson(json, text, length).writeFields(entity, entity.getClass());
+      new StateJson(json, text, length, entity, isOutdated).writeFields(entity, entity.getClass());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -127,7 +140,7 @@ public final class StateJson {
       case Enum<?> constant -> json.writeString(constant.name());
       case Entity entity -> json.writeString(entity.toString());
       case Date date when !StoredClasses.isOwn(date.getClass()) ->
-          json.writeString(Instant.ofEpochMilli(date.getTime()).toString());
+          json.writeString(TextForms.write(date));
       case Optional<?> optional -> write(optional.orElse(null), argumentOf(declared, 0));
       case Number number when hasTooManyDigits(number) -> json.writeString(CUT);
       case Number number
@@ -182,7 +195,7 @@ public final class StateJson {
     } else if (value instanceof BitSet) {
       writeBits(value, value.getClass());
     } else {
-      json.writeString(value.toString());
+      json.writeString(TextForms.write(value));
     }
   }
 
@@ -205,7 +218,9 @@ public final class StateJson {
       json.writeStringField(Shape.TYPE_MEMBER, nameOf(owner.getClass()));
     }
     for (Map.Entry<String, Field> field : FIELDS.get(owner.getClass()).entrySet()) {
-      if (!HiddenMembers.isField(field.getKey()) && !HiddenMembers.isLockId(field.getKey())) {
+      if (!HiddenMembers.isField(field.getKey())
+          && !HiddenMembers.isLockId(field.getKey())
+          && (length == Length.SHORT || isExported(field.getValue(), owner))) {
         json.writeFieldName(field.getKey());
         write(StoredClasses.read(field.getValue(), owner), field.getValue().getGenericType());
       }
@@ -221,6 +236,24 @@ public final class StateJson {
       writePending(entity);
     }
     json.writeEndObject();
+  }
+
+  /**
+   * A transient field stays out of feeds and exports, unless a dependency keeps its contents there.
+   * An outdated jar does not mark such classes, so there any other package's may be one.
+   */
+  private boolean isExported(Field field, Object owner) {
+    Class<?> declaring = field.getDeclaringClass();
+    if (!Modifier.isTransient(field.getModifiers())) {
+      return true;
+    } else if (isOutdated) {
+      return owner instanceof Serializable
+          && !(owner instanceof Entity)
+          && !declaring.getPackageName().equals(root.getClass().getPackageName());
+    }
+    return Stream.<Class<?>>iterate(
+            owner.getClass(), declaring::isAssignableFrom, Class::getSuperclass)
+        .anyMatch(type -> type.isAnnotationPresent(OwnSerialForm.class));
   }
 
   private void writeMessageAndCause(Throwable thrown) throws IOException {

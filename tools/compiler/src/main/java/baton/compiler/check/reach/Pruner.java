@@ -46,6 +46,7 @@ public final class Pruner {
 
   public static Reachability prune(Application application, InitialiserFeedback feedback) {
     Reachability reach = new Reachability(application, feedback);
+    MarkSerialForms.run(application);
     new Pruner(application, reach).run();
     return reach;
   }
