@@ -1,8 +1,6 @@
 package baton.server.aborts;
 
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
-import java.util.ArrayList;
+import baton.steps.bytes.Tag;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +14,11 @@ import java.util.stream.Stream;
  * @param requests the newest first
  */
 public record AbortGroup(
-    String workflow, String error, long count, long lastMillis, List<AbortedRequest> requests) {
+    @Tag(1) String workflow,
+    @Tag(2) String error,
+    @Tag(3) long count,
+    @Tag(4) long lastMillis,
+    @Tag(5) List<AbortedRequest> requests) {
   private static final int MAX_MERGED_REQUESTS = 20;
 
   /** Joins it with the same group of another worker. */
@@ -30,21 +32,5 @@ public record AbortGroup(
             .toList();
     return new AbortGroup(
         workflow, error, count + other.count, Math.max(lastMillis, other.lastMillis), newest);
-  }
-
-  void writeTo(ByteWriter out) {
-    out.writeString(workflow).writeString(error).writeLong(count).writeLong(lastMillis);
-    out.writeUnsigned(requests.size());
-    requests.forEach(request -> request.writeTo(out));
-  }
-
-  static AbortGroup readFrom(ByteReader in) {
-    List<AbortedRequest> requests = new ArrayList<>();
-    AbortGroup group =
-        new AbortGroup(in.readString(), in.readString(), in.readLong(), in.readLong(), requests);
-    for (int left = in.readCount(); left > 0; left--) {
-      requests.add(AbortedRequest.readFrom(in));
-    }
-    return group;
   }
 }

@@ -2,8 +2,7 @@ package baton.server.aborts;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.Tag;
 import baton.steps.calls.Errors;
 import java.util.Arrays;
 
@@ -14,7 +13,11 @@ import java.util.Arrays;
  * @param call empty if it was too large to keep
  */
 public record AbortedRequest(
-    String id, long position, long timeMillis, byte[] call, byte[] errorJson) {
+    @Tag(1) String id,
+    @Tag(2) long position,
+    @Tag(3) long timeMillis,
+    @Tag(4) byte[] call,
+    @Tag(5) byte[] errorJson) {
   private static final int MAX_CALL_BYTES = 16 << 10;
   private static final int MAX_ERROR_BYTES = 4 << 10;
   private static final byte[] NOT_KEPT = {};
@@ -39,15 +42,5 @@ public record AbortedRequest(
 
   public AbortError failure() {
     return AbortError.parse(errorJson);
-  }
-
-  void writeTo(ByteWriter out) {
-    out.writeString(id).writeLong(position).writeLong(timeMillis);
-    out.writeBytes(call).writeBytes(errorJson);
-  }
-
-  static AbortedRequest readFrom(ByteReader in) {
-    return new AbortedRequest(
-        in.readString(), in.readLong(), in.readLong(), in.readBytes(), in.readBytes());
   }
 }

@@ -1,8 +1,8 @@
 package baton.server.aborts;
 
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.server.net.PeerQuery;
-import baton.steps.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,12 +15,12 @@ import java.util.function.Supplier;
 
 /** Gathers the {@link RecentAborts} of every member, when an operator asks. For any thread. */
 public final class ClusterAborts {
-  private static final PeerQuery.Format<AbortGroup> FORMAT =
+  private static final PeerQuery.Format<AbortFilter, AbortGroup> FORMAT =
       new PeerQuery.Format<>(
           0x3F73_7472_6F62_61FFL,
           0x2173_7472_6F62_61FFL,
-          AbortGroup::writeTo,
-          AbortGroup::readFrom);
+          ProtoCodec.of(AbortFilter.class),
+          ProtoCodec.of(AbortGroup.class));
 
   /** Stands among the silent workers while this one is no member, and so knows of no others. */
   static final String UNKNOWN_MEMBERS = "the other workers";
@@ -36,7 +36,7 @@ public final class ClusterAborts {
   private final RecentAborts own = new RecentAborts();
   private final ClusterMember self;
   private final Supplier<List<ClusterMember>> members;
-  private final PeerQuery<AbortGroup> query;
+  private final PeerQuery<AbortFilter, AbortGroup> query;
 
   /** Any thread may use the sender. */
   public ClusterAborts(
@@ -58,7 +58,7 @@ public final class ClusterAborts {
     List<ClusterMember> asked = new ArrayList<>(List.of(self));
     present.stream().filter(member -> !member.address().equals(self.address())).forEach(asked::add);
     return query
-        .ask(asked, question -> question.writeString(filter.workflow()).writeString(filter.error()))
+        .ask(asked, filter)
         .thenApply(
             all ->
                 new Report(
@@ -71,8 +71,8 @@ public final class ClusterAborts {
     return query.receive(fromAddress, frame);
   }
 
-  private void respond(ByteReader question, Consumer<List<AbortGroup>> answer) {
-    answer.accept(own.list(new AbortFilter(question.readString(), question.readString())));
+  private void respond(AbortFilter filter, Consumer<List<AbortGroup>> answer) {
+    answer.accept(own.list(filter));
   }
 
   private static List<AbortGroup> merge(List<AbortGroup> groups) {

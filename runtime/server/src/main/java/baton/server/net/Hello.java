@@ -1,8 +1,8 @@
 package baton.server.net;
 
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.bytes.Tag;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -16,21 +16,20 @@ import javax.crypto.spec.SecretKeySpec;
  */
 record Hello(String from) {
   static final int MAX_BYTES = 512;
-  private static final int VERSION = 6;
   private static final String ALGORITHM = "HmacSHA256";
+  private static final ProtoCodec<Signed> CODEC = ProtoCodec.of(Signed.class);
+
+  /** Workers of different versions accept each other's. The roster decides who may be a member. */
+  private record Signed(@Tag(1) String from, @Tag(2) byte[] proof) {}
 
   byte[] encode(String to, String clusterKey) {
-    ByteWriter out = new ByteWriter().writeByte(VERSION).writeString(from);
-    return out.writeBytes(proof(to, clusterKey)).toByteArray();
+    return CODEC.encode(new Signed(from, proof(to, clusterKey)));
   }
 
   static Hello decode(byte[] frame, String to, String clusterKey) {
-    ByteReader in = new ByteReader(frame);
-    if (in.readByte() != VERSION) {
-      throw new MalformedBytes("it speaks another version of the protocol");
-    }
-    Hello hello = new Hello(in.readString());
-    if (!MessageDigest.isEqual(in.readBytes(), hello.proof(to, clusterKey))) {
+    Signed signed = CODEC.decode(frame);
+    Hello hello = new Hello(signed.from());
+    if (!MessageDigest.isEqual(signed.proof(), hello.proof(to, clusterKey))) {
       throw new MalformedBytes("it is no worker of this cluster");
     }
     return hello;

@@ -1,5 +1,6 @@
 package baton.server.net;
 
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -13,13 +14,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * One kind of question that a worker puts to all members for an operator, and that each answers
  * with a list. It is both ends of the exchange, and is for any thread.
  */
-public final class PeerQuery<T> {
+public final class PeerQuery<Q, T> {
   private static final long TIMEOUT_MILLIS = 2_000;
 
   /**
@@ -28,16 +28,13 @@ public final class PeerQuery<T> {
    * @param questionTag a magic number that begins a question, and no frame of the engine
    * @param answerTag the same for an answer
    */
-  public record Format<T>(
-      long questionTag,
-      long answerTag,
-      BiConsumer<T, ByteWriter> writeItem,
-      Function<ByteReader, T> readItem) {}
+  public record Format<Q, T>(
+      long questionTag, long answerTag, ProtoCodec<Q> question, ProtoCodec<T> item) {}
 
   /** Gives this worker's own items. */
-  public interface Responder<T> {
-    /** Must read the question before it returns, but may answer later, or never. */
-    void respond(ByteReader question, Consumer<List<T>> answer);
+  public interface Responder<Q, T> {
+    /** It may answer later, or never. */
+    void respond(Q question, Consumer<List<T>> answer);
   }
 
   /** The items of all who answered in time, and the names of the others. */
@@ -45,8 +42,8 @@ public final class PeerQuery<T> {
 
   private record OpenQuery(long number, String address) {}
 
-  private final Format<T> format;
-  private final Responder<T> responder;
+  private final Format<Q, T> format;
+  private final Responder<Q, T> responder;
   private final ClusterMember self;
   private final BiConsumer<String, byte[]> sender;
   private final AtomicLong numbers = new AtomicLong();
@@ -56,8 +53,8 @@ public final class PeerQuery<T> {
 
   /** Any thread may use the sender. */
   public PeerQuery(
-      Format<T> format,
-      Responder<T> responder,
+      Format<Q, T> format,
+      Responder<Q, T> responder,
       ClusterMember self,
       BiConsumer<String, byte[]> sender) {
     this.format = format;
@@ -66,12 +63,10 @@ public final class PeerQuery<T> {
     this.sender = sender;
   }
 
-  public CompletableFuture<Answers<T>> ask(
-      List<ClusterMember> members, Consumer<ByteWriter> question) {
+  public CompletableFuture<Answers<T>> ask(List<ClusterMember> members, Q question) {
     long number = numbers.incrementAndGet();
     ByteWriter out = new ByteWriter().writeLong(format.questionTag).writeLong(number);
-    question.accept(out);
-    byte[] frame = out.toByteArray();
+    byte[] frame = out.writeBytes(format.question.encode(question)).toByteArray();
     Map<String, CompletableFuture<List<T>>> answersByName = new LinkedHashMap<>();
     for (ClusterMember member : members) {
       answersByName.put(member.name(), expect(new OpenQuery(number, member.address())));
@@ -88,13 +83,15 @@ public final class PeerQuery<T> {
     long tag = frame.length < 2 * Long.BYTES ? 0 : in.readLong();
     if (tag == format.questionTag) {
       long number = in.readLong();
-      responder.respond(in, items -> send(fromAddress, encode(number, items)));
+      responder.respond(
+          format.question.decode(in.readBytes()),
+          items -> send(fromAddress, encode(number, items)));
     } else if (tag == format.answerTag
         && open.get(new OpenQuery(in.readLong(), fromAddress))
             instanceof CompletableFuture<List<T>> answer) {
       List<T> items = new ArrayList<>();
       while (in.hasMore()) {
-        items.add(format.readItem.apply(in));
+        items.add(format.item.decode(in.readBytes()));
       }
       answer.complete(items);
     }
@@ -120,7 +117,7 @@ public final class PeerQuery<T> {
 
   private byte[] encode(long number, List<T> items) {
     ByteWriter out = new ByteWriter().writeLong(format.answerTag).writeLong(number);
-    items.forEach(item -> format.writeItem.accept(item, out));
+    items.forEach(item -> out.writeBytes(format.item.encode(item)));
     return out.toByteArray();
   }
 

@@ -1,9 +1,11 @@
 package baton.server.spans;
 
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.Tag;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,10 +23,16 @@ public final class TraceContexts {
   /** The magic number that begins this class's frames. No frame of the engine begins with it. */
   private static final long CONTEXT = 0x2165_6361_7274_00FFL;
 
+  private static final ProtoCodec<Shared> CODEC = ProtoCodec.of(Shared.class);
+
   static final int MAX_KEPT = 10_000;
 
   /** If a batch is lost, a later one gives its positions to other requests. */
-  private record Run(long position, long timeMillis) {}
+  private record Run(@Tag(1) long position, @Tag(2) long timeMillis) {}
+
+  private record Header(@Tag(1) String name, @Tag(2) String value) {}
+
+  private record Shared(@Tag(1) Run run, @Tag(2) List<Header> headers) {}
 
   private final ClusterMember self;
   private final Supplier<List<ClusterMember>> members;
@@ -63,10 +71,12 @@ public final class TraceContexts {
 
   private void share(Run run, Map<String, String> headers) {
     keep(byRun, run, headers);
-    ByteWriter out =
-        new ByteWriter().writeLong(CONTEXT).writeLong(run.position()).writeLong(run.timeMillis());
-    headers.forEach((name, value) -> out.writeString(name).writeString(value));
-    byte[] frame = out.toByteArray();
+    List<Header> listed =
+        headers.entrySet().stream()
+            .map(each -> new Header(each.getKey(), each.getValue()))
+            .toList();
+    byte[] shared = CODEC.encode(new Shared(run, listed));
+    byte[] frame = new ByteWriter().writeLong(CONTEXT).writeBytes(shared).toByteArray();
     for (ClusterMember member : members.get()) {
       if (!member.address().equals(self.address())) {
         sender.accept(member.address(), frame);
@@ -77,15 +87,13 @@ public final class TraceContexts {
   /** Returns false if the frame is not a trace's context. */
   public boolean receive(byte[] frame) {
     ByteReader in = new ByteReader(frame);
-    if (frame.length < 3 * Long.BYTES || in.readLong() != CONTEXT) {
+    if (frame.length < Long.BYTES || in.readLong() != CONTEXT) {
       return false;
     }
-    Run run = new Run(in.readLong(), in.readLong());
+    Shared shared = CODEC.decode(in.readBytes());
     Map<String, String> headers = new HashMap<>();
-    while (in.hasMore()) {
-      headers.put(in.readString(), in.readString());
-    }
-    keep(byRun, run, headers);
+    shared.headers().forEach(header -> headers.put(header.name(), header.value()));
+    keep(byRun, shared.run(), headers);
     return true;
   }
 

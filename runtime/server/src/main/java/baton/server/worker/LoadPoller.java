@@ -2,13 +2,15 @@ package baton.server.worker;
 
 import baton.engine.batch.HotKey;
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import java.util.ArrayList;
+import baton.steps.bytes.Tag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,8 @@ final class LoadPoller {
 
   private static final long ANSWER = 0x2179_6576_7275_73FFL;
 
+  private static final ProtoCodec<Answer> CODEC = ProtoCodec.of(Answer.class);
+
   private static final int MAX_ASKED = 256;
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -44,6 +48,14 @@ final class LoadPoller {
       List<HotKey> hottest,
       Map<String, Long> deferrals,
       Long standbySnapshotsBehind) {}
+
+  private record Count(@Tag(1) String name, @Tag(2) long count) {}
+
+  private record Answer(
+      @Tag(1) long visits,
+      @Tag(2) Optional<Long> standbySnapshotsBehind,
+      @Tag(3) List<Count> deferrals,
+      @Tag(4) List<Count> hottest) {}
 
   private record ReceivedReport(long nanos, long visits, Report report) {}
 
@@ -85,7 +97,7 @@ final class LoadPoller {
     if (kind == QUESTION && status.get() != null) {
       send(fromAddress, answer(status.get()));
     } else if (kind == ANSWER) {
-      note(fromAddress, in);
+      note(fromAddress, CODEC.decode(in.readBytes()));
     }
     return kind == QUESTION || kind == ANSWER;
   }
@@ -99,33 +111,29 @@ final class LoadPoller {
   }
 
   private static byte[] answer(WorkerStatus now) {
-    ByteWriter out = new ByteWriter().writeLong(ANSWER);
-    out.writeUnsigned(now.counters().getOrDefault("visits", 0L));
-    Long behind = now.gauges().get("standby_snapshots_behind");
-    out.writeBoolean(behind != null);
-    if (behind != null) {
-      out.writeUnsigned(Math.max(0, behind));
-    }
-    out.writeUnsigned(Math.min(MAX_WORKFLOWS, now.deferralsByWorkflow().size()));
-    now.deferralsByWorkflow().entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .limit(MAX_WORKFLOWS)
-        .forEach(each -> out.writeString(each.getKey()).writeUnsigned(each.getValue()));
-    now.hottestKeys().forEach(key -> out.writeString(key.name()).writeInt(key.transactionCount()));
-    return out.toByteArray();
+    Answer answer =
+        new Answer(
+            now.counters().getOrDefault("visits", 0L),
+            Optional.ofNullable(now.gauges().get("standby_snapshots_behind"))
+                .map(behind -> Math.max(0, behind)),
+            now.deferralsByWorkflow().entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(MAX_WORKFLOWS)
+                .map(each -> new Count(each.getKey(), each.getValue()))
+                .toList(),
+            now.hottestKeys().stream()
+                .map(key -> new Count(key.name(), key.transactionCount()))
+                .toList());
+    return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
-  private void note(String address, ByteReader in) {
-    long visits = in.readUnsigned();
-    Long behind = in.readBoolean() ? in.readUnsigned() : null;
+  private void note(String address, Answer answer) {
+    long visits = answer.visits();
+    Long behind = answer.standbySnapshotsBehind().orElse(null);
     Map<String, Long> deferrals = new HashMap<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      deferrals.put(in.readString(), in.readUnsigned());
-    }
-    List<HotKey> hottest = new ArrayList<>();
-    while (in.hasMore()) {
-      hottest.add(new HotKey(in.readString(), in.readInt()));
-    }
+    answer.deferrals().forEach(each -> deferrals.put(each.name(), each.count()));
+    List<HotKey> hottest =
+        answer.hottest().stream().map(each -> new HotKey(each.name(), (int) each.count())).toList();
     long now = System.nanoTime();
     ReceivedReport before = receivedByAddress.get(address);
     Report report = null;

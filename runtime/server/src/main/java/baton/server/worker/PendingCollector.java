@@ -1,13 +1,14 @@
 package baton.server.worker;
 
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.ClusterMember;
 import baton.server.http.backend.Admin;
 import baton.server.net.PeerQuery;
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -15,28 +16,64 @@ import java.util.function.BiConsumer;
  * Gathers from every member its oldest late timers and unanswered effects, when an operator asks.
  */
 final class PendingCollector {
-  private static final PeerQuery.Format<OverdueWork> FORMAT =
+  private record Question(@Tag(1) int limit) {}
+
+  /** An {@link OverdueWork} as it is sent, without nulls. */
+  private record Item(
+      @Tag(1) String entity,
+      @Tag(2) Optional<String> effectName,
+      @Tag(3) Optional<String> effectId,
+      @Tag(4) long sinceMillis,
+      @Tag(5) int failures,
+      @Tag(6) Optional<String> lastError) {
+    static Item of(OverdueWork work) {
+      return new Item(
+          work.entity(),
+          Optional.ofNullable(work.effectName()),
+          Optional.ofNullable(work.effectId()),
+          work.sinceMillis(),
+          work.failures(),
+          Optional.ofNullable(work.lastError()));
+    }
+
+    OverdueWork toWork() {
+      return new OverdueWork(
+          entity,
+          effectName.orElse(null),
+          effectId.orElse(null),
+          sinceMillis,
+          failures,
+          lastError.orElse(null));
+    }
+  }
+
+  private static final PeerQuery.Format<Question, Item> FORMAT =
       new PeerQuery.Format<>(
           0x3F64_6E65_7000_00FFL,
           0x2164_6E65_7000_00FFL,
-          PendingCollector::write,
-          PendingCollector::read);
+          ProtoCodec.of(Question.class),
+          ProtoCodec.of(Item.class));
 
-  private final PeerQuery<OverdueWork> query;
+  private final PeerQuery<Question, Item> query;
 
   /** Any thread may use the sender. */
   PendingCollector(EngineThread engine, ClusterMember self, BiConsumer<String, byte[]> sender) {
-    PeerQuery.Responder<OverdueWork> responder =
+    PeerQuery.Responder<Question, Item> responder =
         (question, answer) -> {
-          int limit = Math.clamp(question.readInt(), 1, Admin.Pending.MAX);
-          engine.post(worker -> worker.overdue(limit).ifPresent(answer));
+          int limit = Math.clamp(question.limit(), 1, Admin.Pending.MAX);
+          engine.post(
+              worker ->
+                  worker
+                      .overdue(limit)
+                      .map(all -> all.stream().map(Item::of).toList())
+                      .ifPresent(answer));
         };
     query = new PeerQuery<>(FORMAT, responder, self, sender);
   }
 
   CompletableFuture<Admin.Pending> ask(List<ClusterMember> members, int limit) {
     return query
-        .ask(members, question -> question.writeInt(limit))
+        .ask(members, new Question(limit))
         .thenApply(all -> new Admin.Pending(oldest(all.items(), limit), all.silentWorkers()));
   }
 
@@ -45,37 +82,11 @@ final class PendingCollector {
     return query.receive(fromAddress, frame);
   }
 
-  private static List<OverdueWork> oldest(List<OverdueWork> all, int limit) {
+  private static List<OverdueWork> oldest(List<Item> all, int limit) {
     return all.stream()
+        .map(Item::toWork)
         .sorted(Comparator.comparingLong(OverdueWork::sinceMillis))
         .limit(limit)
         .toList();
-  }
-
-  private static void write(OverdueWork work, ByteWriter out) {
-    out.writeString(work.entity())
-        .writeString(orEmpty(work.effectName()))
-        .writeString(orEmpty(work.effectId()))
-        .writeLong(work.sinceMillis())
-        .writeInt(work.failures())
-        .writeString(orEmpty(work.lastError()));
-  }
-
-  private static OverdueWork read(ByteReader in) {
-    return new OverdueWork(
-        in.readString(),
-        orNull(in.readString()),
-        orNull(in.readString()),
-        in.readLong(),
-        in.readInt(),
-        orNull(in.readString()));
-  }
-
-  private static String orEmpty(String text) {
-    return text == null ? "" : text;
-  }
-
-  private static String orNull(String text) {
-    return text.isEmpty() ? null : text;
   }
 }

@@ -7,6 +7,8 @@ import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.HeldState;
 import baton.engine.cluster.storage.SnapshotIndex;
+import baton.server.aborts.AbortFilter;
+import baton.server.aborts.AbortGroup;
 import baton.server.backup.BackupRecord;
 import baton.steps.bytes.Tag;
 import java.io.IOException;
@@ -36,7 +38,14 @@ class TagsTest {
           DiskMetadata.class,
           DeployStamp.class,
           HeldState.class,
-          BackupRecord.class);
+          BackupRecord.class,
+          AbortFilter.class,
+          AbortGroup.class,
+          hidden("net.Hello$Signed"),
+          hidden("spans.TraceContexts$Shared"),
+          hidden("worker.LoadPoller$Answer"),
+          hidden("worker.PendingCollector$Item"),
+          hidden("worker.PendingCollector$Question"));
 
   private final SortedSet<String> lines = new TreeSet<>();
 
@@ -91,6 +100,10 @@ class TagsTest {
   private void add(Class<?> owner, Tag tag, String what) {
     String since = tag.since() == 0 ? "" : " since " + tag.since();
     lines.add("%s %d: %s%s".formatted(nameOf(owner), tag.value(), what, since));
+  }
+
+  private static Class<?> hidden(String name) {
+    return Class.forName(TagsTest.class.getModule(), "baton.server." + name);
   }
 
   private static String nameOf(Class<?> type) {
