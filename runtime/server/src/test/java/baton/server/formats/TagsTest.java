@@ -2,11 +2,13 @@ package baton.server.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.batching.BatchMessage;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.HeldState;
 import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.cluster.wire.WireFrame;
 import baton.server.aborts.AbortFilter;
 import baton.server.aborts.AbortGroup;
 import baton.server.backup.BackupRecord;
@@ -39,6 +41,8 @@ class TagsTest {
           DeployStamp.class,
           HeldState.class,
           BackupRecord.class,
+          WireFrame.class,
+          BatchMessage.class,
           AbortFilter.class,
           AbortGroup.class,
           hidden("net.Hello$Signed"),

@@ -4,7 +4,6 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.Worker;
-import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.EffectReceivers;
@@ -120,7 +119,7 @@ final class SimulatedProcess implements Platform {
       long frozenNanos = 1_000 * Math.max(0, frozenUntil - eventLoop.now());
       byte[] timed = HeartbeatResponder.timed(frame, monotonicNanos() + frozenNanos);
       post(target -> target.receive(from, timed));
-      if (RecordCodec.holds(frame, WireFrame.Numbered.class)) {
+      if (WireFrame.CODEC.holds(frame, WireFrame.Numbered.class)) {
         afterMessage.run();
       }
     }

@@ -50,7 +50,7 @@ public sealed interface ControlRecord {
 
   /** A checksum, and then the record in the form of {@link ProtoCodec}. */
   default byte[] toBytes() {
-    byte[] bytes = CODEC.encode(this, Integer.BYTES);
+    byte[] bytes = CODEC.encodeAfter(Integer.BYTES, this);
     checksumIn(bytes).putInt(Blobs.checksum(bytes, Integer.BYTES));
     return bytes;
   }

@@ -29,11 +29,11 @@ public final class ProtoCodec<T> {
   }
 
   public byte[] encode(T value) {
-    return encode(value, 0);
+    return encodeAfter(0, value);
   }
 
   /** Leaves that many bytes free at the start, for the caller's header. */
-  public byte[] encode(T value, int headerSize) {
+  public byte[] encodeAfter(int headerSize, T value) {
     WireValue.Nested message = (WireValue.Nested) codec.encode(value);
     byte[] bytes = message.toBytes(headerSize + 1);
     bytes[headerSize] = (byte) Math.max(ClusterVersion.FIRST, message.version());

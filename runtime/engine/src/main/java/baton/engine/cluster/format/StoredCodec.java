@@ -25,7 +25,7 @@ public final class StoredCodec<T> {
   }
 
   public byte[] encode(T value) {
-    byte[] bytes = codec.encode(value, MARKER.length);
+    byte[] bytes = codec.encodeAfter(MARKER.length, value);
     System.arraycopy(MARKER, 0, bytes, 0, MARKER.length);
     return bytes;
   }

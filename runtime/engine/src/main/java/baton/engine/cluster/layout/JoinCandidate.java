@@ -1,6 +1,7 @@
 package baton.engine.cluster.layout;
 
 import baton.engine.cluster.port.ClusterMember;
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 
 /**
@@ -9,4 +10,5 @@ import java.util.BitSet;
  * @param onDisk the partitions that it could bring up to date from deltas alone
  * @param isCold whether its process has never served, so that its code is not yet compiled
  */
-public record JoinCandidate(ClusterMember member, BitSet onDisk, boolean isCold) {}
+public record JoinCandidate(
+    @Tag(1) ClusterMember member, @Tag(2) BitSet onDisk, @Tag(3) boolean isCold) {}

@@ -1,5 +1,7 @@
 package baton.engine.cluster.port;
 
+import baton.steps.bytes.Tag;
+
 /**
  * The rare events that a worker logs and counts, such as elections, suspicions, restores and
  * deploys.
@@ -16,7 +18,9 @@ public enum LifecycleEvent {
   SUSPECTED_SILENT,
   SUSPECTED_SLOW,
   SUSPECTED_GONE,
+  @Tag(1)
   DISMISSED_AS_SLOW,
+  @Tag(2)
   DISMISSED_AS_CUT_OFF,
   LEADER_MOVED_ON,
   CUT_OFF_FROM_LOG,

@@ -203,9 +203,7 @@ public final class DeltaWriter {
                     number,
                     partitionsByStandby.get(standby),
                     chunks.stream().map(Chunk::bytes).toList());
-            packed
-                .copiesByStandby()
-                .put(standby, WireFrame.CODEC.encode(copy, (int) bytesOf(chunks) + 1024));
+            packed.copiesByStandby().put(standby, WireFrame.CODEC.encode(copy));
           }
         });
     return packed;

@@ -1,7 +1,10 @@
 package baton.engine.cluster.wire;
 
+import baton.steps.bytes.Tag;
+
 /** What a member has measured about itself. */
-public record HealthReport(int worker, SpeedSample speed, LogReachability reachability) {
+public record HealthReport(
+    @Tag(1) int worker, @Tag(2) SpeedSample speed, @Tag(3) LogReachability reachability) {
   /**
    * One window of about a second, in percent of its length.
    *
@@ -10,12 +13,12 @@ public record HealthReport(int worker, SpeedSample speed, LogReachability reacha
    * @param latencyMicros to its peers, by {@link RoundTrips}, or {@link #UNMEASURED}
    */
   public record SpeedSample(
-      int window,
-      int runningPercent,
-      int heldUpPercent,
-      int diskBehindPercent,
-      long cpuProbeNanos,
-      long latencyMicros) {
+      @Tag(1) int window,
+      @Tag(2) int runningPercent,
+      @Tag(3) int heldUpPercent,
+      @Tag(4) int diskBehindPercent,
+      @Tag(5) long cpuProbeNanos,
+      @Tag(6) long latencyMicros) {
     public static final long UNMEASURED = Long.MAX_VALUE;
   }
 
@@ -24,5 +27,6 @@ public record HealthReport(int worker, SpeedSample speed, LogReachability reacha
    *
    * @param isTroubled whether its real work with the log is failing
    */
-  public record LogReachability(boolean isTroubled, long reachedMillis, long unreachedMillis) {}
+  public record LogReachability(
+      @Tag(1) boolean isTroubled, @Tag(2) long reachedMillis, @Tag(3) long unreachedMillis) {}
 }

@@ -1,6 +1,5 @@
 package baton.engine.cluster.wire;
 
-import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.wire.WireFrame.Ping;
@@ -14,7 +13,7 @@ public final class HeartbeatResponder {
 
   /** A transport may send a copy of a ping ahead of the queue, to be answered by another thread. */
   public static boolean isPing(byte[] frame) {
-    return RecordCodec.holds(frame, Ping.class);
+    return WireFrame.CODEC.holds(frame, Ping.class);
   }
 
   /**
@@ -47,7 +46,7 @@ public final class HeartbeatResponder {
    * since it may then wait long for the worker's own thread.
    */
   public static byte[] timed(byte[] frame, long monotonicNanos) {
-    if (!RecordCodec.holds(frame, Pong.class)) {
+    if (!WireFrame.CODEC.holds(frame, Pong.class)) {
       return frame;
     }
     try {

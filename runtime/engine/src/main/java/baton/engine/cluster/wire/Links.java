@@ -15,7 +15,6 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.WireFrame.Numbered;
 import baton.engine.cluster.wire.WireFrame.Ping;
 import baton.engine.cluster.wire.WireFrame.Pong;
-import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,8 +26,6 @@ import java.util.Optional;
  * that is broken in either direction is noticed at both ends.
  */
 public final class Links {
-  private static final int KEPT_SCRATCH_BYTES = 2 << 20;
-
   /** A link is slow if its round trip is above this, and many times that of a typical link. */
   public static final long PROMPT_MILLIS = 80;
 
@@ -57,7 +54,6 @@ public final class Links {
   private final Periodic comparison;
   private final RelayRouting relayRouting;
   private long lastMessageAt;
-  private ByteWriter scratch = new ByteWriter();
 
   public Links(
       MembershipSettings settings,
@@ -116,12 +112,9 @@ public final class Links {
   public void send(int worker, Message message) {
     Numbered frame =
         new Numbered(roster.generation(), self, ++link(worker).sent, clock.realMillis(), message);
-    byte[] bytes = WireFrame.CODEC.encode(frame, scratch);
+    byte[] bytes = PacketFrames.encode(frame);
     platform.send(roster.member(worker).address(), bytes);
     relayRouting.sent(link(worker), bytes);
-    if (scratch.array().length > KEPT_SCRATCH_BYTES) {
-      scratch = new ByteWriter();
-    }
   }
 
   /** Whether the frame is the next on its link. */

@@ -6,6 +6,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
 
@@ -21,29 +22,38 @@ public sealed interface Message {
   sealed interface Upward extends Message {}
 
   /** From one member's scheduler to another's. Only they know what the kinds and the bytes mean. */
-  record Packet(int kind, byte[] bytes) implements Message {}
+  @Tag(1)
+  record Packet(@Tag(1) int kind, @Tag(2) byte[] bytes) implements Message {}
 
   /** Every worker has its partitions and the code, so batches may run. */
+  @Tag(2)
   record StartBatches() implements Broadcast {}
 
-  record SnapshotCommitted(Snapshot snapshot) implements Broadcast {}
+  @Tag(3)
+  record SnapshotCommitted(@Tag(1) Snapshot snapshot) implements Broadcast {}
 
-  record WriteBase(long number, BitSet partitions) implements Broadcast {}
+  @Tag(4)
+  record WriteBase(@Tag(1) long number, @Tag(2) BitSet partitions) implements Broadcast {}
 
   /** Something is waiting for the log, so everyone should see whether they can reach it. */
+  @Tag(5)
   record ProbeLog() implements Broadcast {}
 
   /** These workers hold the others up, and the leader may be among them. */
-  record Dismiss(List<Integer> workers, LifecycleEvent why) implements Broadcast {}
+  @Tag(6)
+  record Dismiss(@Tag(1) List<Integer> workers, @Tag(2) LifecycleEvent why) implements Broadcast {}
 
   /** Sent before the worker reports that it is restored, so it is judged before any batch. */
-  record Crashed(Crash crash) implements Upward {}
+  @Tag(7)
+  record Crashed(@Tag(1) Crash crash) implements Upward {}
 
   /** An operator asks to take that ID out of quarantine. */
-  record Release(String requestId) implements Upward {}
+  @Tag(8)
+  record Release(@Tag(1) String requestId) implements Upward {}
 
   /** The requests that are in quarantine from now on, as the log has them. */
-  record Quarantined(List<Quarantine.Hold> holds) implements Broadcast {}
+  @Tag(9)
+  record Quarantined(@Tag(1) List<Quarantine.Hold> holds) implements Broadcast {}
 
   /**
    * A whole subtree has finished a task.
@@ -51,8 +61,13 @@ public sealed interface Message {
    * @param lastingBytes with a delta, what its disks say of the partitions that it owns
    * @param storedKinds all that it has encoded so far
    */
+  @Tag(10)
   record Report(
-      Task task, long number, List<SnapshotPart> parts, long lastingBytes, KindSet storedKinds)
+      @Tag(1) Task task,
+      @Tag(2) long number,
+      @Tag(3) List<SnapshotPart> parts,
+      @Tag(4) long lastingBytes,
+      @Tag(5) KindSet storedKinds)
       implements Upward {
     public Report(Task task, long number, List<SnapshotPart> parts, long lastingBytes) {
       this(task, number, parts, lastingBytes, KindSet.EMPTY);
@@ -64,14 +79,19 @@ public sealed interface Message {
   }
 
   /** A reading of the clock that gives batches their time, so that an idle owner can follow it. */
-  record Clock(long millis) implements Broadcast {}
+  @Tag(11)
+  record Clock(@Tag(1) long millis) implements Broadcast {}
 
   /** That worker has asked to leave, so its absence from the next roster is no sign of a crash. */
-  record Leaving(int worker) implements Broadcast {}
+  @Tag(12)
+  record Leaving(@Tag(1) int worker) implements Broadcast {}
 
   enum Task {
+    @Tag(1)
     RESTORE,
+    @Tag(2)
     DELTA,
+    @Tag(3)
     BASE
   }
 }

@@ -5,16 +5,17 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
 
 /** Everything that workers send each other over the network. Any frame may be lost or repeated. */
 public sealed interface WireFrame {
-  RecordCodec<WireFrame> CODEC = RecordCodec.of(WireFrame.class);
+  ProtoCodec<WireFrame> CODEC = ProtoCodec.of(WireFrame.class);
 
   /** Means nothing outside its generation, whose roster gives the workers their numbers. */
   sealed interface InGeneration extends WireFrame {
@@ -22,19 +23,26 @@ public sealed interface WireFrame {
   }
 
   /** The message with that number, counted from one, between two workers. */
-  record Numbered(long generation, int from, long number, long sentAtMillis, Message message)
+  @Tag(1)
+  record Numbered(
+      @Tag(1) long generation,
+      @Tag(2) int from,
+      @Tag(3) long number,
+      @Tag(4) long sentAtMillis,
+      @Tag(5) Message message)
       implements InGeneration {}
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
+  @Tag(2)
   record Ping(
-      long generation,
-      int from,
-      int to,
-      boolean toChild,
-      long sent,
-      long confirmed,
-      long sentAt,
-      long sentNanos)
+      @Tag(1) long generation,
+      @Tag(2) int from,
+      @Tag(3) int to,
+      @Tag(4) boolean toChild,
+      @Tag(5) long sent,
+      @Tag(6) long confirmed,
+      @Tag(7) long sentAt,
+      @Tag(8) long sentNanos)
       implements InGeneration {}
 
   /**
@@ -44,7 +52,12 @@ public sealed interface WireFrame {
    * @param stuck empty, or else names the requests that are stuck on the sender's threads. The
    *     sender could not report those itself before it has been started again
    */
-  record Pong(Ping ping, long incarnation, long roundTripMicros, List<Crash> stuck)
+  @Tag(3)
+  record Pong(
+      @Tag(1) Ping ping,
+      @Tag(2) long incarnation,
+      @Tag(3) long roundTripMicros,
+      @Tag(4) List<Crash> stuck)
       implements WireFrame {
     public Pong(Ping ping, long incarnation, long roundTripMicros) {
       this(ping, incarnation, roundTripMicros, List.of());
@@ -52,79 +65,131 @@ public sealed interface WireFrame {
   }
 
   /** Answers a ping from the worker's own thread, which has got that many messages. */
-  record Received(long generation, int from, long count) implements InGeneration {}
+  @Tag(4)
+  record Received(@Tag(1) long generation, @Tag(2) int from, @Tag(3) long count)
+      implements InGeneration {}
 
   /** A frame on its way through a third worker, since the direct path may be standing still. */
-  record Relayed(long generation, int via, int to, byte[] frame) implements InGeneration {}
+  @Tag(5)
+  record Relayed(@Tag(1) long generation, @Tag(2) int via, @Tag(3) int to, @Tag(4) byte[] frame)
+      implements InGeneration {}
 
   /** Always relayed. Asks whether that way round works. */
-  record RelayProbe(long generation, int from, long sentAt) implements InGeneration {}
+  @Tag(6)
+  record RelayProbe(@Tag(1) long generation, @Tag(2) int from, @Tag(3) long sentAt)
+      implements InGeneration {}
 
   /** Comes back the way its probe went, from a worker that has got that many messages. */
-  record RelayProbeReply(long generation, int from, long sentAt, long count)
+  @Tag(7)
+  record RelayProbeReply(
+      @Tag(1) long generation, @Tag(2) int from, @Tag(3) long sentAt, @Tag(4) long count)
       implements InGeneration {}
 
   /** Answers a ping: that worker is not, or no longer, in the generation. */
-  record NotAMember(long generation, int worker) implements InGeneration {}
+  @Tag(8)
+  record NotAMember(@Tag(1) long generation, @Tag(2) int worker) implements InGeneration {}
 
   /** Asks the leader for a new generation, without the accused if there are any. */
-  record Suspect(long generation, int from, List<Integer> accused, boolean hasHeardSilence)
+  @Tag(9)
+  record Suspect(
+      @Tag(1) long generation,
+      @Tag(2) int from,
+      @Tag(3) List<Integer> accused,
+      @Tag(4) boolean hasHeardSilence)
       implements InGeneration {}
 
   /** A delta's changes to the partitions that a standby keeps for the sender. */
-  record StandbyDelta(long generation, long number, BitSet partitions, List<byte[]> chunks)
+  @Tag(10)
+  record StandbyDelta(
+      @Tag(1) long generation,
+      @Tag(2) long number,
+      @Tag(3) BitSet partitions,
+      @Tag(4) List<byte[]> chunks)
       implements InGeneration {}
 
   /** The latest from the sender's whole subtree, for its parent. */
-  record HealthUpdate(long generation, int from, long wallMillis, List<HealthReport> health)
+  @Tag(11)
+  record HealthUpdate(
+      @Tag(1) long generation,
+      @Tag(2) int from,
+      @Tag(3) long wallMillis,
+      @Tag(4) List<HealthReport> health)
       implements InGeneration {}
 
-  record Leave(long generation, int from) implements InGeneration {}
+  @Tag(12)
+  record Leave(@Tag(1) long generation, @Tag(2) int from) implements InGeneration {}
 
   /**
    * Asks the leader to write bases, so that the log can drop all state from before that snapshot.
    */
-  record Purge(long generation, long snapshotNumber) implements InGeneration {}
+  @Tag(13)
+  record Purge(@Tag(1) long generation, @Tag(2) long snapshotNumber) implements InGeneration {}
 
-  record Deploy(long generation, BlobRef replaced, DeployedCode code) implements InGeneration {}
+  @Tag(14)
+  record Deploy(@Tag(1) long generation, @Tag(2) BlobRef replaced, @Tag(3) DeployedCode code)
+      implements InGeneration {}
 
   /** The generation has drained, and the plan's first member should start the next. */
-  record Handover(long generation, Roster plan) implements InGeneration {}
+  @Tag(15)
+  record Handover(@Tag(1) long generation, @Tag(2) Roster plan) implements InGeneration {}
 
   /** Says that a roster is committed. It is passed down that roster's tree. */
-  record EnterGeneration(Roster roster, AgreedSettings agreedSettings, Snapshot snapshot)
+  @Tag(16)
+  record EnterGeneration(
+      @Tag(1) Roster roster, @Tag(2) AgreedSettings agreedSettings, @Tag(3) Snapshot snapshot)
       implements WireFrame {}
 
   /**
    * From a new leader to the members of the last generation: to learn who is alive, or to tell them
    * that they are out.
    */
-  record NewLeader(long generation, ClusterMember leader) implements WireFrame {}
+  @Tag(17)
+  record NewLeader(@Tag(1) long generation, @Tag(2) ClusterMember leader) implements WireFrame {}
 
   /**
    * An outsider's repeated request to join. Unless it is {@code eager}, it has not yet passed its
    * checks, and is taken in only by a cluster that is starting from cold. Until it has opened its
    * disk, it cannot say what that holds.
    */
-  record Join(long generation, JoinCandidate candidate, boolean eager, boolean isDiskUnknown)
+  @Tag(18)
+  record Join(
+      @Tag(1) long generation,
+      @Tag(2) JoinCandidate candidate,
+      @Tag(3) boolean eager,
+      @Tag(4) boolean isDiskUnknown)
       implements WireFrame {}
 
   /**
    * The answer to a join, if the worker that was asked does not lead that generation and never will
    * again.
    */
-  record NotLeading(long generation) implements WireFrame {}
+  @Tag(19)
+  record NotLeading(@Tag(1) long generation) implements WireFrame {}
 
   /** Asks a worker to fetch the partitions and the code that a plan would give it. */
-  record WarmUp(long generation, int plan, BitSet partitions, Snapshot snapshot, DeployedCode code)
+  @Tag(20)
+  record WarmUp(
+      @Tag(1) long generation,
+      @Tag(2) int plan,
+      @Tag(3) BitSet partitions,
+      @Tag(4) Snapshot snapshot,
+      @Tag(5) DeployedCode code)
       implements WireFrame {}
 
-  record WarmedUp(long generation, int plan, ClusterMember member, long snapshotNumber)
+  @Tag(21)
+  record WarmedUp(
+      @Tag(1) long generation,
+      @Tag(2) int plan,
+      @Tag(3) ClusterMember member,
+      @Tag(4) long snapshotNumber)
       implements InGeneration {}
 
   /** From a worker that claims the next generation, to a standby that it may have to promote. */
-  record DiskQuery(long generation, int from) implements InGeneration {}
+  @Tag(22)
+  record DiskQuery(@Tag(1) long generation, @Tag(2) int from) implements InGeneration {}
 
   /** The answer: {@link JoinCandidate#onDisk}. */
-  record OnDisk(long generation, int from, BitSet partitions) implements InGeneration {}
+  @Tag(23)
+  record OnDisk(@Tag(1) long generation, @Tag(2) int from, @Tag(3) BitSet partitions)
+      implements InGeneration {}
 }
