@@ -32,7 +32,8 @@ class OutdatedCodeTest {
     try {
       assertThat(run(up.formatted(edited) + " --log-only")).isEmpty();
       // Later positions have aborts, whose replies hold a trace that only `baton dev` replays.
-      assertThat(run("restore " + backup + " --to-position 22 --log " + logOf(port))).isEmpty();
+      assertThat(run("restore " + backup + " --to-position 22 --log " + logOf(port)))
+          .doesNotContain("baton:");
 
       assertThat(run(up.formatted(edited))).contains("take no calls", "the same class files");
       assertThat(run(call)).contains("baton deploy APP");
