@@ -1,5 +1,6 @@
 package baton.engine.settings;
 
+import baton.steps.Help;
 import baton.steps.Range;
 import java.lang.reflect.Method;
 import java.util.List;
@@ -9,8 +10,10 @@ import java.util.stream.Stream;
  * One component of a record of settings: a setting, or a group of further ones.
  *
  * @param range null unless it is a number
+ * @param help null unless it is for operators
  */
-record Component(String name, Class<?> type, Range range, boolean isAgreed, Method accessor) {
+record Component(
+    String name, Class<?> type, Range range, Help help, boolean isAgreed, Method accessor) {
   private static final ClassValue<List<Component>> OF_RECORD =
       new ClassValue<>() {
         @Override
@@ -22,6 +25,7 @@ record Component(String name, Class<?> type, Range range, boolean isAgreed, Meth
                           part.getName(),
                           part.getType(),
                           part.getAnnotation(Range.class),
+                          part.getAnnotation(Help.class),
                           part.isAnnotationPresent(Agreed.class),
                           part.getAccessor()))
               .toList();

@@ -27,8 +27,10 @@ public final class SettingsTable {
     SortedMap<String, String> known = all(settings);
     for (String name : values.keySet()) {
       if (!known.containsKey(name)) {
+        SortedMap<String, String> offered =
+            collect(settings, part -> part.help() != null, new TreeMap<>());
         throw new InvalidSetting(
-            "--set knows " + String.join(", ", known.keySet()) + ", not " + name + ".");
+            "--set knows " + String.join(", ", offered.keySet()) + ", not " + name + ".");
       }
     }
     return (R) copy(settings, values, heapBytes);

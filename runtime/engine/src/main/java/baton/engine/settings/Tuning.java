@@ -1,5 +1,6 @@
 package baton.engine.settings;
 
+import baton.steps.Help;
 import baton.steps.Limits;
 import baton.steps.Range;
 import java.util.Map;
@@ -20,8 +21,6 @@ import java.util.Map;
  * @param hopWaitMillis see {@code usualHops}.
  * @param budgetMillis how long a worker may spend on one batch's huddle, or on all its hops. One
  *     hop gets half. Hopping for only a few requests also ends after twice this, waits included.
- * @param budgetBytes the memory for one batch's hops on a worker. Its huddle, and rehearsals, get
- *     as much again. It also bounds a slice of a replay.
  * @param budgetTurns a request that needs more loop turns than this is rehearsed outside the
  *     batches.
  * @param budgetCalls likewise for calls between entities.
@@ -40,10 +39,8 @@ import java.util.Map;
  *     or has much more memory.
  * @param firstSubBatchSize a worker's first sub-batch in a generation. Cold code is slow, so it
  *     starts small.
- * @param cacheBytes half the encoded size of its own entities that a worker keeps decoded between
- *     batches. Here and in the budgets, an entity counts as at least a quarter of its decoded size.
- * @param loanCacheBytes likewise for the copies that it keeps of other workers' entities. Zero
- *     keeps none.
+ * @param loanCacheBytes like {@code cacheBytes}, for the copies that a worker keeps of other
+ *     workers' entities. Zero keeps none.
  */
 public record Tuning(
     @Agreed @Range(min = 1) int maxWorkersWithoutHubs,
@@ -53,7 +50,11 @@ public record Tuning(
     @Range(min = 1, max = 10_000) int usualHops,
     @Range(min = 0, max = 600_000) int hopWaitMillis,
     @Range(min = 1, max = 600_000) int budgetMillis,
-    @Range(min = 1 << 10, max = Range.HEAP) long budgetBytes,
+    @Help(
+            "The memory for the entities of one batch, or of one slice of a replay, on a "
+                + "worker. A request whose entities do not fit it aborts.")
+        @Range(min = 1 << 10, max = Range.HEAP)
+        long budgetBytes,
     @Range(min = 1) long budgetTurns,
     @Range(min = 1) int budgetCalls,
     @Range(min = 1) long budgetAllocatedBytes,
@@ -63,7 +64,12 @@ public record Tuning(
     @Range(min = 1, max = 1_000) int strikesBeforeOverdue,
     boolean offersToHost,
     @Range(min = 1) int firstSubBatchSize,
-    @Range(min = 0, max = Range.HEAP) long cacheBytes,
+    @Help(
+            "Half the encoded size of its own entities that a worker keeps decoded between "
+                + "batches. Here and in budgetBytes, an entity counts as at least a quarter of its "
+                + "decoded size.")
+        @Range(min = 0, max = Range.HEAP)
+        long cacheBytes,
     @Range(min = 0, max = Range.HEAP) long loanCacheBytes) {
   public static final Tuning DEFAULT =
       new Tuning(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.settings.Settings;
+import baton.steps.Help;
 import baton.steps.Range;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SettingsTableTest {
-  public record Pair(@Range(min = 1) int left, @Range(min = 1) int right, @Agreed boolean flag) {}
+  public record Pair(
+      @Range(min = 1) int left,
+      @Range(min = 1) int right,
+      @Help("Whether.") @Agreed boolean flag) {}
 
   public record Sample(
-      @Agreed @Range(min = 1, max = 9) int count,
+      @Help("How many.") @Agreed @Range(min = 1, max = 9) int count,
       @Range(min = 0, max = Range.HEAP) long bytes,
       Pair pair) {}
 
@@ -35,7 +39,7 @@ class SettingsTableTest {
           bytes | 1001       | from 0 to 1000, the size of the heap
           right | -1         | from 1 to
           flag  | 1          | true or false
-          speed | 1          | knows bytes, count, flag, left, right, not speed.
+          speed | 1          | knows count, flag, not speed.
           """)
   void refusesWithTheRange(String name, String text, String clue) {
     assertThatThrownBy(() -> SettingsTable.with(SAMPLE, Map.of(name, text), HEAP_BYTES))

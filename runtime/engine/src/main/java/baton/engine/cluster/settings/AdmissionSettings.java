@@ -2,28 +2,31 @@ package baton.engine.cluster.settings;
 
 import baton.engine.settings.Agreed;
 import baton.engine.settings.RangeCheck;
+import baton.steps.Help;
 import baton.steps.Range;
 
 /**
  * How many submissions a worker accepts, and how long it holds them.
  *
- * @param maxBatchSize submissions in one batch, from all workers together. Zero lets it grow with
- *     the cluster. Each worker's queue holds three times its share of this.
  * @param minSubBatchLimit a sub-batch or a queue of this size holds nobody up, however small an
  *     even share is.
- * @param maxHeldSubmissions submissions that one worker holds unanswered.
- * @param maxHeldBytes the memory that unanswered submissions and their replies may take on one
- *     worker.
  * @param maxQueueMillis while its oldest submission has waited this long, a worker queues only for
  *     one batch. It then also refuses what would wait longer than this for other clients' calls.
  * @param queueTimeoutMillis submissions that came together are handed back, to be retried, if no
  *     batch has taken any of them for this long.
  */
 public record AdmissionSettings(
-    @Agreed @Range(min = 0, max = 1 << 24) int maxBatchSize,
+    @Help(
+            "The requests in one batch, from all workers together. Zero lets it grow with the"
+                + " cluster. Each worker's queue holds three times its share of this.")
+        @Agreed
+        @Range(min = 0, max = 1 << 24)
+        int maxBatchSize,
     @Agreed @Range(min = 1, max = 1 << 24) int minSubBatchLimit,
-    @Range(min = 1) int maxHeldSubmissions,
-    @Range(min = 1 << 20, max = Range.HEAP) long maxHeldBytes,
+    @Help("The requests that one worker holds unanswered.") @Range(min = 1) int maxHeldSubmissions,
+    @Help("The memory that unanswered requests and their replies may take on one worker.")
+        @Range(min = 1 << 20, max = Range.HEAP)
+        long maxHeldBytes,
     @Range(min = 1) int maxQueueMillis,
     @Range(min = 100) int queueTimeoutMillis) {
   public static final AdmissionSettings DEFAULT =

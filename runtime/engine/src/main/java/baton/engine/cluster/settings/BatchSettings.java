@@ -3,6 +3,7 @@ package baton.engine.cluster.settings;
 import baton.engine.cluster.port.Log;
 import baton.engine.settings.Agreed;
 import baton.engine.settings.RangeCheck;
+import baton.steps.Help;
 import baton.steps.Range;
 
 /**
@@ -17,10 +18,6 @@ import baton.steps.Range;
  *     instead of two.
  * @param hedgeMillis a sub-batch that the log has not taken after this long, and far longer than
  *     usual, is sent twice.
- * @param keepRepliesSeconds a request whose ID is a UUIDv7 expires when its date is at least this
- *     old. Zero keeps every reply for good, though what has already expired stays so.
- * @param datedIdsOnly whether a new request is refused unless its ID is a UUIDv7, since no other
- *     can expire.
  */
 public record BatchSettings(
     @Agreed @Range(min = 1, max = 64) int maxUndurableBatches,
@@ -28,8 +25,17 @@ public record BatchSettings(
     @Range(min = 1) int maxUnsnapshotted,
     @Agreed @Range(min = 0, max = Log.MAX_RECORD_BYTES) int maxInlineBytes,
     @Range(min = 1) int hedgeMillis,
-    @Agreed @Range(min = 0) int keepRepliesSeconds,
-    @Agreed boolean datedIdsOnly) {
+    @Help(
+            "A request whose ID is a UUIDv7 expires when its date is at least this old. Zero "
+                + "keeps every reply for good, though what has already expired stays so.")
+        @Agreed
+        @Range(min = 0)
+        int keepRepliesSeconds,
+    @Help(
+            "Whether a new request is refused unless its ID is a UUIDv7, since no other can "
+                + "expire.")
+        @Agreed
+        boolean datedIdsOnly) {
   public static final BatchSettings DEFAULT =
       new BatchSettings(
           /* maxUndurableBatches= */ 3,

@@ -3,6 +3,7 @@ package baton.engine.cluster.settings;
 import baton.engine.settings.Agreed;
 import baton.engine.settings.InvalidSetting;
 import baton.engine.settings.RangeCheck;
+import baton.steps.Help;
 import baton.steps.Range;
 
 /**
@@ -13,28 +14,36 @@ import baton.steps.Range;
  * @param rampMillis a new process that joins a busy cluster has a small share for this long, while
  *     its code gets compiled. Zero gives it a full share at once, and saves a pause.
  * @param busyPerSecond a cluster is busy from this many submissions a second.
- * @param heartbeatMillis the time between pings.
  * @param relayMillis once a ping has waited this long, a way through a third worker is tried.
  * @param maxUnconfirmedBytes a worker keeps its messages until they are acknowledged, so that it
  *     can send them again through a third worker, but no more than this.
- * @param silenceMillis a worker whose process answers no ping for this long is replaced.
- * @param slownessMillis a worker far slower than its peers is replaced after this long, or sooner
- *     for its thread.
- * @param stuckMillis a worker whose process lives, but which takes in no message for this long, is
- *     replaced.
- * @param logTimeoutMillis a worker that cannot use the log for this long leaves its generation.
  */
 public record MembershipSettings(
     @Range(min = 1, max = 4_096) int expectedWorkers,
     @Range(min = 0) int rampMillis,
     @Range(min = 0) int busyPerSecond,
-    @Agreed @Range(min = Settings.TICK_MILLIS, max = 60_000) int heartbeatMillis,
+    @Help("The time between pings.") @Agreed @Range(min = Settings.TICK_MILLIS, max = 60_000)
+        int heartbeatMillis,
     @Range(min = 1) int relayMillis,
     @Range(min = 0, max = Range.HEAP) long maxUnconfirmedBytes,
-    @Agreed @Range(min = 200) int silenceMillis,
-    @Agreed @Range(min = 1_000) int slownessMillis,
-    @Range(min = 1_000) int stuckMillis,
-    @Range(min = 1_000) int logTimeoutMillis) {
+    @Help("A worker whose process answers no ping for this long is replaced.")
+        @Agreed
+        @Range(min = 200)
+        int silenceMillis,
+    @Help(
+            "A worker far slower than its peers is replaced after this long, or sooner for "
+                + "its thread.")
+        @Agreed
+        @Range(min = 1_000)
+        int slownessMillis,
+    @Help(
+            "A worker whose process lives, but which takes in no message for this long, is "
+                + "replaced.")
+        @Range(min = 1_000)
+        int stuckMillis,
+    @Help("A worker that cannot use the log for this long leaves its generation.")
+        @Range(min = 1_000)
+        int logTimeoutMillis) {
   public static final MembershipSettings DEFAULT =
       new MembershipSettings(
           /* expectedWorkers= */ 1,

@@ -1,22 +1,26 @@
 package baton.engine.cluster.settings;
 
 import baton.engine.settings.RangeCheck;
+import baton.steps.Help;
 import baton.steps.Range;
 
-/**
- * How a worker's process uses its threads and connections, and what it reports.
- *
- * @param maxEffectsInFlight the most effects of one class that a worker has posted, and has no
- *     response to yet.
- * @param busyPollFactor after a long round the engine thread polls, and does not sleep, for up to
- *     this many times as long. It pays where cores would otherwise be idle.
- * @param delayMillis whatever holds batches up for this long is counted, and named in the worker's
- *     output.
- */
+/** How a worker's process uses its threads and connections, and what it reports. */
 public record ProcessSettings(
-    @Range(min = 1, max = 1 << 14) int maxEffectsInFlight,
-    @Range(min = 0, max = 100) int busyPollFactor,
-    @Range(min = 10) int delayMillis) {
+    @Help(
+            "The most effects of one class that a worker has posted, and has no response to "
+                + "yet.")
+        @Range(min = 1, max = 1 << 14)
+        int maxEffectsInFlight,
+    @Help(
+            "After a long round the engine thread polls, and does not sleep, for up to this "
+                + "many times as long. It pays where cores would otherwise be idle.")
+        @Range(min = 0, max = 100)
+        int busyPollFactor,
+    @Help(
+            "Whatever holds batches up for this long is counted, and named in the worker's "
+                + "output.")
+        @Range(min = 10)
+        int delayMillis) {
   public static final ProcessSettings DEFAULT =
       new ProcessSettings(
           /* maxEffectsInFlight= */ 256, /* busyPollFactor= */ 0, /* delayMillis= */ 250);

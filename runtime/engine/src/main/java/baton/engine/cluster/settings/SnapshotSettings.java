@@ -2,35 +2,42 @@ package baton.engine.cluster.settings;
 
 import baton.engine.settings.Agreed;
 import baton.engine.settings.RangeCheck;
+import baton.steps.Help;
 import baton.steps.Range;
 
 /**
  * How often state is written to the log, and how long the log keeps it.
  *
- * @param snapshotMillis the time between snapshots. It also bounds how much input a recovery must
- *     replay.
  * @param maxUncutBytes no batch opens while a worker has this much changed state that no snapshot
  *     has been started on.
  * @param minBytesBetweenBases a base is written once the deltas since the last have this size, and
  *     the two together are three times as large as that base and as the state.
- * @param baseBytesPerSecond how fast the whole cluster writes a base, so that the log has room for
- *     batches.
  * @param trimMillis the least time between two trims of the log.
- * @param keepFeedSeconds the log keeps its deltas and input for at least this long, so that a
- *     reader of the feed can resume, and a backup can be restored to any position. No reader can
- *     make it keep more.
- * @param purgeSeconds how often stores are compacted and a base is written, so that old copies
- *     leave even a quiet cluster. Zero means {@code keepRepliesSeconds} but at least a minute, and
- *     a day without that.
  */
 public record SnapshotSettings(
-    @Agreed @Range(min = Settings.TICK_MILLIS) int snapshotMillis,
+    @Help("The time between snapshots. It also bounds how much input a recovery must " + "replay.")
+        @Agreed
+        @Range(min = Settings.TICK_MILLIS)
+        int snapshotMillis,
     @Range(min = 1 << 8, max = Range.HEAP) long maxUncutBytes,
     @Range(min = 1 << 10, max = 1L << 50) long minBytesBetweenBases,
-    @Range(min = 1 << 16, max = 1L << 40) long baseBytesPerSecond,
+    @Help("How fast the whole cluster writes a base, so that the log has room for batches.")
+        @Range(min = 1 << 16, max = 1L << 40)
+        long baseBytesPerSecond,
     @Range(min = Settings.TICK_MILLIS) int trimMillis,
-    @Agreed @Range(min = 0, max = 30 * 86_400) int keepFeedSeconds,
-    @Range(min = 0) int purgeSeconds) {
+    @Help(
+            "The log keeps its deltas and input for at least this long, so that a reader of "
+                + "the feed can resume, and a backup can be restored to any position. No reader can"
+                + " make it keep more.")
+        @Agreed
+        @Range(min = 0, max = 30 * 86_400)
+        int keepFeedSeconds,
+    @Help(
+            "How often stores are compacted and a base is written, so that old copies leave "
+                + "even a quiet cluster. Zero means keepRepliesSeconds but at least a minute, and a"
+                + " day without that.")
+        @Range(min = 0)
+        int purgeSeconds) {
   public static final SnapshotSettings DEFAULT =
       new SnapshotSettings(
           /* snapshotMillis= */ 700,
