@@ -103,16 +103,7 @@ final class Admission {
   void awaitVote() throws Exception {
     hearAll();
     RejoinCheck rejoinCheck = RejoinCheck.after(settings.self(), nodes);
-    // Next to a node of 0.2.0, only the controllers' logs can be compared.
-    if (rejoinCheck.isCurrent(nodes) || nodes.stream().allMatch(node -> node.holdings().known())) {
-      folder.vouchForBroker();
-    } else {
-      folder.distrustBroker();
-      // Kafka may now read older segments too, and would delete whatever follows damage there.
-      repair();
-      survey();
-      hearAll();
-    }
+    folder.vouchForBroker();
     for (int polls = 1; !rejoinCheck.admits(nodes) || !confirms(rejoinCheck); polls++) {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoVote());
@@ -358,7 +349,7 @@ final class Admission {
         mayVote,
         false,
         LogNodeHealth.ABSENT,
-        new Holdings(Map.of(), Set.of()));
+        Holdings.NONE);
   }
 
   /** False if the nodes must be heard again. */

@@ -28,7 +28,7 @@ record Donors(Peers peers, KafkaFolder folder) {
     }
   }
 
-  /** The other nodes that have some of that stream. A node of 0.2.0 lists none. */
+  /** The other nodes that have some of that stream. */
   List<Mender.Donor> of(StreamId stream, List<NodeStatus> nodes) {
     List<Mender.Donor> donors = new ArrayList<>();
     for (int node : peers.settings().others()) {

@@ -5,6 +5,7 @@ import baton.server.kafka.status.StreamId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -31,13 +32,13 @@ final class LeaderElector {
 
   private final RunningKafka kafka;
   private final ControllerRecords controller;
-  private final Supplier<List<Holdings>> nodes;
+  private final Supplier<List<Optional<Holdings>>> nodes;
   private final Handovers handovers = new Handovers();
 
   /**
    * @param nodes asks every node afresh
    */
-  LeaderElector(RunningKafka kafka, Supplier<List<Holdings>> nodes)
+  LeaderElector(RunningKafka kafka, Supplier<List<Optional<Holdings>>> nodes)
       throws ReflectiveOperationException {
     this.kafka = kafka;
     this.nodes = nodes;
@@ -86,7 +87,7 @@ final class LeaderElector {
                     && active.containsAll(stream.candidates()))) {
       return;
     }
-    List<Holdings> heard = nodes.get();
+    List<Optional<Holdings>> heard = nodes.get();
     Map<StreamId, Leadership> changes = new HashMap<>();
     streams.forEach((id, stream) -> changes.put(id, stream.corrected(id, heard, active)));
     changes.entrySet().removeAll(streams.entrySet());

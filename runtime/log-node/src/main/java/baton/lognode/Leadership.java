@@ -65,11 +65,12 @@ record Leadership(
    * once every replica has been heard and that one's broker runs. It also makes an election that
    * Kafka's own rules call for, if Kafka has not.
    *
-   * @param nodes what each node said after this was read; unknown if it did not answer
+   * @param answers what each node said after this was read; empty if it did not answer
    * @param active the brokers that are not fenced
    */
-  Leadership corrected(StreamId stream, List<Holdings> nodes, Set<Integer> active) {
-    if (isOrphaned() && replicas.stream().allMatch(node -> nodes.get(node).known())) {
+  Leadership corrected(StreamId stream, List<Optional<Holdings>> answers, Set<Integer> active) {
+    List<Holdings> nodes = answers.stream().map(answer -> answer.orElse(Holdings.NONE)).toList();
+    if (isOrphaned() && replicas.stream().allMatch(node -> answers.get(node).isPresent())) {
       List<Integer> longest = new ReplicaCheck(nodes).longest(stream);
       for (int node : replicas) {
         if (longest.contains(node) && active.contains(node)) {

@@ -264,16 +264,13 @@ public final class LogNode {
         .toList();
   }
 
-  private List<Holdings> holdings() {
+  private List<Optional<Holdings>> holdings() {
     return IntStream.range(0, settings.nodes().size())
         .mapToObj(
             node ->
                 node == settings.self()
-                    ? ownHoldings()
-                    : peers
-                        .ask(node, ASK_MILLIS)
-                        .map(NodeStatus::holdings)
-                        .orElse(Holdings.UNKNOWN))
+                    ? Optional.of(ownHoldings())
+                    : peers.ask(node, ASK_MILLIS).map(NodeStatus::holdings))
         .toList();
   }
 

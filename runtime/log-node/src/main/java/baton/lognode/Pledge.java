@@ -86,11 +86,10 @@ record Pledge(int self, long serial, int holder, Set<Integer> ignored, RaftPosit
     return new Pledge(self, newSerial, NOBODY, ignored, mark);
   }
 
-  /** A node of 0.2.0 gives no receipts, and holds no pledges. */
   Pledge heard(int peer, NodeStatus status) {
     Receipt release = new Receipt(serial, false);
     if (peer == holder
-        || !status.pledge().map(theirs -> theirs.receiptFor(self).equals(release)).orElse(true)) {
+        || status.pledge().filter(theirs -> theirs.receiptFor(self).equals(release)).isEmpty()) {
       return this;
     }
     Set<Integer> fewer = new HashSet<>(ignored);

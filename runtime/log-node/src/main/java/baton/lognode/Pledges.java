@@ -224,7 +224,6 @@ final class Pledges {
         changedNanos = System.nanoTime();
       }
     } else if (isDueTo(peer)
-        && latest.get(peer).pledge().isPresent()
         && latest.get(peer).running()
         && latest.get(peer).voting()
         && pledge.canBeGivenTo(peer, own)) {
@@ -252,8 +251,8 @@ final class Pledges {
     return missing.contains(third)
         && Optional.ofNullable(latest.get(peer))
             .flatMap(NodeStatus::pledge)
-            .map(theirs -> theirs.missing().contains(third))
-            .orElse(true);
+            .filter(theirs -> theirs.missing().contains(third))
+            .isPresent();
   }
 
   private void publish() {

@@ -77,7 +77,7 @@ public record RejoinCheck(int self, RaftPosition mark) {
   }
 
   /** True if this node's disk is as new as any. */
-  public boolean isCurrent(List<NodeStatus> nodes) {
+  private boolean isCurrent(List<NodeStatus> nodes) {
     return nodes.get(self).position().reaches(mark);
   }
 

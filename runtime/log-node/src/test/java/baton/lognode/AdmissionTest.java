@@ -359,32 +359,6 @@ class AdmissionTest {
   }
 
   /** The broker is distrusted there, so Kafka may read the older segments, and cut unnoticed. */
-  @Test
-  void aNodeThatIsBehindNodesOf020ChecksEverySegment() throws Exception {
-    KafkaFolder folder = new KafkaFolder(root);
-    folder.rememberBrokerEpoch(7);
-    Files.writeString(root.resolve("recovery-point-offset-checkpoint"), "0\n1\nbaton 0 0\n");
-    Path replica = Files.createDirectory(root.resolve("baton-0"));
-    Files.writeString(
-        replica.resolve("partition.metadata"), "version: 0\ntopic_id: wikvLFoMRRObpWh0UtaApA");
-    for (int offset = 0; offset < 3; offset++) {
-      byte[] batch = batchAt(offset, "record");
-      batch[batch.length - 2] ^= (byte) (offset == 0 ? 1 : 0);
-      Files.write(replica.resolve("%020d.log".formatted(offset)), batch);
-      Files.createFile(replica.resolve("%020d.index".formatted(offset)));
-    }
-    own = at(50, false);
-    for (int node : settings.others()) {
-      StatusServer.serve(settings.statusServer(node), Optional.empty(), () -> at(90, true));
-    }
-
-    awaitVote().get();
-
-    assertThat(admission.holdings().replicas().values())
-        .singleElement()
-        .matches(copy -> copy.endOffset() == 0 && copy.cut().heldOffset() == 3);
-  }
-
   /**
    * In the README's known issues. The others were put back and have run since, so their controllers
    * wrote other records at the same offsets in the same epoch. No status tells of that.
@@ -459,7 +433,8 @@ class AdmissionTest {
         running,
         true,
         running,
-        LogNodeHealth.ABSENT);
+        LogNodeHealth.ABSENT,
+        Holdings.NONE);
   }
 
   private static NodeStatus status(boolean serving, boolean holdsPledge) {

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -97,15 +98,16 @@ class LeadershipTest {
     Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of(0));
     List<Holdings> heard =
         List.of(new Holdings(Map.of(), Set.of(STREAM)), holdings("1"), holdings("11"));
-    assertThat(orphaned.corrected(STREAM, heard, Set.of(1)).candidates()).isEmpty();
-    assertThat(orphaned.corrected(STREAM, heard, Set.of(1, 2)).leader()).isEqualTo(2);
+    assertThat(orphaned.corrected(STREAM, answered(heard), Set.of(1)).candidates()).isEmpty();
+    assertThat(orphaned.corrected(STREAM, answered(heard), Set.of(1, 2)).leader()).isEqualTo(2);
   }
 
   @Test
   void nobodyIsElectedUntilEveryReplicaHasBeenHeard() {
     Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of());
-    List<Holdings> heard = List.of(holdings("1"), holdings("1"), Holdings.UNKNOWN);
-    assertThat(orphaned.corrected(STREAM, heard, Set.of(0, 1))).isEqualTo(orphaned);
+    List<Optional<Holdings>> answers =
+        List.of(Optional.of(holdings("1")), Optional.of(holdings("1")), Optional.empty());
+    assertThat(orphaned.corrected(STREAM, answers, Set.of(0, 1))).isEqualTo(orphaned);
   }
 
   @Test
@@ -114,8 +116,8 @@ class LeadershipTest {
     Leadership inSync = new Leadership(NODES, NO_LEADER, List.of(1), List.of(2), List.of(1));
     Leadership eligible = new Leadership(NODES, NO_LEADER, List.of(), List.of(1, 2), List.of(2));
     for (Leadership stream : List.of(inSync, eligible)) {
-      assertThat(stream.corrected(STREAM, heard, Set.of(0))).isEqualTo(stream);
-      assertThat(stream.corrected(STREAM, heard, Set.of(0, 1)))
+      assertThat(stream.corrected(STREAM, answered(heard), Set.of(0))).isEqualTo(stream);
+      assertThat(stream.corrected(STREAM, answered(heard), Set.of(0, 1)))
           .isEqualTo(new Leadership(NODES, 1, List.of(1), List.of(2), List.of()));
     }
   }
@@ -125,9 +127,10 @@ class LeadershipTest {
   void knownIssueTheOnlyCandidateDiesAfterABlackoutThoughAnotherCopyWasAsLong() {
     Leadership stream = new Leadership(NODES, NO_LEADER, List.of(), List.of(0), List.of());
     List<Holdings> all = List.of(holdings("11"), holdings("11"), holdings("1"));
-    List<Holdings> rest = List.of(Holdings.UNKNOWN, all.get(1), all.get(2));
+    List<Optional<Holdings>> rest =
+        List.of(Optional.empty(), Optional.of(all.get(1)), Optional.of(all.get(2)));
     Leadership later =
-        stream.corrected(STREAM, all, Set.of()).corrected(STREAM, rest, Set.of(1, 2));
+        stream.corrected(STREAM, answered(all), Set.of()).corrected(STREAM, rest, Set.of(1, 2));
     assertThatThrownBy(() -> assertThat(later.leader()).isEqualTo(1))
         .isInstanceOf(AssertionError.class);
   }
@@ -241,16 +244,26 @@ class LeadershipTest {
   }
 
   private World corrected(World world) {
-    List<Holdings> heard = NODES.stream().map(id -> said(world, id)).toList();
+    List<Optional<Holdings>> answers =
+        NODES.stream()
+            .map(
+                id ->
+                    Optional.of(said(world, id))
+                        .filter(_ -> world.nodes.get(id).phase != Phase.DOWN))
+            .toList();
     Set<Integer> active =
         NODES.stream().filter(id -> !world.nodes.get(id).fenced).collect(Collectors.toSet());
-    return isChecked ? world.with(world.stream.corrected(STREAM, heard, active)) : world;
+    return isChecked ? world.with(world.stream.corrected(STREAM, answers, active)) : world;
+  }
+
+  private static List<Optional<Holdings>> answered(List<Holdings> nodes) {
+    return nodes.stream().map(Optional::of).toList();
   }
 
   private static Holdings said(World world, int id) {
     List<Holdings> all =
         world.nodes.stream()
-            .map(node -> node.phase == Phase.DOWN ? Holdings.UNKNOWN : holdings(node.log))
+            .map(node -> node.phase == Phase.DOWN ? Holdings.NONE : holdings(node.log))
             .toList();
     return world.nodes.get(id).phase == Phase.WAITING
         ? new Holdings(all.get(id).replicas(), new ReplicaCheck(all).behind(id))

@@ -155,7 +155,7 @@ class PledgeTest {
             true,
             true,
             LogNodeHealth.ABSENT,
-            Holdings.UNKNOWN,
+            Holdings.NONE,
             Optional.of(new PledgeStatus(7, 1, Set.of(2), Map.of())));
     HeldPledge early = HeldPledge.NONE.heard(1, giver, Optional.of(new RaftPosition(4, 95)));
     assertThat(early.receipt()).isEqualTo(new Receipt(7, false));
@@ -383,7 +383,7 @@ class PledgeTest {
         true,
         runs,
         LogNodeHealth.ABSENT,
-        Holdings.UNKNOWN,
+        Holdings.NONE,
         Optional.of(
             new PledgeStatus(node.pledge.serial(), node.pledge.holder(), Set.of(), receipts)));
   }

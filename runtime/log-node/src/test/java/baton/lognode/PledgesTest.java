@@ -157,7 +157,7 @@ class PledgesTest {
         true,
         true,
         LogNodeHealth.ABSENT,
-        Holdings.UNKNOWN,
+        Holdings.NONE,
         Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(), Map.of())));
   }
 }

@@ -3,6 +3,7 @@ package baton.lognode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
@@ -14,12 +15,26 @@ import org.junit.jupiter.api.Test;
 class RejoinCheckTest {
   private static NodeStatus waiting(int epoch, long end) {
     return new NodeStatus(
-        "c", new RaftPosition(epoch, end), Election.NONE, false, true, false, LogNodeHealth.ABSENT);
+        "c",
+        new RaftPosition(epoch, end),
+        Election.NONE,
+        false,
+        true,
+        false,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE);
   }
 
   private static NodeStatus running(int epoch, long end) {
     return new NodeStatus(
-        "c", new RaftPosition(epoch, end), Election.NONE, true, true, true, LogNodeHealth.ABSENT);
+        "c",
+        new RaftPosition(epoch, end),
+        Election.NONE,
+        true,
+        true,
+        true,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE);
   }
 
   private static List<Integer> admitted(NodeStatus... nodes) {
@@ -75,7 +90,14 @@ class RejoinCheckTest {
   void aNodeWithNoVoteHoldsNobodyUp() {
     NodeStatus wiped =
         new NodeStatus(
-            "c", RaftPosition.NONE, Election.NONE, true, false, false, LogNodeHealth.ABSENT);
+            "c",
+            RaftPosition.NONE,
+            Election.NONE,
+            true,
+            false,
+            false,
+            LogNodeHealth.ABSENT,
+            Holdings.NONE);
     assertThat(admitted(running(3, 90), waiting(3, 80), wiped)).containsExactly(1);
   }
 
@@ -89,7 +111,8 @@ class RejoinCheckTest {
             false,
             true,
             false,
-            LogNodeHealth.ABSENT);
+            LogNodeHealth.ABSENT,
+            Holdings.NONE);
     assertThat(admitted(follower, waiting(3, 80), waiting(3, 20))).containsExactly(0, 2);
   }
 }

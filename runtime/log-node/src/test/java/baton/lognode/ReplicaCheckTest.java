@@ -86,7 +86,7 @@ class ReplicaCheckTest {
   void anOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
     Replica cut = whole(3, 60).with(new Cut(60, 3, 90));
     List<Integer> leaders = check(cut, whole(3, 60), whole(3, 60)).longest(STREAM);
-    assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(leaders).isNotEmpty();
   }
 
   /**

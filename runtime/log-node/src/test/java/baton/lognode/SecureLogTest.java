@@ -137,7 +137,14 @@ class SecureLogTest {
       nodes.flags.addAll(peerFlags());
       NodeStatus empty =
           new NodeStatus(
-              "", RaftPosition.NONE, Election.NONE, false, false, false, LogNodeHealth.ABSENT);
+              "",
+              RaftPosition.NONE,
+              Election.NONE,
+              false,
+              false,
+              false,
+              LogNodeHealth.ABSENT,
+              Holdings.NONE);
       Semaphore asked = new Semaphore(0);
       StatusServer.serve(
           LogNodePorts.status(Address.parse(nodes.settings().bootstrapServers().split(",", -1)[2])),

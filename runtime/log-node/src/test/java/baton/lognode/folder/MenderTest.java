@@ -174,8 +174,7 @@ class MenderTest {
     Files.delete(LeaderEpochs.fileOf(replica));
     Files.write(file(0), Arrays.copyOf(batches(4, 0, 4), 100));
     Replica repaired = repair(donor(4, 4));
-    assertThatThrownBy(() -> assertThat(repaired).isEqualTo(WHOLE))
-        .isInstanceOf(AssertionError.class);
+    assertThat(repaired).isNotEqualTo(WHOLE);
   }
 
   @Test

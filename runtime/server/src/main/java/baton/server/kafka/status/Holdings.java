@@ -6,7 +6,6 @@ import java.util.Set;
 /**
  * Which records a log node has.
  *
- * @param known false for a node of 0.2.0, which does not say
  * @param behind the streams that it must not lead until it has caught up; empty once its broker has
  *     been started
  * @param writtenMillis the date of the last record in its controller's log when the node started,
@@ -15,12 +14,13 @@ import java.util.Set;
  *     copy may stand in for one that was lost
  */
 public record Holdings(
-    boolean known,
-    Map<StreamId, Replica> replicas,
-    Set<StreamId> behind,
-    long writtenMillis,
-    boolean wasInSync) {
-  public static final Holdings UNKNOWN = new Holdings(false, Map.of(), Set.of(), 0, false);
+    Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis, boolean wasInSync) {
+  public static final Holdings NONE = new Holdings(Map.of(), Set.of());
+
+  public Holdings {
+    replicas = Map.copyOf(replicas);
+    behind = Set.copyOf(behind);
+  }
 
   /**
    * How far a copy had come before it was cut off at damage.
@@ -61,14 +61,6 @@ public record Holdings(
 
   public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
     this(replicas, behind, writtenMillis, false);
-  }
-
-  public Holdings(
-      Map<StreamId, Replica> replicas,
-      Set<StreamId> behind,
-      long writtenMillis,
-      boolean wasInSync) {
-    this(true, Map.copyOf(replicas), Set.copyOf(behind), writtenMillis, wasInSync);
   }
 
   public boolean isMending() {

@@ -9,7 +9,7 @@ import java.util.Optional;
  * @param running whether Kafka has been started on it
  * @param voting false from the loss of its disk until it has a vote again
  * @param serving whether it votes, and its broker takes requests
- * @param pledge empty from a node of 0.2.0, and in a log of more than three nodes
+ * @param pledge empty in a log of more than three nodes
  */
 public record NodeStatus(
     String clusterId,
@@ -40,18 +40,6 @@ public record NodeStatus(
         health,
         holdings,
         Optional.empty());
-  }
-
-  /** As a node of 0.2.0 gives it. */
-  public NodeStatus(
-      String clusterId,
-      RaftPosition position,
-      Election election,
-      boolean running,
-      boolean voting,
-      boolean serving,
-      LogNodeHealth health) {
-    this(clusterId, position, election, running, voting, serving, health, Holdings.UNKNOWN);
   }
 
   /** The latest that the node knows of. The leader is -1 if it knows of none. */

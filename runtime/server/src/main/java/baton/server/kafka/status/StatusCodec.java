@@ -19,7 +19,6 @@ import java.util.Set;
 final class StatusCodec {
   private static final int MAGIC = 0x42_57_49_31;
   private static final int HOLDINGS_FOLLOW = 1;
-  private static final int PLEDGE_FOLLOWS = 1;
   private static final int MAX_STREAMS = 10_000;
 
   private StatusCodec() {}
@@ -38,13 +37,11 @@ final class StatusCodec {
     out.writeBoolean(status.serving());
     out.writeBoolean(status.health().fit());
     out.writeInt(status.health().syncMillis());
-    if (status.holdings().known()) {
-      out.writeByte(HOLDINGS_FOLLOW);
-      write(status.holdings(), out);
-      out.writeBoolean(status.pledge().isPresent());
-      if (status.pledge().isPresent()) {
-        write(status.pledge().get(), out);
-      }
+    out.writeByte(HOLDINGS_FOLLOW);
+    write(status.holdings(), out);
+    out.writeBoolean(status.pledge().isPresent());
+    if (status.pledge().isPresent()) {
+      write(status.pledge().get(), out);
     }
     return bytes.toByteArray();
   }
@@ -62,8 +59,8 @@ final class StatusCodec {
         in.readBoolean(),
         in.readBoolean(),
         new LogNodeHealth(in.readBoolean(), in.readInt()),
-        in.read() == HOLDINGS_FOLLOW ? readHoldings(in) : Holdings.UNKNOWN,
-        in.read() == PLEDGE_FOLLOWS ? Optional.of(readPledge(in)) : Optional.empty());
+        readHoldings(in),
+        in.readBoolean() ? Optional.of(readPledge(in)) : Optional.empty());
   }
 
   private static void write(PledgeStatus pledge, DataOutputStream out) throws IOException {
@@ -116,6 +113,9 @@ final class StatusCodec {
   }
 
   private static Holdings readHoldings(DataInputStream in) throws IOException {
+    if (in.readByte() != HOLDINGS_FOLLOW) {
+      throw new IOException("A status lacks the node's holdings.");
+    }
     Map<StreamId, Replica> replicas = new HashMap<>();
     for (int left = readCount(in); left > 0; left--) {
       replicas.put(
