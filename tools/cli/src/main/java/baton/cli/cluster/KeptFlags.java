@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 final class KeptFlags {
   static final String LOG = "--log";
   static final String TOPIC = "--topic";
+  static final String EFFECT = "--effect";
   static final String UP = "up ";
   static final Set<String> PEER_FLAGS = Set.of("--peer-cert", "--peer-key", "--peer-ca");
 
@@ -50,7 +51,7 @@ final class KeptFlags {
   static final String OPEN = "--open";
 
   private static final String SET = "--set";
-  private static final Set<String> REPEATED = Set.of(SET, "--effect");
+  private static final Set<String> REPEATED = Set.of(SET, EFFECT);
   private static final Set<String> TEXT_FLAGS =
       Set.of(TOPIC, OPEN, "--listen", "--zone", "--effect-timeout", "--otlp-url");
   private static final Set<String> OTHER_FILE_FLAGS =

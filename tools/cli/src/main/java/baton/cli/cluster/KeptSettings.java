@@ -196,6 +196,9 @@ final class KeptSettings {
               .formatted(
                   folder.path(), topic(), values.containsKey(LOG) ? " at " + values.get(LOG) : ""));
     }
+    if (isOtherHistory || folder.isFreshCopy()) {
+      requireEffectsAgain(given.keySet());
+    }
     for (String flag : VARIABLES.keySet()) {
       // As in a worker, a file of the operator's counts for more than a variable.
       if (!given.containsKey(flag) && (!values.containsKey(flag) || isOwnSecret(flag))) {
@@ -207,6 +210,18 @@ final class KeptSettings {
       values.put(LOG, log);
     }
     return others;
+  }
+
+  /** A copy or a restore may be for staging, and must not charge real cards unasked. */
+  private void requireEffectsAgain(Set<String> given) {
+    for (String key : values.keySet()) {
+      if (key.startsWith(KeptFlags.EFFECT + " ") && !given.contains(key)) {
+        throw new UsageException(
+            ("This is a copy of the cluster that had %s, or has another log. Give that flag again,"
+                    + " or delete its line in %s so that those effects wait.")
+                .formatted(key, folder.path().resolve(FILE)));
+      }
+    }
   }
 
   /** Gives a worker the secrets that it would otherwise have from one shell and not the next. */

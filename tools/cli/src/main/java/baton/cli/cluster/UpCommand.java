@@ -238,6 +238,9 @@ final class UpCommand implements Callable<Integer> {
               + " can be reached from other hosts; give --peer-cert after --, or --open to go without.");
     }
     workerFlags.addAll(settings.workerFlags());
+    if (open) {
+      workerFlags.remove(KeptFlags.OPEN); // Every node gets it, and takes it only once.
+    }
     if (!new Address(host, port).isLoopback() && !isLogOnly && !workersServeOtherHosts()) {
       throw new UsageException(
           "The workers would serve HTTP on loopback only, and not on %s; give --open, or after -- a call token with --tls-cert or --listen."

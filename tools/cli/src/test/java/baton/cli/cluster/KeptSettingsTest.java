@@ -60,6 +60,22 @@ class KeptSettingsTest {
   }
 
   @Test
+  void anotherHistoryOrACopySendsNoEffectUnlessItIsToldAgain() throws IOException {
+    up(null, Map.of(), "--effect=Charge=http://a/");
+    assertThatThrownBy(() -> up(null, Map.of(), "--topic=staging"))
+        .hasMessageContaining("--effect Charge");
+
+    folder.list(List.of(worker("worker")));
+    ClusterFolder copy = ClusterFolder.create(path.resolve("copy"));
+    copy.list(folder.nodes());
+    Files.copy(folder.path().resolve(KeptSettings.FILE), copy.path().resolve(KeptSettings.FILE));
+    folder = copy;
+    assertThatThrownBy(() -> up(null, Map.of())).hasMessageContaining("--effect Charge");
+    assertThat(up(null, Map.of(), "--effect=Charge=http://b/").workerFlags())
+        .containsExactly("--effect", "Charge=http://b/");
+  }
+
+  @Test
   void everyFlagIsKeptOrRefusedOrAppliesToOneCommand() {
     Set<String> refused =
         Set.of("--name", "--address", "--dir", "--kafka", "--port", "--expect-workers");
