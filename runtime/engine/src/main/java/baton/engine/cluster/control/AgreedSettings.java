@@ -25,11 +25,10 @@ public record AgreedSettings(@Tag(1) List<Value> values) implements ControlEntry
 
   /**
    * Throws {@link FatalException} unless a heap of that size holds the leader's largest
-   * transaction, which any member may have to run or replay. A leader of 0.2.0 has not said how
-   * large that is.
+   * transaction, which any member may have to run or replay.
    */
   public void requireFitIn(long heapBytes) {
-    long allocatedBytes = Long.parseLong(toMap().getOrDefault(ALLOCATED_BYTES, "0"));
+    long allocatedBytes = Long.parseLong(toMap().get(ALLOCATED_BYTES));
     long minHeapBytes = Settings.minHeapBytesFor(allocatedBytes);
     if (heapBytes < minHeapBytes) {
       throw new FatalException(
