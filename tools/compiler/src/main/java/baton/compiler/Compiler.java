@@ -7,6 +7,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.application.CarriedInput;
 import baton.compiler.check.Checks;
+import baton.compiler.check.StringTests;
 import baton.compiler.check.reach.InitialiserFeedback;
 import baton.compiler.check.reach.Reachability;
 import baton.compiler.check.statics.InitialiserTrial;
@@ -52,13 +53,11 @@ import baton.compiler.state.FieldBarriers;
 import baton.compiler.state.FieldInitialisers;
 import baton.compiler.state.GenerateCodecs;
 import baton.compiler.state.StateClasses;
-import baton.compiler.values.CacheGaps;
 import baton.compiler.values.CompareIdentities;
 import baton.compiler.values.FindValueRecords;
-import baton.compiler.values.FreshComparisons;
+import baton.compiler.values.MarkCaches;
 import baton.compiler.values.MarkLazyValues;
 import baton.compiler.values.MarkMovableArguments;
-import baton.compiler.values.RecomputeCaches;
 import baton.compiler.values.SureCompareAndSets;
 import baton.steps.upgrade.SortOrderDigests;
 import baton.steps.upgrade.StoredCode;
@@ -78,6 +77,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -170,21 +170,21 @@ public final class Compiler {
     Reachability reach = check();
     Set<String> checkedClasses = checkedClasses(reach);
     Set<String> unmade = reach.unmadeClasses();
-    CacheGaps gaps = lower();
+    lower();
     StoredCode storedCode = new StoredCode(unmade, BodyDigests.of(application));
     SortOrderDigests orders = SortOrders.of(application);
     FieldInitialisers.extract(application);
     HideStandIns.run(application);
     SureCompareAndSets.run(application);
-    FreshComparisons.run(application);
-    gaps.insertCounts();
+    Set<JumpInsnNode> shortcuts = StringTests.shortcuts(application);
     Meters.insert(application);
 
     // These analyses come before the passes that add code or rename types, which would mislead
     // them.
     boolean holdsBuilders = Builders.areHeld(application);
     MarkMovableArguments.run(application);
-    Set<String> valueRecords = FindValueRecords.of(application, CompareIdentities.run(application));
+    Set<String> valueRecords =
+        FindValueRecords.of(application, CompareIdentities.run(application, shortcuts));
     ArrayBarriers.insert(application);
     DepthMeter depth = new DepthMeter(application);
 
@@ -226,15 +226,14 @@ public final class Compiler {
         .collect(Collectors.toSet());
   }
 
-  private CacheGaps lower() {
+  private void lower() {
     MarkConstants.run(application);
     MarkLazyValues.run(application);
-    CacheGaps gaps = RecomputeCaches.run(application);
+    MarkCaches.run(application);
     LowerLambdas.run(application);
     InheritOldNames.run(application);
     LowerFieldAccess.run(application);
     DeclareInherited.run(application);
-    return gaps;
   }
 
   private SplitProgram split() {

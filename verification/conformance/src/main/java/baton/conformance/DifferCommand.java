@@ -54,11 +54,11 @@ final class DifferCommand implements Callable<Integer> {
         description = "One on each line, as in: Wallet/w1.pay [\"w2\", 5]")
     Path requests;
 
-    CorpusApplication application() throws IOException {
+    CorpusApplication application(Expectation expectation) throws IOException {
       List<TestRequest> trials =
           Files.readAllLines(requests).stream()
               .filter(line -> !line.isBlank())
-              .map(line -> new TestRequest(Call.parse(line), Expectation.AGREES))
+              .map(line -> new TestRequest(Call.parse(line), expectation))
               .toList();
       return new CorpusApplication(
           new SourceApplication(application.toString(), Map.of(), trials, false),
@@ -78,7 +78,9 @@ final class DifferCommand implements Callable<Integer> {
 
   @Option(
       names = "--sharing",
-      description = "Makes the random programs share mutable objects against the rules.")
+      description =
+          "Makes the random programs share mutable objects against the rules. With --app, says that"
+              + " it does, so a request may abort as unsupported.")
   private boolean sharing;
 
   @Option(names = "--seed", description = "The seed of the first program. The others follow on.")
@@ -112,7 +114,7 @@ final class DifferCommand implements Callable<Integer> {
     List<Future<?>> jobs = new ArrayList<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       if (own != null) {
-        compare(own.application());
+        compare(own.application(sharing ? Expectation.SHARES : Expectation.AGREES));
       } else if (programs == 0) {
         SourceApplication.compileTogether(chosenCases())
             .forEach(application -> jobs.add(pool.submit(() -> compare(application))));

@@ -53,11 +53,9 @@ public class Main extends Boxes {
     public String sameness() {
       String built = new StringBuilder("lit").append("eral").toString();
       Integer boxed = 1000;
-      return (text == "literal")
+      return new java.util.concurrent.atomic.AtomicReference<>(text).compareAndSet(built, "")
           + " "
-          + (a().echo(built) == built)
           + (a().echo(boxed) == boxed)
-          + (a().echo("literal") == text)
           + (a().echo(big) == big);
     }
 

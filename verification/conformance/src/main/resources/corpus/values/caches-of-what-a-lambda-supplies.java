@@ -76,8 +76,8 @@ public class Main extends Boxes {
   }
 
   // > Main.open ["s"]
-  // > shares Main.readAndChange ["s", "collected"]
-  // > shares Main.readAndChange ["s", "supplied"]
-  // > shares Main.readAndChange ["s", "mapped"]
+  // > Main.readAndChange ["s", "collected"]
+  // > Main.readAndChange ["s", "supplied"]
+  // > Main.readAndChange ["s", "mapped"]
   // > Main.readAndChange ["s", "copied"]
 }

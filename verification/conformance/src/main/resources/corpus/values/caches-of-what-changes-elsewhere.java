@@ -180,25 +180,25 @@ public class Main extends Boxes {
   }
 
   // > Main.open ["getter"]
-  // > shares Main.throughACopy ["getter"]
+  // > Main.throughACopy ["getter"]
   // > Store/getter.changeThenAsk
   // > Main.open ["parameter"]
-  // > shares Main.throughACopy ["parameter"]
+  // > Main.throughACopy ["parameter"]
   // > Store/parameter.changeThenAsk
   // > Main.open ["reference"]
-  // > shares Main.throughACopy ["reference"]
+  // > Main.throughACopy ["reference"]
   // > Store/reference.changeThenAsk
   // > Main.open ["view"]
-  // > shares Main.throughACopy ["view"]
+  // > Main.throughACopy ["view"]
   // > Store/view.changeThenAsk
   // > Main.open ["element"]
-  // > shares Main.throughACopy ["element"]
+  // > Main.throughACopy ["element"]
   // > Store/element.changeThenAsk
   // > Main.open ["other"]
-  // > shares Main.throughACopy ["other"]
+  // > Main.throughACopy ["other"]
   // > Store/other.changeThenAsk
   // > Main.open ["hidden"]
-  // > shares Main.throughACopy ["hidden"]
+  // > Main.throughACopy ["hidden"]
   // > Store/hidden.changeThenAsk
   // > Main.open ["once"]
   // > Main.throughACopy ["once"]

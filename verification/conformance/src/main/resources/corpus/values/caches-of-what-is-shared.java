@@ -173,33 +173,33 @@ public class Main extends Boxes {
   }
 
   // > Main.open ["Given"]
-  // > shares Main.throughACopy ["Given"]
+  // > Main.throughACopy ["Given"]
   // > Store/Given.changeThenAsk
   // > Main.open ["NeverChanged"]
   // > Main.throughACopy ["NeverChanged"]
   // > Store/NeverChanged.changeThenAsk
   // > Main.open ["HandedOut"]
-  // > shares Main.throughACopy ["HandedOut"]
+  // > Main.throughACopy ["HandedOut"]
   // > Store/HandedOut.changeThenAsk
   // > Main.open ["Tidy"]
   // > Main.throughACopy ["Tidy"]
   // > Store/Tidy.changeThenAsk
   // > Main.open ["Lambda"]
-  // > shares Main.throughACopy ["Lambda"]
+  // > Main.throughACopy ["Lambda"]
   // > Store/Lambda.changeThenAsk
   // > Main.open ["Stream"]
-  // > shares Main.throughACopy ["Stream"]
+  // > Main.throughACopy ["Stream"]
   // > Store/Stream.changeThenAsk
   // > Main.open ["Tags"]
-  // > shares Main.throughACopy ["Tags"]
+  // > Main.throughACopy ["Tags"]
   // > Store/Tags.changeThenAsk
   // > Main.open ["Notes"]
-  // > shares Main.throughACopy ["Notes"]
+  // > Main.throughACopy ["Notes"]
   // > Store/Notes.changeThenAsk
   // > Main.open ["Supplier"]
-  // > shares Main.throughACopy ["Supplier"]
+  // > Main.throughACopy ["Supplier"]
   // > Store/Supplier.changeThenAsk
   // > Main.open ["SomePaths"]
-  // > shares Main.throughACopy ["SomePaths"]
+  // > Main.throughACopy ["SomePaths"]
   // > Store/SomePaths.changeThenAsk
 }

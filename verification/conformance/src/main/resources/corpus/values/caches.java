@@ -141,8 +141,8 @@ public class Main extends Boxes {
 
   // > Main.throughACopy ["v", "view"]
   // > Main.throughACopy ["v", "total"]
-  // > shares Main.throughACopy ["v", "count"]
-  // > shares Main.throughACopy ["v", "discount"]
+  // > Main.throughACopy ["v", "count"]
+  // > Main.throughACopy ["v", "discount"]
   // > Main.add ["v"]
   // > Main.firsts ["v"]
   // > Main.throughACopy ["v", "count"]

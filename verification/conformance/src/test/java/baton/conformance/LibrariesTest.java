@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.commons.logging.LogFactory;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,7 +137,7 @@ class LibrariesTest {
         List.of(
             request("CachesOfGuava.open []", Expectation.COMMITS),
             request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS),
-            request("CachesOfGuava.firstCount [\"s\"]", Expectation.SHARES),
+            request("CachesOfGuava.firstCount [\"s\"]", Expectation.COMMITS),
             request("Store/s.change []", Expectation.COMMITS),
             request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS)));
   }
@@ -151,16 +152,13 @@ class LibrariesTest {
     requireFirstValueKept("tax");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueACacheForgetsItsFirstValueIfAPartIsChangedThroughAnotherHolder() {
-    assertThatThrownBy(() -> requireFirstValueKept("rate")).isInstanceOf(AssertionError.class);
+  void aCacheKeepsItsFirstValueIfAPartIsChangedThroughAnotherHolder() {
+    requireFirstValueKept("rate");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueAnExceptionBeforeAClearingAbortsThoughNoCopyWasRead(@TempDir Path folder)
-      throws IOException {
+  void anExceptionMayComeBetweenAChangeAndItsClearing(@TempDir Path folder) throws IOException {
     Path source =
         Files.writeString(
             folder.resolve("Main.java"),
@@ -179,54 +177,49 @@ class LibrariesTest {
         """);
     Testkit testkit =
         new CompiledTestkit(Testkit.compile(ApplicationReader.read(source)), Mode.LOCAL);
-    boolean hasCommitted = testkit.run(Call.parse("Main.run []")).committed();
 
-    assertThatThrownBy(() -> assertThat(hasCommitted).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(testkit.run(Call.parse("Main.run []")).committed()).isTrue();
   }
 
-  /** These are in the README's known issues. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "if (tags.add(\"new\") && tags.isEmpty()) text = null;",
         "unordered.poll(); text = null;",
-        "lookUp.apply(this).add(\"new\");"
-      })
-  void knownIssueACacheForgetsItsFirstValueAfterAChangeThatIsNotSeen(
-      String change, @TempDir Path folder) throws IOException {
-    String reply = readAroundChange(change, folder);
-
-    assertThatThrownBy(() -> assertThat(reply).containsAnyOf("is the same", "Unsupported"))
-        .isInstanceOf(AssertionError.class);
-    assertThat(reply).contains("has changed");
-  }
-
-  /** These are in the README's known issues. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+        "lookUp.apply(this).add(\"new\");",
         "putThenRemove(); text = null;",
         "tags.add(\"new\"); checkClearAndFail();",
         "tags.removeIf(tag -> Long.parseLong(tag) > 0); text = null;",
         "try { addAndFail(); } finally { text = null; }"
       })
-  void knownIssueACaughtExceptionAbortsThoughNoCacheIsStale(String change, @TempDir Path folder)
+  void aCacheHasWhatJavaGivesHoweverItsInputsChange(String change, @TempDir Path folder)
       throws IOException {
-    String reply = readAroundChange(change, folder);
-
-    assertThatThrownBy(() -> assertThat(reply).containsAnyOf("is the same", "has changed"))
-        .isInstanceOf(AssertionError.class);
-    assertThat(reply).contains("before the clearing");
-  }
-
-  private static String readAroundChange(String change, Path folder) throws IOException {
     String source = Files.readString(SOURCES.resolve("CachedText.java"));
     Path changed =
         Files.writeString(
             folder.resolve("CachedText.java"), source.replace("// The test's change.", change));
-    Testkit testkit =
-        new CompiledTestkit(Testkit.compile(ApplicationReader.read(changed)), Mode.LOCAL);
-    return testkit.run(Call.parse("CachedText.run []")).toString();
+    compare(
+        ApplicationReader.read(changed),
+        List.of(request("CachedText.run []", Expectation.COMMITS)));
+  }
+
+  @Test
+  void randomUsesOfCopiesGiveJavasAnswersOrAbort() {
+    Random dice = new Random(1);
+    List<TestRequest> requests = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      String group = "g" + i + "-";
+      requests.add(request("RandomCopies.open [\"%s\"]".formatted(group), Expectation.COMMITS));
+      for (long seed : dice.longs(3, 0, 1L << 50).toArray()) {
+        requests.add(
+            request("RandomCopies.run [\"%s\", %d]".formatted(group, seed), Expectation.SHARES));
+      }
+      for (String call :
+          List.of("0.change", "1.change", "2.change", "0.show", "1.show", "2.show")) {
+        requests.add(request("Holder/" + group + call + " []", Expectation.SHARES));
+      }
+    }
+    compare(ApplicationReader.read(SOURCES.resolve("RandomCopies.java")), requests);
   }
 
   private static void requireFirstValueKept(String change) {
@@ -234,7 +227,7 @@ class LibrariesTest {
         read("UsesLibrary.java", library),
         List.of(
             request("UsesLibrary.open []", Expectation.COMMITS),
-            request("UsesLibrary.quoteACopy [\"s\", \"" + change + "\"]", Expectation.SHARES),
+            request("UsesLibrary.quoteACopy [\"s\", \"" + change + "\"]", Expectation.COMMITS),
             request("Shelf/s.changeThenQuote [\"" + change + "\"]", Expectation.COMMITS)));
   }
 

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  */
 final class BuiltInCodecs {
   private static final int FIRST_STAND_IN = 72;
+  private static final int SPARE_STAND_IN = 70;
   private static final BuiltInCodecs ALL = new BuiltInCodecs();
 
   private final List<TypeCodec> byTag = new ArrayList<>(Collections.nCopies(Tags.FIRST_OWN, null));
@@ -54,7 +55,8 @@ final class BuiltInCodecs {
     int tag = FIRST_STAND_IN;
     for (Supplier<? extends Encodable> blank : standIns().blanks()) {
       Class<?> type = blank.get().getClass();
-      byClass.put(type, add(tag++, new StandIn(blank)));
+      byClass.put(type, add(tag, new StandIn(blank)));
+      tag = tag + 1 < Tags.FIRST_OWN ? tag + 1 : SPARE_STAND_IN;
       if (type.getSuperclass() == MapEntry.class) {
         mapEntries = byClass.get(type);
       }

@@ -16,12 +16,14 @@ class ClassCodec extends TypeCodec {
 
   final Sort sort;
   private final Encodable prototype;
+  private final boolean isLock;
 
   ClassCodec(Class<?> type, Sort sort, Encodable prototype) {
     super(sort != Sort.FREE_RECORD, true);
     this.type = type;
     this.sort = sort;
     this.prototype = prototype;
+    isLock = type != null && LockIds.concerns(type);
   }
 
   /** Null if the class cannot be encoded. */
@@ -102,6 +104,9 @@ class ClassCodec extends TypeCodec {
       ThrowableCodec.readLinks(in, (Throwable) value);
     } else if (sort == Sort.OBJECT) {
       ((Encodable) value).readContents(in);
+      if (isLock) {
+        in.metLock(value);
+      }
     }
   }
 }

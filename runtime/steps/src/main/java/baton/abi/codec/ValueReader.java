@@ -5,7 +5,9 @@ import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
@@ -33,6 +35,9 @@ public final class ValueReader {
   private int depth;
   private long valueCount;
   private long heapBytes;
+
+  /** The locks in the state that is being read, in order. Null if it has none. */
+  private List<Object> locks;
 
   /** Null unless a deploy is searching the state. */
   private KindCensus census;
@@ -83,6 +88,7 @@ public final class ValueReader {
     migrated = false;
     hasDropped = false;
     hasEarlierName = false;
+    locks = null;
     valueCount = 0;
     heapBytes = 0;
     if (!(codecs.codecNumbered(readTag()) instanceof ClassCodec layout)
@@ -99,6 +105,21 @@ public final class ValueReader {
       entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
     }
     entity.batonEarlierForm = migrated || hasEarlierName ? state : null;
+  }
+
+  /** Gives an ID to each lock that has none, in the state that was just read into that entity. */
+  public void identifyLocks(Entity entity, byte[] state) {
+    if (locks != null && LockIds.assignMissing(locks, entity, state)) {
+      ((CompiledEntity) entity).batonEarlierForm = state;
+    }
+    locks = null;
+  }
+
+  void metLock(Object lock) {
+    if (stored) {
+      locks = locks == null ? new ArrayList<>() : locks;
+      locks.add(lock);
+    }
   }
 
   /** Roughly the heap that the state which was last read takes. */
@@ -118,6 +139,9 @@ public final class ValueReader {
     apart.stored = true;
     apart.census = census == null ? null : new KindCensus();
     Object value = apart.readValue();
+    if (apart.locks != null) {
+      apart.locks.forEach(this::metLock);
+    }
     if (census != null) {
       census.include(apart.census);
     }

@@ -85,8 +85,7 @@ public final class Collecting {
   public static <T, A, D> Collector<T, ?, Map<Boolean, D>> partitioningBy(
       Predicate<T> test, Collector<T, A, D> downstream) {
     return Collectors.collectingAndThen(
-        Collectors.partitioningBy(test, downstream),
-        parts -> new ReadOnlyMap<>(new HashMap<>(parts), false));
+        Collectors.partitioningBy(test, downstream), ReadOnlyMap::ofParts);
   }
 
   private static <K, V> void putNew(Map<K, V> map, K key, V value) {

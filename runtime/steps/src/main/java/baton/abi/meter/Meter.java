@@ -198,6 +198,23 @@ public final class Meter {
     return printsObjects;
   }
 
+  /** Does the work, charges nothing for it, and returns the turns that it took. */
+  public long unlimited(Runnable work) {
+    ByteWriter used = new ByteWriter();
+    save(used);
+    long heavyBelow = heavyBelowBytesLeft;
+    ticksLeft = HUGE;
+    bytesLeft = HUGE;
+    depthLimit = limits.depth();
+    work.run();
+    long turns = (HUGE - ticksLeft) / TICKS_PER_TURN;
+    Abort raised = pending;
+    restore(limits, new ByteReader(used.toByteArray()));
+    heavyBelowBytesLeft = heavyBelow;
+    pending = raised;
+    return turns;
+  }
+
   public long ticksLeft() {
     return ticksLeft;
   }

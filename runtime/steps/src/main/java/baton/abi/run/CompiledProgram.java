@@ -50,6 +50,7 @@ public final class CompiledProgram implements Program {
   private final JarLoader loader;
   private final boolean isTracing;
   private final boolean isOutdated;
+  private final boolean isLegacy;
   private final ProgramIndex index;
   private final Steps steps;
   private final List<EntityType> entityTypes;
@@ -81,6 +82,7 @@ public final class CompiledProgram implements Program {
     this.loader = loader;
     this.isTracing = isTracing;
     isOutdated = CompilerVersion.isOutdated(loader);
+    isLegacy = loader.entry(CompilerVersion.RESOURCE) == null;
     index = ProgramIndex.fromBytes(indexBytes);
     history = DeployHistory.fromBytes(loader.entry(DeployHistory.RESOURCE));
     steps = newSteps();
@@ -282,6 +284,11 @@ public final class CompiledProgram implements Program {
   public byte[] resource(String name) {
     byte[] entry = loader.entry(name);
     return entry == null ? null : entry.clone();
+  }
+
+  /** See {@link Context#isLegacy}. */
+  boolean isLegacy() {
+    return isLegacy;
   }
 
   int depthLimit() {

@@ -9,10 +9,10 @@ import baton.steps.RequestLog;
 import baton.steps.UnreadableState;
 
 /**
- * The last part of a transaction, after its workflow has ended. It runs none of the application's
- * code, but may need more hops. It checks that the entities among the arguments exist, if the
- * workflow never called them ({@link UnverifiedArguments}), and pins or thaws the borrowed objects
- * whose copies were stored ({@link Pins}).
+ * The last part of a transaction, after its workflow has ended. It may need more hops. It checks
+ * that the entities among the arguments exist, if the workflow never called them ({@link
+ * UnverifiedArguments}), and pins or thaws the borrowed objects whose copies were stored ({@link
+ * Pins}). On the way it fills the caches that copies have filled.
  */
 record Completion(Execution execution, Messages messages) {
   /** Returns the transaction's outcome, or the message that takes this one to the next worker. */
@@ -71,7 +71,9 @@ record Completion(Execution execution, Messages messages) {
     } catch (Abort abort) {
       return OutcomeFrame.aborted(execution, abort);
     }
-    if (pins.foundOutdatedCopy()) {
+    if (execution.meter.pending() instanceof Abort abort) {
+      return OutcomeFrame.aborted(execution, abort);
+    } else if (pins.foundOutdatedCopy()) {
       return OutcomeFrame.aborted(
           execution,
           execution.meter.unsupported(

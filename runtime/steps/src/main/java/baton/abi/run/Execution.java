@@ -121,6 +121,21 @@ public final class Execution extends Context {
   }
 
   @Override
+  public boolean isLegacy() {
+    return program != null && program.isLegacy();
+  }
+
+  @Override
+  public boolean isRead() {
+    return "".equals(transaction.requestId);
+  }
+
+  @Override
+  public void repeat(Runnable work) {
+    transaction.locks.aside(() -> super.repeat(work));
+  }
+
+  @Override
   public long transactionName() {
     return transaction.name();
   }

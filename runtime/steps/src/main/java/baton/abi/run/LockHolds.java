@@ -1,16 +1,14 @@
 package baton.abi.run;
 
-import baton.abi.JdkNames;
+import baton.abi.codec.LockIds;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.Loading;
 import baton.abi.journal.MarkWord;
 import baton.abi.values.Context;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import java.lang.reflect.Modifier;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The locks that a transaction holds. A lock cannot count for itself, since it may be a constant,
@@ -22,7 +20,7 @@ public final class LockHolds {
   public static final int READ = 1;
   public static final int WRITE = 2;
 
-  /** That of a lock which was made outside any request, or stored by 0.2.0. */
+  /** That of a lock which was made outside any request. See {@link LockIds} for stored ones. */
   private static final long NO_ID = 0;
 
   /** The holds go in every message. */
@@ -62,8 +60,8 @@ public final class LockHolds {
 
   public static void lock(Object lock, int kind, long id) {
     Map<Hold, Count> counts = current();
-    if (goesByMark(lock, id) && !MarkWord.isFrozen(MarkWord.of(lock))) {
-      Execution.current().values.borrows.borrow(lock);
+    if (isLegacy(id)) {
+      LegacyLocks.beforeLocking(lock);
     }
     Hold hold = holdOf(lock, kind, id);
     counts.merge(hold, new Count(1, isConstant(lock) ? hold.key : id), (old, _) -> old.plus(1));
@@ -75,6 +73,8 @@ public final class LockHolds {
   /** Only a write lock can be unavailable, while its own read lock is held. */
   public static boolean tryLock(Object lock, int kind, long id) {
     if (kind == WRITE && !current().containsKey(holdOf(lock, WRITE, id)) && isReadHeld(lock, id)) {
+      // This answer depends on the request, so no shared object may cache it.
+      Execution.current().localInputs += Context.runsLegacyJar() ? 0 : 1;
       return false;
     }
     lock(lock, kind, id);
@@ -96,8 +96,9 @@ public final class LockHolds {
         return true;
       }
       // Two halves that go by names may be those of one lock that was made twice.
+      // So may two whose partners are unknown.
       isInDoubt |=
-          id == NO_ID ? heldId == NO_ID : hasName(writeLock) && held.getKey().key != heldId;
+          id >= NO_ID ? heldId >= NO_ID : hasName(writeLock) && held.getKey().key != heldId;
     }
     if (isInDoubt) {
       throw Refusals.unsupported("trying a write lock while what may be its read lock is held");
@@ -119,27 +120,18 @@ public final class LockHolds {
   }
 
   /**
-   * A lock that is frozen for good goes by its name: a constant has no ID, and one that a copy
-   * {@linkplain FieldCaches makes on first use} has another at each use. Those with neither a name
-   * nor an ID are counted together, unless they {@linkplain #goesByMark go by a mark}.
+   * A lock that is frozen for good goes by its name: a constant has no ID, and one that such an
+   * object {@linkplain FieldCaches makes on first use} has another at each use.
    */
   private static Hold holdOf(Object lock, int kind, long id) {
-    return new Hold(kind, hasName(lock) || goesByMark(lock, id) ? MarkWord.of(lock) : id);
+    if (hasName(lock)) {
+      return new Hold(kind, MarkWord.of(lock));
+    }
+    return new Hold(kind, isLegacy(id) ? LegacyLocks.keyOf(lock) : id);
   }
 
-  /**
-   * A stored lock without an ID is borrowed when it is locked, as if a getter had returned it, and
-   * so has a mark for the rest of the request. A subclass would lose that when it changed a field.
-   */
-  private static boolean goesByMark(Object lock, long id) {
-    return id == NO_ID && addsNoFields(lock.getClass()) && isInRequest();
-  }
-
-  private static boolean addsNoFields(Class<?> type) {
-    return JdkNames.isSubstitute(type)
-        || (Stream.of(type.getDeclaredFields())
-                .allMatch(field -> Modifier.isStatic(field.getModifiers()))
-            && addsNoFields(type.getSuperclass()));
+  private static boolean isLegacy(long id) {
+    return id == NO_ID && isInRequest() && Context.runsLegacyJar();
   }
 
   private static boolean isInRequest() {
@@ -159,6 +151,16 @@ public final class LockHolds {
 
   boolean holdsAReadLock() {
     return !counts.isEmpty() && counts.keySet().stream().anyMatch(hold -> hold.kind == READ);
+  }
+
+  /** Does the work as if no lock were held, and forgets what it locks and makes. */
+  void aside(Runnable work) {
+    ByteWriter held = new ByteWriter();
+    write(held);
+    clear();
+    work.run();
+    clear();
+    read(new ByteReader(held.toByteArray()));
   }
 
   void clear() {

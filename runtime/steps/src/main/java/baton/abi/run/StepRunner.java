@@ -168,6 +168,8 @@ final class StepRunner implements Runner {
     rest.next = segment.next();
     if (segment.cell() != null) {
       execution.reenter(segment.cell());
+    } else {
+      borrows.entered(null);
     }
     return true;
   }

@@ -23,10 +23,10 @@ final class TransactionHeader {
 
   boolean hasMetDeletable;
 
-  /** See {@link FieldCaches#enterGap}. */
+  /** See {@link LegacyCaches#enterGap}. */
   int openCacheGaps;
 
-  /** See {@link FieldCaches#countChange}. */
+  /** See {@link LegacyCaches#countChange}. */
   int cacheInputChanges;
 
   /** The message that this visit came in, which starts with the encoded request ID; or null. */

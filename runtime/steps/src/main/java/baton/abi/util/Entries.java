@@ -16,9 +16,7 @@ final class Entries<K, V> extends MapSet<K, V, Map.Entry<K, V>>
 
   @Override
   Map.Entry<K, V> elementOf(Node<K, V> node) {
-    return map instanceof SortedRange<K, V> range && range.readOnly
-        ? OrderedMap.snapshot(node)
-        : node;
+    return map instanceof SortedRange<K, V> range && range.readOnly ? ReadOnlyEntry.of(node) : node;
   }
 
   @Override

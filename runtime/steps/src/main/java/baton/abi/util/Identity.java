@@ -48,6 +48,14 @@ public final class Identity {
   }
 
   /**
+   * An {@code ==} in the application's own code, where its answer for two equal strings matters.
+   * Java's would depend on where each was made, which nothing stores.
+   */
+  public static boolean sameUnlessEqualStrings(Object first, Object second) {
+    return first instanceof String ? refuseIfEqual(first, second) : same(first, second);
+  }
+
+  /**
    * An {@code ==} for callers that only use it as a shortcut. It may be false of the same object,
    * and always is for values without an identity, but its answer never depends on where the
    * entities live.

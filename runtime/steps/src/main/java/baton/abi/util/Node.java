@@ -12,8 +12,9 @@ import baton.abi.values.Barriers;
 import java.util.Map;
 
 /**
- * A map's entry. One that passes to another entity is frozen, and its copy belongs to no map. One
- * that is still part of its map cannot be stored apart from it.
+ * A map's entry. One that passes to another entity is frozen, and its copy belongs to no map. So
+ * the copy is outdated once the map's owner gives the entry another value. One that is still part
+ * of its map cannot be stored apart from it.
  */
 public class Node<K, V> extends MapEntry
     implements Map.Entry<K, V>, Tracked, ObjectPart, Encodable {
@@ -54,6 +55,7 @@ public class Node<K, V> extends MapEntry
     if (owner != null) {
       Barriers.beforeReading(owner.batonMark());
     }
+    Barriers.beforeReading(mark);
     return value;
   }
 
@@ -61,7 +63,7 @@ public class Node<K, V> extends MapEntry
   public V setValue(V next) {
     V old = value;
     Journal journal = Barriers.journal();
-    if (MarkWord.isFrozen(mark) && owner != null) {
+    if (MarkWord.isFrozen(mark) && owner != null && MarkWord.isFrozen(Barriers.revokeEntry(this))) {
       throw journal.frozenInstanceOf(Node.class); // As its copies do, whichever map it is from.
     } else if (owner == null || Barriers.isOldOnceRevoked(journal, owner, owner.batonMark())) {
       Barriers.beforeReference(this, mark, 0, old, next);

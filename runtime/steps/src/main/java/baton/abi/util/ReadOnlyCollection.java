@@ -26,7 +26,9 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
     /** A map's entries, which must not be changed either. */
     ENTRIES,
     /** What {@code Set.of} gives: nothing else has the elements, and null is refused. */
-    IMMUTABLE
+    IMMUTABLE,
+    /** The entries of a map that never changes, which can be stored without it. */
+    FIXED_ENTRIES
   }
 
   Collection<E> backing;
@@ -81,9 +83,11 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
       @SuppressWarnings("unchecked")
       public E next() {
         E next = elements.next();
-        return style == Style.ENTRIES
-            ? (E) new SimpleImmutableEntry<>((Map.Entry<?, ?>) next)
-            : next;
+        return switch (style) {
+          case ENTRIES -> (E) ReadOnlyEntry.of((Map.Entry<?, ?>) next);
+          case FIXED_ENTRIES -> (E) new SimpleImmutableEntry<>((Map.Entry<?, ?>) next);
+          case VIEW, IMMUTABLE -> next;
+        };
       }
 
       @Override

@@ -5,6 +5,7 @@ import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.util.ReadOnlyCollection.Style;
 import baton.abi.values.Barriers;
+import baton.abi.values.Context;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
@@ -14,17 +15,30 @@ import java.util.Set;
 
 /** A map that cannot be changed through this view, or at all. */
 public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements SequencedMap<K, V> {
+  private static final int IMMUTABLE = 1;
+  private static final int OWNS_BACKING = 2;
+
   private long mark = Barriers.newMark();
   Map<K, V> backing;
 
   /** True of what {@code Map.of} gives: nothing else has the entries, and null is refused. */
   private boolean immutable;
 
+  /** True if nothing else has the entries, though null may be searched for. */
+  private boolean ownsBacking;
+
   ReadOnlyMap() {}
 
   public ReadOnlyMap(Map<K, V> backing, boolean immutable) {
     this.backing = Objects.requireNonNull(backing);
     this.immutable = immutable;
+  }
+
+  /** What {@code partitioningBy} gives. */
+  public static <K, V> ReadOnlyMap<K, V> ofParts(Map<K, V> parts) {
+    ReadOnlyMap<K, V> map = new ReadOnlyMap<>(new HashMap<>(parts), false);
+    map.ownsBacking = !Context.runsLegacyJar();
+    return map;
   }
 
   public boolean isImmutable() {
@@ -118,7 +132,8 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
 
   @Override
   public Set<Map.Entry<K, V>> entrySet() {
-    return new ReadOnlySet<>(backing.entrySet(), Style.ENTRIES);
+    boolean isFixed = (immutable || ownsBacking) && !Context.runsLegacyJar();
+    return new ReadOnlySet<>(backing.entrySet(), isFixed ? Style.FIXED_ENTRIES : Style.ENTRIES);
   }
 
   @Override
@@ -128,13 +143,15 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
 
   @Override
   public void writeContents(ValueWriter out) {
-    out.writeBoolean(immutable);
+    out.writeByte(immutable ? IMMUTABLE : ownsBacking ? OWNS_BACKING : 0);
     out.writeValue(backing);
   }
 
   @Override
   public void readContents(ValueReader in) {
-    immutable = in.readBoolean();
+    int kind = in.readByte();
+    immutable = kind == IMMUTABLE;
+    ownsBacking = kind == OWNS_BACKING;
     backing = in.read();
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * Lists the stand-ins that can be stored. Their order gives their tags, so it never changes. Their
- * range of tags is full, so another needs one of the gaps in {@code BuiltInCodecs}.
+ * range of tags is full, so the last has one of the gaps in {@code BuiltInCodecs}, as another must.
  */
 public final class StoredStandIns implements StandInProvider {
   @Override
@@ -44,6 +44,7 @@ public final class StoredStandIns implements StandInProvider {
         Composed.Ordering::new,
         Composed.Operation::new,
         SetFromMap::new,
-        LastInFirstOut::new);
+        LastInFirstOut::new,
+        ReadOnlyEntry::new);
   }
 }

@@ -76,6 +76,21 @@ public final class Barriers {
     }
   }
 
+  /** A clone keeps what the object has cached, so a copy must have all that its original has. */
+  public static void beforeCloning(Object object) {
+    if (object instanceof Tracked tracked
+        && MarkWord.isFrozen(tracked.batonMark())
+        && Context.current() instanceof Context context) {
+      context.values.borrows.requireCurrent(tracked.batonMark());
+      var _ = context.values.borrows.notes.applyToCopy(object);
+    }
+  }
+
+  /** Lets the owner of a borrowed entry end that borrow. Returns the entry's mark afterwards. */
+  public static long revokeEntry(Tracked entry) {
+    return Context.runsLegacyJar() ? entry.batonMark() : revoke(entry, entry.batonMark());
+  }
+
   /**
    * Like {@link #beforeNumber}, but the owner of a borrowed object may change it, which outdates
    * its copies. The compiler uses this only for a field whose every read calls {@link

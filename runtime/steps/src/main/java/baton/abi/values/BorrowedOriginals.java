@@ -2,8 +2,10 @@ package baton.abi.values;
 
 import baton.abi.Cell;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The originals of the objects that were borrowed from this worker's entities in one transaction.
@@ -35,7 +37,35 @@ public final class BorrowedOriginals {
   /** When that list last led here. A message of another run may have made it a circle. */
   Pins.Phase lastPhase;
 
+  /** How many of the {@link BorrowNotes} each entity has been given. */
+  final Map<Cell, Integer> notesApplied = new HashMap<>();
+
+  private Map<Object, BorrowNotes.EntryOrder> entryOrders;
+  private Set<Object> revoked;
+
   BorrowedOriginals() {}
+
+  /** For the borrowed maps on this worker whose entries have notes, originals and copies alike. */
+  Map<Object, BorrowNotes.EntryOrder> entryOrders() {
+    if (entryOrders == null) {
+      entryOrders = new IdentityHashMap<>();
+    }
+    return entryOrders;
+  }
+
+  void revoked(Object original) {
+    if (revoked == null) {
+      revoked = Borrows.newIdentitySet();
+    }
+    revoked.add(original);
+    if (entryOrders != null) {
+      entryOrders.remove(original);
+    }
+  }
+
+  boolean isRevoked(Object value) {
+    return revoked != null && revoked.contains(value);
+  }
 
   /**
    * The objects that were borrowed from that entity, by their numbers. The cell is null for those

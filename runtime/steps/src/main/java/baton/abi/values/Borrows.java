@@ -1,8 +1,10 @@
 package baton.abi.values;
 
 import baton.abi.Cell;
+import baton.abi.codec.HasEntries;
 import baton.abi.codec.MapEntry;
 import baton.abi.journal.MarkWord;
+import baton.abi.journal.ObjectPart;
 import baton.abi.journal.Tracked;
 import baton.steps.Host;
 import baton.steps.bytes.ByteReader;
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
  * <em>borrowed</em> when an entity passes it to another while it still holds it, as a getter does.
  * Plain Java would share it, but the receiver gets a copy, so both are frozen to keep them equal.
  * The original is frozen only during this transaction's visits to its owner, and other transactions
- * never see that, so a getter changes no state. Two things may follow:
+ * never see that, so a getter changes no state. Three things may follow:
  *
  * <ul>
  *   <li>An entity stores a copy. If the sharing then outlasts the transaction, the original is
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
  *   <li>The owner changes a borrowed collection or plain object, which <em>revokes</em> the borrow.
  *       The copies are then <em>outdated</em>, and reading one aborts. So does a commit while an
  *       entity holds one.
+ *   <li>A copy fills a cache, or passes on one of its entries. See {@link BorrowNotes}.
  * </ul>
  *
  * Borrowed objects are numbered from zero. The frozen mark of each is the transaction's name plus
@@ -42,6 +45,7 @@ public final class Borrows {
   private static final int MOST_RUNS = 2_048;
 
   public final Pins pins;
+  public final BorrowNotes notes;
 
   private final Context context;
   private final RangeSet outdated = new RangeSet();
@@ -70,6 +74,7 @@ public final class Borrows {
   Borrows(Context context) {
     this.context = context;
     pins = new Pins(context, this);
+    notes = new BorrowNotes(context, this);
   }
 
   /**
@@ -92,6 +97,7 @@ public final class Borrows {
       newestWorker = NOBODY;
       pins.clear();
       outdated.clear();
+      notes.clear();
     }
     return left;
   }
@@ -102,6 +108,9 @@ public final class Borrows {
       out.writeLong(ownerBits).writeSigned(newestWorker);
       pins.save(out);
       outdated.write(out);
+      if (pins.isInDoubt()) {
+        notes.save(out); // Every note raises the doubt.
+      }
     }
   }
 
@@ -112,16 +121,26 @@ public final class Borrows {
       newestWorker = (int) in.readSigned();
       pins.restore(in);
       outdated.read(in);
+      if (pins.isInDoubt()) {
+        notes.restore(in);
+      }
     }
   }
 
   /**
    * Called whenever control enters an entity. What was borrowed from it in an earlier visit was
-   * thawed when that visit ended, and is frozen again here.
+   * thawed when that visit ended, and is frozen again here. It then learns what has happened to its
+   * copies. The cell is null for code outside any entity.
    */
   public void entered(Cell cell) {
-    if (count != 0 && cell != null && (ownerBits & bitOf(cell)) != 0) {
+    if (count == 0) {
+      return;
+    }
+    if (cell != null && (ownerBits & bitOf(cell)) != 0) {
       freezeAgain(cell);
+    }
+    if (!notes.isEmpty()) {
+      notes.applyToOriginals(cell);
     }
   }
 
@@ -150,19 +169,40 @@ public final class Borrows {
    * its cell when it travels, and the outcome must not depend on whether it did.
    */
   public void borrow(Object value) {
-    Cell cell = context.cell();
-    here().of(cell).put(count, value);
     if (!SizeAccounting.canStore(value)) {
-      pins.borrowedEntry((MapEntry) value);
+      MapEntry entry = (MapEntry) value;
+      HasEntries map = mapOf(entry);
+      pins.borrowedEntry(entry, count);
+      if (isBorrowed(MarkWord.of(map)) && !context.isLegacy() && notes.lendEntry(map, entry)) {
+        return;
+      }
     }
+    keepOriginal(count++, value);
+  }
+
+  static HasEntries mapOf(MapEntry entry) {
+    return (HasEntries)
+        (entry.owner() instanceof ObjectPart part ? part.batonWhole() : entry.owner());
+  }
+
+  /** Sets that many consecutive numbers aside, and returns the first. */
+  long reserve(int numberCount) {
+    count += numberCount;
+    return count - numberCount;
+  }
+
+  /** Freezes the value, and records it as the current entity's original with that number. */
+  void keepOriginal(long number, Object value) {
+    Cell cell = context.cell();
+    here().of(cell).put(number, value);
     if (cell != null) {
-      noteWhetherHeld(value);
+      noteWhetherHeld(number, value);
     }
     if (!MarkWord.isInState(MarkWord.of(value)) && !value.getClass().isArray()) {
       context.journal.uncertainMarks().add(value, false); // See thawedMarkOf.
     }
     if (cell == null) {
-      context.journal.freeze(value, nameOf(count++));
+      context.journal.freeze(value, nameOf(number));
       return;
     } else if (originals.earlierWorker == null) {
       originals.earlierWorker = newestWorker;
@@ -170,17 +210,17 @@ public final class Borrows {
     }
     ownerBits |= bitOf(cell);
     frozenCells.add(cell);
-    freeze(count++, value);
+    freeze(number, value);
   }
 
   /** The mark that says so is about to be replaced by a name. */
-  private void noteWhetherHeld(Object value) {
+  private void noteWhetherHeld(long number, Object value) {
     if (value.getClass().isArray()) {
-      originals.mayBeHeld.put(count, !context.journal.arrays().isNewborn(value));
+      originals.mayBeHeld.put(number, !context.journal.arrays().isNewborn(value));
     } else if (!(value instanceof Tracked) || context.journal.uncertainMarks().contains(value)) {
-      originals.mayBeHeld.put(count, true);
+      originals.mayBeHeld.put(number, true);
     } else if (!MarkWord.isInState(MarkWord.of(value))) {
-      originals.mayBeHeld.put(count, false);
+      originals.mayBeHeld.put(number, false);
     }
   }
 
@@ -211,6 +251,7 @@ public final class Borrows {
         && outdated.runCount() < MOST_RUNS
         && (context.cell() == null || frozenNow.remove(original))) {
       originals.of(context.cell()).remove(number);
+      originals.revoked(original);
       outdated.add(number);
       thaw(original);
     }
@@ -251,6 +292,20 @@ public final class Borrows {
     return count != 0 && originalOf(MarkWord.of(value)) == value;
   }
 
+  boolean isCopy(Object value) {
+    return isBorrowed(MarkWord.of(value)) && !isOriginal(value);
+  }
+
+  /** Whether the value was borrowed on this worker, and its owner has since changed it. */
+  boolean wasRevoked(Object value) {
+    return originals != null && originals.isRevoked(value);
+  }
+
+  /** The originals that were borrowed from that entity, by their numbers. */
+  Map<Long, Object> lentBy(Cell cell) {
+    return originals == null ? Map.of() : originals.byCell.getOrDefault(cell, Map.of());
+  }
+
   public boolean isBorrowed(long mark) {
     return count != 0 && MarkWord.isFrozen(mark) && numberOf(mark) < count;
   }
@@ -282,7 +337,8 @@ public final class Borrows {
 
   /**
    * Enters each entity on this worker that has lent an object with one of those numbers, shows the
-   * visitor its originals, and moves {@link #nextOwner} on. Returns false if they are gone.
+   * visitor its originals, and moves {@link #nextOwner} on. It also enters those that have notes to
+   * apply. Returns false if they are gone.
    */
   boolean visitOwners(
       RangeSet numbers, Consumer<Cell> enter, BiConsumer<Cell, Map<Long, Object>> visitor) {
@@ -291,6 +347,10 @@ public final class Borrows {
     }
     originals.byCell.forEach(
         (cell, borrowed) -> {
+          if (cell != null && owesNotes() && notes.hasAnyFor(cell)) {
+            enter.accept(cell);
+            context.values.leave(cell.entity);
+          }
           if (cell != null && borrowed.keySet().stream().anyMatch(numbers::contains)) {
             enter.accept(cell);
             visitor.accept(cell, borrowed);
@@ -299,6 +359,11 @@ public final class Borrows {
     newestWorker = originals.earlierWorker;
     originals.earlierWorker = null;
     return true;
+  }
+
+  /** Whether the owners must get the notes before the commit. Nothing would stay of a read's. */
+  boolean owesNotes() {
+    return !notes.isEmpty() && !context.isRead();
   }
 
   /** Keeps one of the current entity's originals frozen after this transaction. */
@@ -339,7 +404,7 @@ public final class Borrows {
     return SizeAccounting.canStore(value) ? MarkWord.IN_STATE : 0;
   }
 
-  private long nameOf(long number) {
+  long nameOf(long number) {
     return (context.transactionName() + number) | Long.MIN_VALUE;
   }
 

@@ -67,6 +67,36 @@ public class Context {
     return false;
   }
 
+  /**
+   * Whether Baton 0.2 compiled the running jar. Such a jar only replays logged requests and decodes
+   * state, and must compute exactly what it did then.
+   */
+  public boolean isLegacy() {
+    return false;
+  }
+
+  public static boolean runsLegacyJar() {
+    return current() instanceof Context context && context.isLegacy();
+  }
+
+  /** Whether the running transaction is a read, of which no write will stay. */
+  public boolean isRead() {
+    return false;
+  }
+
+  /**
+   * Repeats work that the transaction has paid for already, unless it has been aborted. It counts
+   * towards no limit, since whether and when it is repeated depends on where the entities live.
+   */
+  public void repeat(Runnable work) {
+    int outerDepth = depth;
+    depth = 0;
+    if (meter.pending() == null) {
+      traversals.add(meter.unlimited(work));
+    }
+    depth = outerDepth;
+  }
+
   public final EntityType entityType(int number) {
     return entityTypes[number];
   }

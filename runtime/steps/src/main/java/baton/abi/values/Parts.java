@@ -45,9 +45,12 @@ final class Parts implements ObjectVisitor {
     return search(() -> writer.writeValue(value));
   }
 
-  /** What the search has found, in that order. It grows as the search goes on. */
-  List<Object> inOrder() {
-    return inOrder;
+  /** Adds the numbers of the borrowed copies that the search has found. */
+  void addCopiesTo(RangeSet numbers) {
+    Borrows borrows = context.values.borrows;
+    inOrder.stream()
+        .filter(borrows::isCopy)
+        .forEach(copy -> numbers.add(borrows.numberOf(MarkWord.of(copy))));
   }
 
   private Set<Object> search(Runnable start) {

@@ -8,10 +8,12 @@ import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.HasEntries;
 import baton.abi.codec.MapEntry;
 import baton.abi.journal.MarkWord;
-import baton.abi.journal.ObjectPart;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,6 +22,9 @@ import java.util.function.Consumer;
  * Decides which of a transaction's {@link Borrows} outlast it. An object stays frozen if and only
  * if two entities hold it at the commit, as the original or as a copy. The original is then
  * <em>pinned</em>. A copy that only one entity holds thaws, and is that entity's own from then on.
+ *
+ * <p>Whoever holds a map holds its entries. The copy of an entry belongs to no map, so it also
+ * stays frozen if one entity holds both it and the map.
  *
  * <p>Usually the barriers know who has stored a copy: they saw it added to what is surely a state,
  * and saw nothing removed. Otherwise the transaction is in doubt, and before it commits it goes
@@ -49,19 +54,15 @@ public final class Pins {
   /** Those of them that are known to stay frozen. */
   private final RangeSet shared = new RangeSet();
 
-  /** The stored copies of entries, and all beneath them. The search finds these. */
-  private final RangeSet withEntries = new RangeSet();
+  /** The borrowed entries of maps that are frozen for good, which any entity may hold. */
+  private final RangeSet ofFrozenMaps = new RangeSet();
+
+  private final LegacyEntries legacyEntries;
 
   private Phase phase = Phase.RUNNING;
   private boolean isInDoubt;
   private boolean foundOutdatedCopy;
   private boolean hasBorrowedEntry;
-
-  /**
-   * Whether a borrowed entry's map may be held by another than the entity that lent the entry. The
-   * copies of entries then stay frozen: they have no map that a change could reach.
-   */
-  private boolean mayHavePassedItsMap;
 
   /** The head of the list of workers that have {@link BorrowedOriginals#copiesByHolder}. */
   private int newestHolder = NOBODY;
@@ -72,17 +73,20 @@ public final class Pins {
   Pins(Context context, Borrows borrows) {
     this.context = context;
     this.borrows = borrows;
+    legacyEntries = new LegacyEntries(context, borrows);
   }
 
   void clear() {
     stored.clear();
     shared.clear();
-    withEntries.clear();
+    if (hasBorrowedEntry) {
+      ofFrozenMaps.clear();
+      legacyEntries.clear();
+    }
     phase = Phase.RUNNING;
     isInDoubt = false;
     foundOutdatedCopy = false;
     hasBorrowedEntry = false;
-    mayHavePassedItsMap = false;
     newestHolder = NOBODY;
     nextHolder = NOBODY;
   }
@@ -90,15 +94,16 @@ public final class Pins {
   void save(ByteWriter out) {
     out.writeSigned(newestHolder).writeBoolean(isInDoubt);
     if (isInDoubt) {
-      out.writeBoolean(hasBorrowedEntry).writeBoolean(mayHavePassedItsMap);
+      out.writeBoolean(hasBorrowedEntry);
     }
-    if (newestHolder != NOBODY) {
+    if (hasBorrowedEntry) {
+      ofFrozenMaps.write(out);
+      legacyEntries.save(out);
+    }
+    if (newestHolder != NOBODY || isInDoubt) {
       out.writeUnsigned(phase.ordinal()).writeSigned(nextHolder);
       stored.write(out);
       shared.write(out);
-      if (isInDoubt && hasBorrowedEntry) {
-        withEntries.write(out);
-      }
     }
   }
 
@@ -106,22 +111,27 @@ public final class Pins {
     newestHolder = (int) in.readSigned();
     isInDoubt = in.readBoolean();
     hasBorrowedEntry = isInDoubt && in.readBoolean();
-    mayHavePassedItsMap = isInDoubt && in.readBoolean();
-    if (newestHolder != NOBODY) {
+    if (hasBorrowedEntry) {
+      ofFrozenMaps.read(in);
+      legacyEntries.restore(in);
+    }
+    if (newestHolder != NOBODY || isInDoubt) {
       phase = PHASES[in.readBelow(PHASES.length)];
       nextHolder = (int) in.readSigned();
       stored.read(in);
       shared.read(in);
-      if (hasBorrowedEntry) {
-        withEntries.read(in);
-      }
     }
+  }
+
+  boolean isInDoubt() {
+    return isInDoubt;
   }
 
   /** Notes that a frozen object has been added to the current entity's state, or may have been. */
   void added(Object value, long mark, boolean isCertain) {
     Cell cell = context.cell();
-    if (cell == null || !borrows.isBorrowed(mark)) {
+    // Later, only caches are filled, from what the entity holds already.
+    if (cell == null || !borrows.isBorrowed(mark) || phase != Phase.RUNNING) {
       return;
     }
     BorrowedOriginals here = borrows.here();
@@ -145,28 +155,39 @@ public final class Pins {
     }
   }
 
-  /** Only a search finds all that must stay frozen along with a map's entry. */
-  void borrowedEntry(MapEntry entry) {
+  /** A walk over a map does not meet its entries, and those of a map that moved may have names. */
+  void addedWithEntries(Object value, boolean isCertain) {
+    if (hasBorrowedEntry && value instanceof HasEntries map && !context.isLegacy()) {
+      map.batonEntries().forEachRemaining(entry -> added(entry, MarkWord.of(entry), isCertain));
+    }
+  }
+
+  /**
+   * Precedes the borrow of a map's entry, which gets that number unless its map is borrowed. Only a
+   * search finds all that must stay frozen along with it.
+   */
+  void borrowedEntry(MapEntry entry, long number) {
     doubt();
     hasBorrowedEntry = true;
-    mayHavePassedItsMap |=
-        MarkWord.isFrozen(MarkWord.of(entry.owner())) && !borrows.isOriginal(mapOf(entry));
+    long markOfMap = MarkWord.of(entry.owner());
+    if (context.isLegacy()) {
+      legacyEntries.borrowed(entry);
+    } else if (MarkWord.isFrozen(markOfMap) && !borrows.isBorrowed(markOfMap)) {
+      ofFrozenMaps.add(number);
+    }
   }
 
-  private static Object mapOf(MapEntry entry) {
-    return entry.owner() instanceof ObjectPart part ? part.batonWhole() : entry.owner();
-  }
-
-  /** A map that moves has no name, so no search could tell who holds it. */
   void moved(EntryMap<?, ?> map) {
-    if (hasBorrowedEntry) {
-      map.batonEntries()
-          .forEachRemaining(entry -> mayHavePassedItsMap |= borrows.isBorrowed(MarkWord.of(entry)));
+    if (hasBorrowedEntry && context.isLegacy()) {
+      legacyEntries.moved(map);
     }
   }
 
   /** Called whenever control leaves an entity, which may have let go of a copy again. */
   void leave() {
+    if (isInDoubt) {
+      borrows.notes.requireAffordable(ofFrozenMaps.runCount());
+    }
     if (newestHolder != NOBODY
         && context.cell() instanceof Cell cell
         && borrows.mayHoldCopies(cell)
@@ -193,7 +214,7 @@ public final class Pins {
    * left here is gone, which means that the run was speculative and has been undone here.
    */
   public boolean settleHere(Consumer<Cell> enter) {
-    if (newestHolder == NOBODY) {
+    if (newestHolder == NOBODY && !borrows.owesNotes()) {
       return true;
     }
     for (advance(); nextWorker() != NOBODY && nextWorker() == borrows.worker(); advance()) {
@@ -218,12 +239,11 @@ public final class Pins {
       nextHolder = isInDoubt ? newestHolder : NOBODY;
     }
     if (phase == Phase.SEARCHING && nextHolder == NOBODY) {
-      if (mayHavePassedItsMap) {
-        shared.addAll(withEntries);
-      }
+      legacyEntries.afterSearches(shared);
       phase = Phase.PINNING;
     }
-    if (phase == Phase.PINNING && (stored.runCount() == 0 || borrows.nextOwner() == NOBODY)) {
+    boolean needsOwners = stored.runCount() > 0 || borrows.owesNotes();
+    if (phase == Phase.PINNING && (!needsOwners || borrows.nextOwner() == NOBODY)) {
       phase = Phase.THAWING;
       nextHolder = shared.hasSameNumbers(stored) ? NOBODY : newestHolder;
     }
@@ -271,37 +291,62 @@ public final class Pins {
     if (cell.entity == null) {
       return;
     }
+    if (!borrows.notes.isEmpty()) {
+      borrows.notes.applyToCopiesIn(cell.entity);
+      context.values.leave(cell.entity);
+    }
     Parts staying = context.values.newSearch();
-    Parts entries = context.values.newSearch();
     Set<Object> parts = context.values.partsOf(cell.entity);
     for (Object part : parts) {
+      addIfCopy(part, copies);
       long mark = MarkWord.of(part);
-      if (isCopy(part)) {
-        copies.put(borrows.numberOf(mark), part);
-        foundOutdatedCopy |= borrows.isOutdated(mark);
-        mayHavePassedItsMap |= hasBorrowedEntry && part instanceof EntryMap;
-      }
-      // This entity may hold the map of an entry that has come back to it. That it lent the entry
-      // is not enough, since a frame that has travelled lends in no entity's name.
-      boolean mayHaveAMap =
-          borrows.originalOf(mark) instanceof MapEntry lent
-              && (parts.contains(lent) || parts.contains(mapOf(lent)));
-      if (MarkWord.isFrozen(mark) && (!borrows.isBorrowed(mark) || mayHaveAMap)) {
+      if (MarkWord.isFrozen(mark) && !borrows.isBorrowed(mark)) {
         staying.ofValue(part);
-      } else if (MarkWord.isFrozen(mark) && part instanceof MapEntry && hasBorrowedEntry) {
-        entries.ofValue(part);
       }
+    }
+    if (context.isLegacy()) {
+      legacyEntries.search(parts, staying, hasBorrowedEntry);
+    } else if (hasBorrowedEntry) {
+      searchEntries(parts, copies, staying);
     }
     copies.keySet().forEach(this::countHolder);
     // All that lies beneath an object that stays frozen must stay so too.
-    addCopies(staying, shared);
-    addCopies(entries, withEntries);
+    staying.addCopiesTo(shared);
   }
 
-  private void addCopies(Parts found, RangeSet numbers) {
-    found.inOrder().stream()
-        .filter(this::isCopy)
-        .forEach(copy -> numbers.add(borrows.numberOf(MarkWord.of(copy))));
+  private void addIfCopy(Object part, Map<Long, Object> copies) {
+    if (borrows.isCopy(part)) {
+      copies.put(borrows.numberOf(MarkWord.of(part)), part);
+      foundOutdatedCopy |= borrows.isOutdated(MarkWord.of(part));
+    }
+  }
+
+  /** Adds the entries of the entity's maps to its copies, and finds those that it has twice. */
+  private void searchEntries(Set<Object> parts, Map<Long, Object> copies, Parts staying) {
+    Set<Long> namesInMaps = new HashSet<>();
+    for (Object entry : entriesOfMaps(parts)) {
+      if (borrows.isBorrowed(MarkWord.of(entry))) {
+        namesInMaps.add(MarkWord.of(entry));
+        addIfCopy(entry, copies);
+      }
+    }
+    for (Object part : parts) {
+      long mark = MarkWord.of(part);
+      if (borrows.isBorrowed(mark)
+          && (namesInMaps.contains(mark) || ofFrozenMaps.contains(borrows.numberOf(mark)))) {
+        staying.ofValue(part);
+      }
+    }
+  }
+
+  private List<Object> entriesOfMaps(Set<Object> parts) {
+    List<Object> entries = new ArrayList<>();
+    for (Object part : parts) {
+      if (part instanceof HasEntries map) {
+        borrows.allowingOutdatedReads(() -> map.batonEntries().forEachRemaining(entries::add));
+      }
+    }
+    return entries;
   }
 
   /** Counts the owner as a holder of the originals that it still has, and pins the shared ones. */
@@ -333,11 +378,7 @@ public final class Pins {
     } else if (needsSearch) {
       Set<Object> parts = context.values.partsOf(owner.entity);
       if (hasBorrowedEntry) {
-        for (Object part : parts.toArray()) {
-          if (part instanceof HasEntries map) {
-            map.batonEntries().forEachRemaining(parts::add);
-          }
-        }
+        parts.addAll(entriesOfMaps(parts));
       }
       originals.values().removeIf(original -> !parts.contains(original));
     } else {
@@ -358,9 +399,5 @@ public final class Pins {
       context.values.rebuild(
           entity, name -> borrows.isBorrowed(name) && !shared.contains(borrows.numberOf(name)));
     }
-  }
-
-  private boolean isCopy(Object value) {
-    return borrows.isBorrowed(MarkWord.of(value)) && !borrows.isOriginal(value);
   }
 }

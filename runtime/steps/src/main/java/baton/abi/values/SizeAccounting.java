@@ -191,6 +191,7 @@ final class SizeAccounting implements ObjectVisitor {
       journal.arrays().forgetNewborn(value);
     } else if (canStore(value)) {
       MarkWord.setInState(value);
+      context.values.borrows.pins.addedWithEntries(value, isCertain);
       if (isCertain) {
         journal.uncertainMarks().confirm(value);
       } else {

@@ -12,11 +12,14 @@ import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.AddedValues;
 import baton.abi.journal.Journal;
+import baton.abi.journal.Leaves;
 import baton.abi.journal.MarkWord;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -146,13 +149,43 @@ public final class Values {
             throw new Unencodable("changeable part of an entity", false);
           } else if (SizeAccounting.canStore(part)) {
             journal.freeze(part, MarkWord.name(name, count[0]++));
+          } else if (context.isLegacy()) {
+            borrows.borrow(part);
           } else {
-            borrows.borrow(part); // A map's entry is not frozen along with its map.
+            return false; // A map's entry is borrowed only once it is passed.
           }
           return true;
         };
+    walkCached(value, freezing);
+  }
+
+  /**
+   * In the order of a walk, the objects in a value that was just computed from a borrowed object.
+   * All that was there before is frozen, or has been revoked, or is the entry of a map.
+   */
+  List<Object> newPartsOf(Object value) {
+    if (Leaves.isLeaf(value)) {
+      return List.of();
+    }
+    Set<Object> seen = Borrows.newIdentitySet();
+    List<Object> parts = new ArrayList<>();
+    walkCached(
+        value,
+        (part, _) -> {
+          long mark = MarkWord.of(part);
+          if (MarkWord.isFrozen(mark) || borrows.wasRevoked(part)) {
+            return false;
+          } else if (MarkWord.isInState(mark)) {
+            throw new Unencodable("changeable part of an entity", false);
+          }
+          return SizeAccounting.canStore(part) && seen.add(part) && parts.add(part);
+        });
+    return parts;
+  }
+
+  private void walkCached(Object value, ObjectVisitor visitor) {
     try {
-      new ValueWriter(codecs).begin(new ByteWriter(), freezing, Long.MAX_VALUE).writeValue(value);
+      new ValueWriter(codecs).begin(new ByteWriter(), visitor, Long.MAX_VALUE).writeValue(value);
     } catch (Unencodable problem) {
       throw abort(problem, "a shared object would cache");
     }
@@ -307,6 +340,9 @@ public final class Values {
   /** Gives a stub its stored state. It journals nothing and runs none of the application's code. */
   public void decode(Entity stub, byte[] state) {
     stateReader.readState(stub, state);
+    if (!context.isLegacy()) {
+      stateReader.identifyLocks(stub, state);
+    }
     lastHeapBytes = stateReader.heapBytes();
     if (stub instanceof CompiledEntity entity
         && entity.batonSizeBound == CompiledEntity.UNKNOWN_SIZE) {

@@ -53,6 +53,7 @@ public final class Checks {
     new StaticsCheck(application, reach, feedback, writes, findings).run();
     new InitialiserCycles(application, initialisers, reach, findings).run();
     new IdentityUseCheck(application, findings).run();
+    StringTests.check(application, findings);
     new SharingCheck(application, reach, writes, findings).run();
     new StaleReads(application, findings).run(reach);
     aborts.insert();

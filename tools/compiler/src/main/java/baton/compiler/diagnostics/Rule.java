@@ -83,7 +83,11 @@ public enum Rule {
   READ_ONLY(
       "B021",
       "A read is not logged, so it can change nothing, and has no ID and no random numbers.",
-      "Remove readOnly, or move this into another workflow.");
+      "Remove readOnly, or move this into another workflow."),
+  STRING_IDENTITY(
+      "B023",
+      "A string is copied when it is stored or sent, so nothing says if equal ones are one object.",
+      "Use equals, or Objects.equals if either may be null.");
 
   private final String code;
   private final String why;

@@ -124,12 +124,10 @@ public final class FieldBarriers {
                   && call.name.equals("clone")
                   && call.desc.startsWith("()");
       if (reads) {
-        method
-            .node()
-            .instructions
-            .insertBefore(
-                instruction,
-                new Code().op(DUP).call(Barriers.class, "beforeReadingField").instructions());
+        String barrier =
+            instruction instanceof FieldInsnNode ? "beforeReadingField" : "beforeCloning";
+        Code check = new Code().op(DUP).call(Barriers.class, barrier);
+        method.node().instructions.insertBefore(instruction, check.instructions());
       }
     }
   }

@@ -23,16 +23,23 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * copy.
  */
 public final class CompareIdentities {
+  private final Application application;
   private final Hierarchy hierarchy;
+  private final Set<JumpInsnNode> shortcuts;
   private final Set<String> compared = new TreeSet<>();
 
-  private CompareIdentities(Hierarchy hierarchy) {
-    this.hierarchy = hierarchy;
+  private CompareIdentities(Application application, Set<JumpInsnNode> shortcuts) {
+    this.application = application;
+    this.shortcuts = shortcuts;
+    hierarchy = application.hierarchy();
   }
 
-  /** Returns the application's classes that may be on both sides of an {@code ==}. */
-  public static Set<String> run(Application application) {
-    CompareIdentities pass = new CompareIdentities(application.hierarchy());
+  /**
+   * Returns the application's classes that may be on both sides of an {@code ==}. Equal strings
+   * count as the same in a dependency, and in the user's tests that are among the shortcuts.
+   */
+  public static Set<String> run(Application application, Set<JumpInsnNode> shortcuts) {
+    CompareIdentities pass = new CompareIdentities(application, shortcuts);
     application.methods().forEach(pass::rewrite);
     return pass.compared;
   }
@@ -53,7 +60,8 @@ public final class CompareIdentities {
       if (isShortcutInEquals(method, jump, left, right)) {
         code.call(Identity.class, "isSurelySame");
       } else {
-        code.call(Identity.class, "same");
+        boolean isByValue = application.isDependency(method.owner()) || shortcuts.contains(jump);
+        code.call(Identity.class, isByValue ? "same" : "sameUnlessEqualStrings");
         String rightType = right.type().getInternalName();
         hierarchy.subtypes(left.type().getInternalName()).stream()
             .filter(type -> hierarchy.isSubtype(type.name, rightType))

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.lang.reflect.Field;
@@ -117,10 +116,9 @@ class LockHoldsTest {
     assertThat(run(workflow)).contains(expected);
   }
 
-  /** The abort is in place of a wrong "true": the copy makes each half anew. */
   @Test
   void aWriteLockThatACopyMakesOnFirstUseIsNotTakenUnderItsReadLock() {
-    assertThat(run("lazyUpgrade")).contains("what may be its read lock");
+    assertThat(run("lazyUpgrade")).isEqualTo("false");
   }
 
   /** So are those that 0.2.0 stored, and those of a field that a deploy has added. */
@@ -151,14 +149,50 @@ class LockHoldsTest {
     assertThat(withoutIds("turnstile").run("ownTurnstile", "[]")).contains("released");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueSubclassesWithFieldsAndNoIdAreCountedTogether()
-      throws ReflectiveOperationException {
-    String reply = withoutIds("turnstile").run("turnstiles", "[]");
+  void soIsOneOfASubclassWithFields() throws ReflectiveOperationException {
+    assertThat(withoutIds("turnstile").run("turnstiles", "[]")).contains("does not hold");
+  }
 
-    assertThatThrownBy(() -> assertThat(reply).contains("does not hold"))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void theLocksThatADeployAddsAreToldApartAndPairedAndKeepTheirIdsWhenTheyMove() {
+    String source =
+        """
+        import java.util.concurrent.locks.*;
+        public class Main extends Entity {
+          static class Turnstile extends ReentrantLock { int turns; }
+          Main(String key) { super(key); }
+          @Workflow public static void open() { new Main("a"); new Main("b"); }
+          %s
+        }
+        """;
+    Deploys deploys = new Deploys(OneWorker.jarOf(source.formatted("")));
+    deploys.write("open", "[]");
+    assertThat(
+            deploys.deploy(
+                source.formatted(
+                    """
+          Lock lock = new Turnstile();
+          Lock other = new Turnstile();
+          final ReadWriteLock pair = new ReentrantReadWriteLock();
+          static Main of(String key) { return Entity.get(Main.class, key); }
+          void take(Main from) { other = from.lock; from.renew(); }
+          void renew() { lock = new Turnstile(); }
+          @Workflow public static void move() { of("b").take(of("a")); }
+          @Workflow public static void mix() { of("b").lock.lock(); of("b").other.unlock(); }
+          @Workflow public static String upgrade() {
+            of("a").pair.readLock().lock();
+            String tries = of("a").pair.writeLock().tryLock() + " " + of("b").pair.writeLock().tryLock();
+            of("a").pair.readLock().unlock();
+            return tries;
+          }
+          """)))
+        .isEmpty();
+
+    assertThat(deploys.read("mix", "[]")).contains("does not hold");
+    assertThat(deploys.read("upgrade", "[]")).contains("false true");
+    deploys.write("move", "[]");
+    assertThat(deploys.read("mix", "[]")).contains("does not hold");
   }
 
   private static OneWorker withoutIds(String fieldName) throws ReflectiveOperationException {
@@ -174,6 +208,7 @@ class LockHoldsTest {
       id.setAccessible(true);
       id.setLong(field.get(till), 0);
     }
+    worker.store();
     return worker;
   }
 

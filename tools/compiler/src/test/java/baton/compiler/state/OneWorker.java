@@ -28,6 +28,7 @@ final class OneWorker implements Host {
   private long position;
 
   Limits limits = Limits.DEFAULT;
+  String requestId = "request";
 
   /** The journal entries that the last transaction made. */
   int entries;
@@ -55,7 +56,7 @@ final class OneWorker implements Host {
 
   String run(byte[] call) {
     Facts facts = new Facts(++position, 0, 1, 2, limits);
-    Outcome outcome = runner.start(runner.newParking(), facts, "request", call);
+    Outcome outcome = runner.start(runner.newParking(), facts, requestId, call);
     entries = runner.undo().mark();
     if (outcome instanceof Outcome.Aborted) {
       runner.undo().revert(0, entries);

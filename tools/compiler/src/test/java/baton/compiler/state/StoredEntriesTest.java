@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
@@ -45,14 +44,10 @@ class StoredEntriesTest {
     assertThat(worker.run("scan", "[]")).isEqualTo("1");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueAnEntryStaysFrozenForItsOnlyHolderIfTheCopyOfAnyMapIsStoredToo() {
+  void soItDoesIfTheCopyOfAnotherMapIsStoredToo() {
     assertThat(worker.run("ship", "[true]")).isEqualTo("null");
 
-    String reply = worker.run("scan", "[]");
-
-    assertThatThrownBy(() -> assertThat(reply).isEqualTo("1")).isInstanceOf(AssertionError.class);
-    assertThat(reply).contains("baton.Unsupported");
+    assertThat(worker.run("scan", "[]")).isEqualTo("1");
   }
 }

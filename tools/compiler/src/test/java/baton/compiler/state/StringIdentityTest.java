@@ -3,91 +3,88 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.steps.program.Program;
+import baton.compiler.diagnostics.CompileFailed;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StringIdentityTest {
-  private static final Program PROGRAM =
-      OneWorker.compile(
-          """
-          public class Main {
-            static String copy(String text) { return new String(text); }
-            @Workflow public static List<Boolean> made(String text) {
-              String copy = new String(text);
-              String joined = text + "";
-              return List.of(text == new String(text), copy == text, joined == "tea", joined != copy,
-                  List.of(text).getFirst() == text + "");
-            }
-            @Workflow public static List<Boolean> same(String text) {
-              String copy = new String(text);
-              String either = text.isEmpty() ? text : copy;
-              return List.of(either == copy, List.of(copy).getFirst() == copy, copy.intern() == "tea");
-            }
-            @Workflow public static String caught(String text) {
-              RuntimeException thrown = new IllegalStateException(text);
-              try { throw thrown; } catch (RuntimeException e) { return text + (e == thrown); }
-            }
-            static String kept(List<String> all, String text) { String copy = copy(text); all.add(copy); return copy; }
-            static boolean same(String one, String other) { return one == other; }
-            @Workflow public static List<Boolean> madeElsewhere(String text) {
-              List<String> all = new ArrayList<>(List.of(text));
-              String copy = copy(text);
-              return List.of(copy(text) == text, copy.isEmpty() || all.getFirst() == copy, kept(all, text) == all.getLast());
-            }
-            @Workflow public static String swapped(String text) {
-              var held = new java.util.concurrent.atomic.AtomicReference<>(text);
-              String copy = copy(text);
-              return held.compareAndSet(new String(text), "a") + " " + held.compareAndExchange(text + "", "b")
-                  + " " + held.compareAndSet(text, copy) + " " + held.compareAndSet(copy, "c");
-            }
-            @Workflow public static boolean comparedElsewhere(String text) { return same(copy(text), text); }
-          }
-          """);
+  private static final String SOURCE =
+      """
+      public class Main {
+        record Pair<T>(T left, T right) {}
+        static class Name {
+          final %1$s text;
+          Name(%1$s text) { this.text = text; }
+          Name withText(%1$s text) { return this.text == text ? this : new Name(text); }
+        }
+        static class Order extends Entity { %1$s state = "tea"; Order(String key) { super(key); } }
+        static boolean test(%1$s a, %1$s b) { %2$s }
+        @Workflow public static boolean run(String a, String b) { return test(a, b); }
+      }
+      """;
 
-  @Test
-  void aStringThatTheMethodHasMadeIsNoOther() {
-    assertThat(run("made")).isEqualTo("[false,false,false,true,false]");
-    assertThat(run("same")).isEqualTo("[true,true,true]");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return a == b;",
+        "return !(a != b);",
+        "return a != null && a == b;",
+        "return a == \"tea\";",
+        "return new Order(\"o\").state == b;",
+        "java.util.function.BooleanSupplier same = () -> a == b; return same.getAsBoolean();",
+        "if (a == b) return true; if (a.equals(b)) return false; return false;",
+        "return a == b || \"milk\".equals(a);",
+        "return a == b && a.equals(b);",
+        "long n = 0; if (a == b) n = 1; else if (a.equals(b)) n = 2; return n == 1;"
+      })
+  void aTestThatTellsEqualStringsApartIsRefusedOrAborts(String body) {
+    assertThatThrownBy(() -> compile("String", body))
+        .isInstanceOf(CompileFailed.class)
+        .hasMessageContaining("B023");
+
+    OneWorker hidden = compile("Object", body);
+    assertThat(hidden.run("run", "[\"tea\", \"tea\"]")).contains("baton.Unsupported", "Use equals");
+    assertThat(hidden.run("run", "[\"ale\", \"gin\"]")).isEqualTo("false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return a == b || a.equals(b);",
+        "return a == b || (a != null && b != null && b.equals(a));",
+        "return !(a != b && !Objects.equals(a, b));",
+        "return a == null ? b == null : a.equals(b);",
+        "if (a == null || b == null) return a == b; return a.equals(b);",
+        "if (a == b) return true; if (a == null || a.getClass() != b.getClass()) return false; return a.equals(b);",
+        "if (a == b) return true; return (Object) b instanceof String text && text.equals(a);",
+        "return (a == b ? 0 : a == null ? -1 : a.toString().compareTo(b.toString())) == 0;",
+        "var pair = new Pair<>(a, b); return pair.left() == pair.right() || pair.left().equals(pair.right());",
+        "Object[] all = {a}; Object k; int i = 0; return (k = all[i]) == b || b.equals(k);",
+        "Order order = new Order(\"\" + b); return order.state == b || order.state.equals(b);",
+        "return new Name(a).withText(b).text.equals(a);",
+        "return new java.util.concurrent.atomic.AtomicReference<Object>(a).compareAndSet(b, null);"
+      })
+  void aShortcutOrATestForNullWorks(String body) {
+    for (String type : new String[] {"String", "Object"}) {
+      OneWorker worker = compile(type, body);
+
+      assertThat(worker.run("run", "[\"tea\", \"tea\"]")).isEqualTo("true");
+      assertThat(worker.run("run", "[\"tea\", \"gin\"]")).isEqualTo("false");
+    }
   }
 
   @Test
   void aCaughtExceptionIsItselfInAMethodThatMakesAString() {
-    assertThat(run("caught")).isEqualTo("\"teatrue\"");
+    String body =
+        "var thrown = new IllegalStateException(a + b);"
+            + " try { throw thrown; } catch (RuntimeException e) { return e == thrown; }";
+
+    assertThat(compile("String", body).run("run", "[\"tea\", \"tea\"]")).isEqualTo("true");
   }
 
-  @Test
-  void norIsOneThatACalleeHasMadeUnlessItWasKept() {
-    assertThat(run("madeElsewhere")).isEqualTo("[false,false,true]");
-  }
-
-  @Test
-  void compareAndSetDoesNotTakeANewStringForAnEqualOne() {
-    assertThat(run("swapped")).isEqualTo("\"false tea true true\"");
-  }
-
-  @Test
-  void anotherEntitysFieldMayBeComparedInAMethodThatMakesAString() {
-    Program program =
-        OneWorker.compile(
-            """
-            public class Main {
-              static class Order extends Entity { String state = "PAID"; Order(String key) { super(key); } }
-              @Workflow public static String isPaid(String key) { return key + (new Order(key).state == "PAID"); }
-            }
-            """);
-
-    assertThat(new OneWorker(program, Map.of()).run("isPaid", "[\"a\"]")).isEqualTo("\"atrue\"");
-  }
-
-  /** This is in the README's known issues. */
-  @Test
-  void knownIssueEqualStringsAreTheSameOnceTheNewOneHasBeenPassedOn() {
-    assertThatThrownBy(() -> assertThat(run("comparedElsewhere")).isNotEqualTo("true"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private static String run(String workflow) {
-    return new OneWorker(PROGRAM, Map.of()).run(workflow, "[\"tea\"]");
+  private static OneWorker compile(String type, String body) {
+    return new OneWorker(OneWorker.compile(SOURCE.formatted(type, body)), Map.of());
   }
 }

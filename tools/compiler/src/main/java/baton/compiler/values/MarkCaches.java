@@ -4,11 +4,14 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
-import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.abi.FillsCache;
 import baton.abi.run.FieldCaches;
 import baton.compiler.application.Application;
 import baton.compiler.application.CacheFields;
@@ -27,16 +30,14 @@ import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Lets a method that fills a {@linkplain CacheFields cache} run on a frozen object, where it
- * returns its result without storing it, and in a read-only workflow. See {@link FieldCaches}.
+ * Lets a method that fills a {@linkplain CacheFields cache} run on a frozen object, and in a
+ * read-only workflow. See {@link FieldCaches}.
  */
-public final class RecomputeCaches {
-  private RecomputeCaches() {}
+public final class MarkCaches {
+  private MarkCaches() {}
 
-  /** Returns where an exception could leave a recomputed cache stale. */
-  public static CacheGaps run(Application application) {
-    record Cache(Method filler, FieldNode field, boolean isRecomputed, boolean mayGoStale) {}
-    StaleCaches stale = new StaleCaches(application);
+  public static void run(Application application) {
+    record Cache(Method filler, FieldNode field, boolean worksIfFrozen) {}
     List<Cache> caches = new ArrayList<>();
     for (ClassNode type : application.classes()) {
       for (FieldNode field : type.fields) {
@@ -46,11 +47,8 @@ public final class RecomputeCaches {
             && (field.access & (ACC_FINAL | ACC_STATIC)) == 0
             && CacheFields.methodOf(type, field) instanceof MethodNode node
             && !isReadElsewhere(type, field, application)) {
-          Method filler = new Method(type, node);
-          boolean isRecomputed = isHidden && !application.hierarchy().isEntity(type.name);
-          caches.add(
-              new Cache(
-                  filler, field, isRecomputed, isRecomputed && stale.mayGoStale(filler, field)));
+          boolean worksIfFrozen = isHidden && !application.hierarchy().isEntity(type.name);
+          caches.add(new Cache(new Method(type, node), field, worksIfFrozen));
         }
       }
     }
@@ -58,15 +56,14 @@ public final class RecomputeCaches {
       MethodNode method = cache.filler.node();
       AbstractInsnNode write =
           CacheFields.accesses(method, PUTFIELD, cache.filler.owner(), cache.field).getFirst();
-      if (cache.isRecomputed) {
-        skipIfFrozen(cache.filler.owner(), method, cache.field, write, cache.mayGoStale);
+      if (cache.worksIfFrozen) {
+        askBeforeWriting(cache.filler.owner(), method, cache.field, write);
       }
       method.instructions.insertBefore(
           write, new Code().call(FieldCaches.class, "beforeFilling").instructions());
       method.instructions.insert(
           write, new Code().call(FieldCaches.class, "afterFilling").instructions());
     }
-    return stale.gaps;
   }
 
   private static boolean isReadElsewhere(ClassNode type, FieldNode field, Application application) {
@@ -78,12 +75,10 @@ public final class RecomputeCaches {
         .anyMatch(method -> !CacheFields.accesses(method, GETFIELD, type, field).isEmpty());
   }
 
-  private static void skipIfFrozen(
-      ClassNode owner,
-      MethodNode method,
-      FieldNode field,
-      AbstractInsnNode write,
-      boolean mayGoStale) {
+  private static void askBeforeWriting(
+      ClassNode owner, MethodNode method, FieldNode field, AbstractInsnNode write) {
+    int number = (owner.name + "." + field.name).hashCode();
+    method.visitAnnotation(Type.getDescriptor(FillsCache.class), true).visit("value", number);
     Type type = Type.getType(field.desc);
     int inputs = Math.max(Instructions.freeSlot(method), method.maxLocals);
     int value = inputs + 2;
@@ -91,23 +86,20 @@ public final class RecomputeCaches {
         new Code().call(FieldCaches.class, "inputs").store(Type.LONG_TYPE, inputs).instructions());
 
     LabelNode stores = new LabelNode();
-    Code code =
-        new Code()
-            .store(type, value)
-            .op(DUP)
-            .call(FieldCaches.class, mayGoStale ? "isFrozenForGood" : "isFrozen")
-            .jump(IFEQ, stores);
-    code.load(Type.LONG_TYPE, inputs)
-        .call(FieldCaches.class, "requireNoInputsSince")
+    Code code = new Code().store(type, value).op(DUP);
+    (Types.isReference(type) ? code.load(type, value) : code.op(ACONST_NULL))
+        .push(number)
+        .load(Type.LONG_TYPE, inputs)
+        .call(FieldCaches.class, "admits")
+        .jump(IFNE, stores)
+        .op(POP)
         .load(type, value);
     if (Types.isReference(type)) {
-      code.push((owner.name + "." + field.name).hashCode())
-          .call(FieldCaches.class, "freeze")
-          .cast(Type.getReturnType(method.desc));
+      code.cast(Type.getReturnType(method.desc));
     }
     code.returnValue(type).add(stores).load(type, value);
     method.instructions.insertBefore(write, code.instructions());
     method.maxLocals = value + 1;
-    method.maxStack += 2;
+    method.maxStack += 4;
   }
 }
