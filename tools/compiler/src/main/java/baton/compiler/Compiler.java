@@ -13,6 +13,7 @@ import baton.compiler.check.reach.Reachability;
 import baton.compiler.check.statics.InitialiserTrial;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Rule;
 import baton.compiler.diagnostics.Warning;
 import baton.compiler.emit.FrameClasses;
 import baton.compiler.emit.HoistContext;
@@ -94,9 +95,10 @@ public final class Compiler {
   private final Application application;
   private final InitialiserFeedback feedback;
   private final FrameClasses frames;
-  private final Diagnostics diagnostics = new Diagnostics();
+  private final Diagnostics diagnostics;
 
-  private Compiler(Application application, InitialiserFeedback feedback) {
+  private Compiler(Application application, InitialiserFeedback feedback, Set<Rule> tolerated) {
+    this.diagnostics = new Diagnostics(tolerated);
     this.application = application;
     this.feedback = feedback;
     this.frames = new FrameClasses(application);
@@ -109,6 +111,19 @@ public final class Compiler {
 
   /** For people: it prints the warnings, and says every few seconds that it is still at work. */
   public static Result compileAloud(Supplier<Application> reader, PrintStream out) {
+    return compileAloud(reader, Set.of(), out);
+  }
+
+  /**
+   * The same, for class files that an earlier Baton has accepted. They may compare strings with
+   * {@code ==}, which then aborts a request if the strings are equal.
+   */
+  public static Result recompileAloud(Supplier<Application> reader, PrintStream out) {
+    return compileAloud(reader, Set.of(Rule.STRING_IDENTITY), out);
+  }
+
+  private static Result compileAloud(
+      Supplier<Application> reader, Set<Rule> tolerated, PrintStream out) {
     long startNanos = System.nanoTime();
     AtomicReference<String> doing =
         new AtomicReference<>("reading the application, or building it with Maven");
@@ -123,7 +138,8 @@ public final class Compiler {
               every,
               every,
               TimeUnit.SECONDS);
-      Result result = compile(reader.get(), pass -> doing.set("compiling (pass " + pass + ")"));
+      Result result =
+          compile(reader.get(), tolerated, pass -> doing.set("compiling (pass " + pass + ")"));
       result.warnings().forEach(out::println);
       return result;
     }
@@ -139,7 +155,7 @@ public final class Compiler {
   }
 
   public static Result compileAndExplain(Application application) {
-    return compile(application, _ -> {});
+    return compile(application, Set.of(), _ -> {});
   }
 
   /**
@@ -147,7 +163,7 @@ public final class Compiler {
    * could not see, such as a class that is loaded by name, the application is compiled again with
    * that knowledge.
    */
-  private static Result compile(Application application, IntConsumer passes) {
+  private static Result compile(Application application, Set<Rule> tolerated, IntConsumer passes) {
     InitialiserFeedback feedback = new InitialiserFeedback();
     Application latest = application;
     for (int pass = 1; pass <= MOST_PASSES; pass++) {
@@ -155,7 +171,8 @@ public final class Compiler {
       int known = feedback.count();
       Application fresh = pass == 1 ? application : latest.original();
       latest = fresh;
-      Result result = CompileFailed.guarding(() -> new Compiler(fresh, feedback).runStages());
+      Result result =
+          CompileFailed.guarding(() -> new Compiler(fresh, feedback, tolerated).runStages());
       if (feedback.count() == known) {
         return result;
       }

@@ -114,7 +114,7 @@ public record CompiledApplication(Path jar, String fingerprint) {
                     new UsageException(
                         application
                             + " was compiled by an earlier version of Baton. Give its sources or classes instead, or build it again with this version."));
-    return Compiler.compileAloud(() -> new Application(input, Map.of()), System.err).jar();
+    return Compiler.recompileAloud(() -> new Application(input, Map.of()), System.err).jar();
   }
 
   /** A static initialiser that throws should stop us here, not a worker. */

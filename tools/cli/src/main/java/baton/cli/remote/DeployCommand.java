@@ -3,6 +3,11 @@ package baton.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.cli.compile.CompiledApplication;
+import baton.compiler.Compiler;
+import baton.compiler.application.ApplicationReader;
+import baton.compiler.diagnostics.CompileFailed;
+import baton.compiler.diagnostics.Rule;
+import baton.server.http.backend.Backend;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -34,11 +39,29 @@ public final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     AdminClient admin = new AdminClient(connection);
-    byte[] jar = CompiledApplication.compile(application);
+    byte[] jar = compile(admin);
     boolean hasTimeout = connection.timeoutSeconds != null;
     String message = hasTimeout ? admin.change(path(), jar) : admin.changeHoweverLong(path(), jar);
     spec.commandLine().getOut().println(message);
     return 0;
+  }
+
+  /**
+   * The first deploy over outdated code must be of its own class files, which the cluster checks.
+   * So those are compiled even if they break a rule that is newer than they are.
+   */
+  private byte[] compile(AdminClient admin) throws IOException, InterruptedException {
+    try {
+      return CompiledApplication.compile(application);
+    } catch (CompileFailed failure) {
+      if (consent.isEdited
+          || failure.errors().isEmpty()
+          || failure.errors().stream().anyMatch(error -> error.rule() != Rule.STRING_IDENTITY)
+          || !admin.get("/readyz").equals(Backend.READY_FOR_A_DEPLOY)) {
+        throw failure;
+      }
+      return Compiler.recompileAloud(() -> ApplicationReader.read(application), System.err).jar();
+    }
   }
 
   private String path() {

@@ -1,5 +1,7 @@
 package baton.compiler.check;
 
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.CodeLocation;
@@ -11,7 +13,13 @@ import baton.compiler.diagnostics.Rule;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Finds the uses of {@code ==} in the user's own code that could tell two equal strings apart. A
@@ -31,11 +39,47 @@ public final class StringTests {
             && Code.STRING.equals(flow.operand(test, 1).type())
             && equal.mayReach(test)
             && !equal.makeNoDifference(test)) {
-          findings.code(
-              Rule.STRING_IDENTITY, new CodeLocation(method, test), "== compares two strings");
+          report(new CodeLocation(method, test), findings);
         }
       }
     }
+  }
+
+  /** No deploy may edit a lambda or an anonymous class that is stored, so those get a warning. */
+  private static void report(CodeLocation site, ViolationReporter findings) {
+    String what = "== compares two strings";
+    if (mayBeStored(site.method())) {
+      findings.warn(
+          Rule.STRING_IDENTITY, site, what + ", and aborts if they are equal. Use equals.");
+    } else {
+      findings.code(Rule.STRING_IDENTITY, site, what);
+    }
+  }
+
+  private static boolean mayBeStored(Method method) {
+    ClassNode type = method.owner();
+    return type.innerClasses.stream()
+            .anyMatch(inner -> inner.name.equals(type.name) && inner.innerName == null)
+        || type.methods.stream()
+            .flatMap(maker -> Instructions.of(maker, InvokeDynamicInsnNode.class).stream())
+            .anyMatch(lambda -> hasBody(lambda, method) && !isUsedAtOnce(lambda));
+  }
+
+  private static boolean hasBody(InvokeDynamicInsnNode lambda, Method method) {
+    return method.is(ACC_SYNTHETIC)
+        && Stream.of(lambda.bsmArgs)
+            .anyMatch(
+                each -> each instanceof Handle body && body.getName().equals(method.node().name));
+  }
+
+  private static boolean isUsedAtOnce(AbstractInsnNode lambda) {
+    AbstractInsnNode next = lambda.getNext();
+    while (next.getOpcode() < 0) {
+      next = next.getNext();
+    }
+    return next instanceof MethodInsnNode call
+        && (call.owner + "." + call.name)
+            .matches("java/util/(stream/.*|Optional.*|.*\\.(forEach|removeIf))");
   }
 
   /** The tests in the user's code that may take equal strings for the same one. */

@@ -2,6 +2,7 @@ package baton.compiler.diagnostics;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -16,6 +17,17 @@ public final class Diagnostics {
 
   private final SortedSet<Warning> warnings = new TreeSet<>();
 
+  private final Set<Rule> tolerated;
+
+  public Diagnostics() {
+    this(Set.of());
+  }
+
+  /** Breaking one of those rules is only a warning. The compiled code must enforce them itself. */
+  public Diagnostics(Set<Rule> tolerated) {
+    this.tolerated = tolerated;
+  }
+
   public void add(Warning warning) {
     warnings.add(warning);
   }
@@ -25,7 +37,11 @@ public final class Diagnostics {
   }
 
   public void add(Diagnostic error) {
-    errors.add(error);
+    if (tolerated.contains(error.rule())) {
+      add(new Warning(error.rule(), error.location(), error.what() + ". " + error.fix()));
+    } else {
+      errors.add(error);
+    }
   }
 
   public void error(Rule rule, Location location, String what) {

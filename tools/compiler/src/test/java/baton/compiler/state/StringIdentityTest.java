@@ -3,7 +3,12 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.compiler.Compiler;
+import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
+import baton.steps.run.Programs;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StringIdentityTest {
   private static final String SOURCE =
       """
+      import java.util.function.Supplier;
       public class Main {
         record Pair<T>(T left, T right) {}
         static class Name {
@@ -33,7 +39,7 @@ class StringIdentityTest {
         "return a != null && a == b;",
         "return a == \"tea\";",
         "return new Order(\"o\").state == b;",
-        "java.util.function.BooleanSupplier same = () -> a == b; return same.getAsBoolean();",
+        "return List.of(a).stream().anyMatch(each -> each == b);",
         "if (a == b) return true; if (a.equals(b)) return false; return false;",
         "return a == b || \"milk\".equals(a);",
         "return a == b && a.equals(b);",
@@ -73,6 +79,30 @@ class StringIdentityTest {
       assertThat(worker.run("run", "[\"tea\", \"tea\"]")).isEqualTo("true");
       assertThat(worker.run("run", "[\"tea\", \"gin\"]")).isEqualTo("false");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"() -> a == b", "new Supplier<>() { public Boolean get() { return a == b; } }"})
+  void codeThatMayBeStoredCompilesAndAborts(String function) {
+    OneWorker worker =
+        compile("String", "Supplier<Boolean> same = " + function + "; return same.get();");
+
+    assertThat(worker.run("run", "[\"tea\", \"tea\"]")).contains("baton.Unsupported");
+  }
+
+  @Test
+  void classesThatAnEarlierBatonAcceptedCompileAndAbort() {
+    String source = "package shop; import baton.*; " + SOURCE.formatted("String", "return a == b;");
+    Compiler.Result result =
+        Compiler.recompileAloud(
+            () -> ApplicationReader.fromSources(Map.of("shop/Main.java", source)),
+            new PrintStream(OutputStream.nullOutputStream()));
+
+    assertThat(result.warnings()).singleElement().asString().contains("B023");
+    assertThat(
+            new OneWorker(Programs.load(result.jar()), Map.of()).run("run", "[\"tea\", \"tea\"]"))
+        .contains("baton.Unsupported");
   }
 
   @Test
