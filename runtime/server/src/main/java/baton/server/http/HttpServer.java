@@ -1,5 +1,6 @@
 package baton.server.http;
 
+import baton.server.files.PemFiles;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.HttpMetrics;
 import baton.server.http.exchange.MemoryBudget;
@@ -139,7 +140,8 @@ public final class HttpServer implements AutoCloseable {
 
     private static SslContext load(HttpSettings.Tls files) throws IOException {
       try {
-        return SslContextBuilder.forServer(files.certificates().toFile(), files.key().toFile())
+        return SslContextBuilder.forServer(
+                PemFiles.open(files.certificates()), PemFiles.open(files.key()))
             .protocols("TLSv1.3", "TLSv1.2")
             .build();
       } catch (IllegalArgumentException e) {

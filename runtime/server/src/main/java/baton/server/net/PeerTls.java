@@ -1,5 +1,6 @@
 package baton.server.net;
 
+import baton.server.files.PemFiles;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -15,18 +16,21 @@ public record PeerTls(SslContext caller, SslContext callee) {
     try {
       return new PeerTls(
           SslContextBuilder.forClient()
-              .keyManager(certificate.toFile(), key.toFile())
-              .trustManager(authority.toFile())
+              .keyManager(PemFiles.open(certificate), PemFiles.open(key))
+              .trustManager(PemFiles.open(authority))
               .endpointIdentificationAlgorithm(null)
               .protocols(PROTOCOL)
               .build(),
-          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-              .trustManager(authority.toFile())
+          SslContextBuilder.forServer(PemFiles.open(certificate), PemFiles.open(key))
+              .trustManager(PemFiles.open(authority))
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
               .build());
     } catch (IllegalArgumentException unreadable) {
-      throw new IOException(unreadable.getMessage() + ".", unreadable);
+      throw new IOException(
+          "%s and %s must be valid PEM certificates, and %s a PKCS #8 key with no password."
+              .formatted(certificate, authority, key),
+          unreadable);
     }
   }
 }
