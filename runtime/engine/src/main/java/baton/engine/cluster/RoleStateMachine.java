@@ -266,13 +266,17 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
         || generation.roster().code().hash().equals(warm.code().hash())) {
       return Long.MAX_VALUE;
     }
-    if (search == null || !search.isFor(warm.code())) {
+    Optional<ProgramCache.Loaded> present = services.programCache().get(generation.roster().code());
+    if (present.isEmpty()) {
+      return 0;
+    } else if (search == null || !search.isFor(warm.code())) {
       search =
           new TrailingSearch(
               services.clock(),
               services.newJobs().get(),
               services.ports().log(),
               warm.code(),
+              present.get().program(),
               next.program());
     }
     return search.advanceTo(warm.snapshot());

@@ -14,7 +14,7 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
-import baton.steps.upgrade.DroppedKinds;
+import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +59,7 @@ class TrailingSearchTest {
   }
 
   private boolean allowsSwitch() {
-    byte[] dropped = new DroppedKinds(new TreeMap<>(Map.of(0, "Note")), 0).toBytes();
+    byte[] dropped = new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), 0).toBytes();
     Program.KindReader reader =
         (_, key, _) -> {
           searchedKeys.add(key);
@@ -72,7 +72,7 @@ class TrailingSearchTest {
                 new Class<?>[] {Program.class},
                 (_, method, _) -> method.getName().equals("resource") ? dropped : reader);
     DeployedCode code = new DeployedCode(BlobRef.NONE, "next", 0);
-    return new TrailingSearch(null, null, log, code, next).verdictAt(latest).get();
+    return new TrailingSearch(null, null, log, code, next, next).verdictAt(latest).get();
   }
 
   /** It has one entity, and claims to be of that size. */

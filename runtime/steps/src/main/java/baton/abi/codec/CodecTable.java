@@ -8,15 +8,17 @@ import baton.abi.codec.TypeDescription.Sort;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ public final class CodecTable {
   private final Map<Class<?>, TypeCodec> classCodecs = new IdentityHashMap<>();
   private final Map<String, Object> constantNames = new TreeMap<>();
   private final Map<Object, List<Object>> captures = new IdentityHashMap<>();
+  private final Map<Class<?>, TypeCodec> hashCodes = new LinkedHashMap<>();
+  private final Set<Class<?>> escapedHashes;
   private final List<Class<?>> classes;
   private final RetiredFields retired;
   private final TypeCodec[] stateCodecs;
@@ -51,7 +55,7 @@ public final class CodecTable {
 
   /** Has only the built-in codecs. */
   public CodecTable() {
-    this(List.of(), List.of(), RetiredFields.NONE, TypeDictionary.EMPTY, null);
+    this(List.of(), List.of(), RetiredFields.NONE, TypeDictionary.EMPTY, null, null);
   }
 
   /**
@@ -59,13 +63,17 @@ public final class CodecTable {
    *
    * @param inherited the dictionary of the versions before this one
    * @param evaluator may be null if there are no classes
+   * @param escapedHashes the growing set of the classes whose hash codes have escaped, or null if
+   *     the program's code is too old to note them
    */
   public CodecTable(
       List<Class<?>> applicationClasses,
       List<EntityType> entityTypes,
       RetiredFields retired,
       TypeDictionary inherited,
-      ConstantEvaluator evaluator) {
+      ConstantEvaluator evaluator,
+      Set<Class<?>> escapedHashes) {
+    this.escapedHashes = escapedHashes;
     this.retired = retired;
     stateCodecs = new TypeCodec[entityTypes.size()];
     referenceCodecs = new TypeCodec[entityTypes.size()];
@@ -83,6 +91,11 @@ public final class CodecTable {
     Constants.register(this, classes, evaluator);
     Stream.concat(Stream.of(String.class, Object.class), classes.stream())
         .forEach(this::addClassCodec);
+    if (escapedHashes != null) {
+      classes.stream()
+          .filter(type -> !Entity.class.isAssignableFrom(type))
+          .forEach(this::addHashCode);
+    }
     List<TypeCodec> own = ownCodecs();
     dictionary = inherited.with(own.stream().map(codec -> codec.description).toList());
     byStoredTag = number(own);
@@ -90,7 +103,9 @@ public final class CodecTable {
 
   /** The first few get tags of one byte, so those that are seldom stored come last. */
   private List<TypeCodec> ownCodecs() {
-    return Stream.concat(byTag.stream().skip(Tags.FIRST_OWN), Arrays.stream(stateCodecs))
+    return Stream.of(
+            byTag.subList(Tags.FIRST_OWN, byTag.size()), List.of(stateCodecs), hashCodes.values())
+        .flatMap(Collection::stream)
         .sorted(Comparator.comparingInt(CodecTable::rarity))
         .toList();
   }
@@ -107,6 +122,7 @@ public final class CodecTable {
       case CONSTANT -> codec.readHead(null) instanceof Enum ? 2 : 4;
       case STATE -> 3;
       case THROWABLE, CLASS -> 4;
+      case HASH_CODE -> 5;
     };
   }
 
@@ -161,6 +177,14 @@ public final class CodecTable {
         isEntity ? List.of("entity " + type.getSimpleName()) : StoredClasses.namesOf(type));
   }
 
+  private void addHashCode(Class<?> type) {
+    if (!type.isInterface()) {
+      TypeCodec codec = SimpleCodec.constant(type);
+      codec.description = new TypeDescription(Sort.HASH_CODE, type.getName());
+      hashCodes.put(type, codec);
+    }
+  }
+
   /** The first name that an object is given is the one it is stored under. */
   void addConstant(Object value, List<String> names) {
     if (constants.get(value) instanceof TypeCodec known) {
@@ -195,7 +219,15 @@ public final class CodecTable {
     return dictionary;
   }
 
-  /** The numbers in the dictionary of all that this table's writers have put into stored state. */
+  /** False for the jars of 0.2.0 and 0.2.1. */
+  public boolean recordsEscapedHashes() {
+    return escapedHashes != null;
+  }
+
+  /**
+   * The numbers in the dictionary of all that this table's writers have put into stored state, and
+   * of the hash codes that have escaped.
+   */
   public BitSet storedNumbers() {
     BitSet numbers = new BitSet();
     for (List<TypeCodec> codecs :
@@ -205,6 +237,12 @@ public final class CodecTable {
           numbers.set(codec.storedTag - Tags.FIRST_OWN);
         }
       }
+    }
+    if (escapedHashes != null) {
+      escapedHashes.stream()
+          .map(hashCodes::get)
+          .filter(Objects::nonNull)
+          .forEach(codec -> numbers.set(codec.storedTag - Tags.FIRST_OWN));
     }
     return numbers;
   }
@@ -322,6 +360,7 @@ public final class CodecTable {
         byName.get(new TypeDescription(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new MigratingCodec.Gone(stored.name());
     return switch (stored.sort()) {
+      case HASH_CODE -> null;
       case CLASS -> current != null ? current : SimpleCodec.constant(Object.class);
       case CONSTANT -> current != null ? current : new SimpleCodec<>(null, in -> lose(in, gone));
       case REFERENCE ->

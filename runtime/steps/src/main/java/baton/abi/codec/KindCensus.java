@@ -1,10 +1,18 @@
 package baton.abi.codec;
 
+import baton.Entity;
+import baton.steps.bytes.ByteWriter;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Notes which classes and constants one stored form holds outside its dropped fields, as a {@link
- * ValueReader} meets them. The numbers are those of the {@link TypeDictionary}.
+ * Notes which classes, constants and collections one stored form holds outside its dropped fields,
+ * as a {@link ValueReader} meets them. The numbers are those of the {@link TypeDictionary}.
  */
 public final class KindCensus {
   private final BitSet all = new BitSet();
@@ -13,12 +21,47 @@ public final class KindCensus {
   /** By the numbers that back references use. */
   private final BitSet droppedObjects = new BitSet();
 
+  /** By their places in the stored form. */
+  private final Map<String, Object> collections = new LinkedHashMap<>();
+
+  private final Set<Object> droppedCollections = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean sharesDroppedObject;
   boolean isInDroppedField;
 
   /** If a remaining field shares an object with a dropped one, any kind may be inside that. */
   public BitSet liveKinds() {
     return sharesDroppedObject ? all : live;
+  }
+
+  /**
+   * The collections and maps that the decoded entity holds. Each has a name for its place in the
+   * stored form, which does not depend on the version that reads it.
+   */
+  public Map<String, Object> liveCollections(CodecTable codecs, Entity decoded) {
+    if (sharesDroppedObject && !droppedCollections.isEmpty()) {
+      ObjectVisitor revival =
+          (value, _) -> {
+            droppedCollections.remove(value);
+            return true;
+          };
+      new ValueWriter(codecs).begin(new ByteWriter(), revival, Long.MAX_VALUE).writeState(decoded);
+    }
+    collections.values().removeIf(droppedCollections::contains);
+    return collections;
+  }
+
+  void made(Object value, int bytesLeft) {
+    if (value instanceof Collection || value instanceof Map) {
+      addCollection(Integer.toString(bytesLeft), value);
+    }
+  }
+
+  private void addCollection(String place, Object collection) {
+    collections.put(place, collection);
+    if (isInDroppedField) {
+      droppedCollections.add(collection);
+    }
   }
 
   void met(int storedTag) {
@@ -39,7 +82,10 @@ public final class KindCensus {
   }
 
   /** Takes in what a value holds that was written apart. */
-  void include(KindCensus other) {
+  void include(KindCensus other, String place) {
+    other.collections.forEach((inner, each) -> addCollection(place + "/" + inner, each));
+    droppedCollections.addAll(other.droppedCollections);
+    sharesDroppedObject |= other.sharesDroppedObject;
     other.liveKinds().stream().forEach(kind -> met(Tags.FIRST_OWN + kind));
   }
 }

@@ -67,7 +67,7 @@ final class MigratingCodec extends ClassCodec {
     }
     for (InitialValue initial : initialValues) {
       if (fields.get(initial.field()) instanceof Field field) {
-        set(object, field, in.readInitialValue(initial.storedForm()));
+        set(object, field, in.readInitialValue(initial.field(), initial.storedForm()));
       }
     }
     in.noteMigration();

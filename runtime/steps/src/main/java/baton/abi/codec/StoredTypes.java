@@ -23,6 +23,7 @@ public final class StoredTypes {
   private final Set<Class<?>> classesOfValues = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Map<String, Class<?>> classNames = new TreeMap<>();
   private final Set<Class<?>> components = new TreeSet<>(Comparator.comparing(Class::getName));
+  private final Set<String> escapedHashes = new HashSet<>();
   private final Set<String> referenced = new HashSet<>();
   private final Map<String, Object> constants = new TreeMap<>();
   private final Map<Integer, String> namesByNumber = new TreeMap<>();
@@ -34,8 +35,13 @@ public final class StoredTypes {
     this.codecs = codecs;
     List<TypeDictionary.Entry> entries = codecs.dictionary().entries();
     for (int number = 0; number < entries.size(); number++) {
-      if (numbers.get(number) || codecs.dictionary().isInInitialValue(number)) {
-        add(number, entries.get(number).description(), codecs.codecNumbered(number));
+      TypeDescription description = entries.get(number).description();
+      if (!numbers.get(number) && !codecs.dictionary().isInInitialValue(number)) {
+        continue;
+      } else if (description.sort() == Sort.HASH_CODE) {
+        escapedHashes.add(description.name());
+      } else {
+        add(number, description, codecs.codecNumbered(number));
       }
     }
     codecs.classes().stream()
@@ -75,6 +81,11 @@ public final class StoredTypes {
     classesOfValues.add(type);
   }
 
+  /** The classes whose hash codes have escaped, by the names that they had then. */
+  public Set<String> escapedHashes() {
+    return Collections.unmodifiableSet(escapedHashes);
+  }
+
   /** The name that each kind is stored under. */
   public Map<Integer, String> namesByNumber() {
     return Collections.unmodifiableMap(namesByNumber);
@@ -90,8 +101,10 @@ public final class StoredTypes {
    * the type of the layout that added its field, which need never have been stored.
    */
   public boolean mayBeNarrower(Field field, Class<?> type) {
+    List<TypeDictionary.Entry> entries = codecs.dictionary().entries();
     return hasInstances(type)
-        && IntStream.range(layouts.get(type).nextSetBit(0), codecs.dictionary().entries().size())
+        && IntStream.range(layouts.get(type).nextSetBit(0), entries.size())
+            .filter(number -> entries.get(number).description().sort() != Sort.HASH_CODE)
             .mapToObj(codecs::codecNumbered)
             .anyMatch(
                 codec ->

@@ -21,7 +21,9 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
     FREE_RECORD,
     THROWABLE,
     /** The class itself, as an array or an {@code EnumMap} names it. */
-    CLASS
+    CLASS,
+    /** The hash code of a class. Nothing is written under it, but it counts as stored. */
+    HASH_CODE
   }
 
   /** The type is the first letter of the JVM's descriptor, with L for every reference. */

@@ -133,7 +133,7 @@ public final class ValueReader {
   }
 
   /** Reads a value that was written apart from the state that is being read. */
-  Object readInitialValue(byte[] storedForm) {
+  Object readInitialValue(String field, byte[] storedForm) {
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;
@@ -143,7 +143,7 @@ public final class ValueReader {
       apart.locks.forEach(this::metLock);
     }
     if (census != null) {
-      census.include(apart.census);
+      census.include(apart.census, bytes.remaining() + field);
     }
     return value;
   }
@@ -310,6 +310,10 @@ public final class ValueReader {
     if (hasIdentity) {
       seen[number] = value;
       MarkWord.set(value, mark);
+      // A constant has no identity here. The new code makes it afresh.
+      if (census != null) {
+        census.made(value, bytes.remaining());
+      }
     }
     boolean hasBody = codec.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {

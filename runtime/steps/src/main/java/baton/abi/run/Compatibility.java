@@ -9,13 +9,14 @@ import baton.steps.Limits;
 import baton.steps.calls.OldEffectNames;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
+import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
-import baton.steps.upgrade.DroppedKinds;
 import baton.steps.upgrade.FieldRetirement;
+import baton.steps.upgrade.HashChanges;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
-import baton.steps.upgrade.SortOrderDigests;
+import baton.steps.upgrade.SearchPlan;
 import baton.steps.upgrade.StoredCode;
 import baton.steps.upgrade.Upgrade;
 import baton.steps.upgrade.Version;
@@ -24,6 +25,7 @@ import java.lang.reflect.Method;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -45,7 +47,7 @@ public final class Compatibility {
   }
 
   /** Comparing two constants may run the application's code, such as a list's own iterator. */
-  private static List<String> metered(Program next, Supplier<List<String>> comparison) {
+  private static <T> T metered(Program next, Supplier<T> comparison) {
     return next.inspect(
         () -> {
           Execution.current().meter.begin(Limits.DEFAULT);
@@ -80,14 +82,10 @@ public final class Compatibility {
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
     CompiledProgram next =
         CompiledProgram.load(
-            amend(
-                newJar,
-                retired,
-                present.codecs().dictionary(),
-                versionOf(present).history(),
-                ordersOf(compiled),
-                Map.of(),
-                DroppedKinds.NONE),
+            new JarLoader(newJar)
+                .with(
+                    inherited(
+                        retired, present.codecs().dictionary(), versionOf(present).history())),
             false);
     DeployChanges changes =
         new DeployChanges(
@@ -107,16 +105,14 @@ public final class Compatibility {
     }
     Upgrade upgrade = new Upgrade(versionOf(present), versionOf(next), storedKinds);
     List<String> obstacles = metered(next, upgrade::obstacles);
-    DroppedKinds dropped = upgrade.droppedKinds(snapshotNumber);
-    byte[] logged =
-        amend(
-            newJar,
-            retired,
-            changes.dictionary(),
-            upgrade.nextHistory(present.catalogue()),
-            upgrade.nextOrders(),
-            upgrade.nextOldEffectNames(),
-            dropped);
+    HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
+    SearchPlan search = upgrade.searchPlan(snapshotNumber);
+    Map<String, byte[]> added =
+        inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
+    added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
+    added.put(CodeGraph.RESOURCE, hashes.nextGraph().toBytes());
+    added.put(HashChanges.RESOURCE, hashes.toBytes());
+    added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
         obstacles.isEmpty() && !present.isOutdated()
@@ -125,16 +121,19 @@ public final class Compatibility {
                 () -> Reversibility.warnings(versionOf(present), versionOf(next), storedKinds))
             : List.of();
     return new Review(
-        Stream.concat(changes.sentences().stream(), metered(next, upgrade::remarks).stream())
+        Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
+            .flatMap(List::stream)
             .toList(),
-        Stream.concat(obstacles.stream(), changes.obstacles().stream()).toList(),
-        logged,
-        dropped,
+        Stream.of(obstacles, hashes.obstacles(), changes.obstacles())
+            .flatMap(List::stream)
+            .toList(),
+        new JarLoader(newJar).with(added),
+        search,
         warnings);
   }
 
   private static Review refusal(String reason, byte[] jar) {
-    return new Review(List.of(), List.of(reason), jar, DroppedKinds.NONE);
+    return new Review(List.of(), List.of(reason), jar, SearchPlan.NONE);
   }
 
   /** A version without entities has no digest, and has stored nothing that an edit could strand. */
@@ -143,29 +142,14 @@ public final class Compatibility {
         && !present.codecs().classFilesDigest().equals(next.codecs().classFilesDigest());
   }
 
-  private static byte[] amend(
-      byte[] jar,
-      RetiredFields retired,
-      TypeDictionary dictionary,
-      DeployHistory history,
-      SortOrderDigests orders,
-      Map<String, String> oldEffectNames,
-      DroppedKinds dropped) {
-    return new JarLoader(jar)
-        .with(
-            Map.of(
-                RetiredFields.RESOURCE,
-                retired.toBytes(),
-                TypeDictionary.RESOURCE,
-                dictionary.toBytes(),
-                DeployHistory.RESOURCE,
-                history.toBytes(),
-                SortOrderDigests.RESOURCE,
-                orders.toBytes(),
-                OldEffectNames.RESOURCE,
-                OldEffectNames.toBytes(oldEffectNames),
-                DroppedKinds.RESOURCE,
-                dropped.toBytes()));
+  /** The resources without which the next version cannot read what earlier ones stored. */
+  private static Map<String, byte[]> inherited(
+      RetiredFields retired, TypeDictionary dictionary, DeployHistory history) {
+    Map<String, byte[]> resources = new TreeMap<>();
+    resources.put(RetiredFields.RESOURCE, retired.toBytes());
+    resources.put(TypeDictionary.RESOURCE, dictionary.toBytes());
+    resources.put(DeployHistory.RESOURCE, history.toBytes());
+    return resources;
   }
 
   /** It runs with no host and no request, so it fails if it reaches for either. */
@@ -193,15 +177,9 @@ public final class Compatibility {
   private static Version versionOf(Program program) {
     return new Version(
         ((CompiledProgram) program).codecs(),
-        ordersOf(program),
         StoredCode.fromBytes(program.resource(StoredCode.RESOURCE)),
-        DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)));
-  }
-
-  private static SortOrderDigests ordersOf(Program program) {
-    byte[] bytes = program.resource(SortOrderDigests.RESOURCE);
-    return bytes == null
-        ? new SortOrderDigests(List.of(), Map.of())
-        : SortOrderDigests.fromBytes(bytes);
+        DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)),
+        CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
+        HashChanges.namesIn(program.resource(HashChanges.RESOURCE)));
   }
 }

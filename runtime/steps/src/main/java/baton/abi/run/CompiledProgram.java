@@ -28,7 +28,10 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
 import baton.steps.program.Program;
+import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployHistory;
+import baton.steps.upgrade.KeyCheck;
+import baton.steps.upgrade.SearchPlan;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -40,12 +43,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** A loaded jar. Nothing in it changes after loading, but for the note of what it has stored. */
 public final class CompiledProgram implements Program {
   /** Stands for the number of a workflow that has no compiled code. */
   private static final int REWRITE = -1;
+
+  /** The classes whose hash codes have escaped, in a static initialiser or since. */
+  final Set<Class<?>> escapedHashes = ConcurrentHashMap.newKeySet();
 
   private final JarLoader loader;
   private final boolean isTracing;
@@ -93,7 +100,8 @@ public final class CompiledProgram implements Program {
           Loading.of(loader, () -> InitialiserWatch.initialise(index.classes(), this::initialise));
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
       TypeDictionary dictionary = TypeDictionary.fromBytes(loader.entry(TypeDictionary.RESOURCE));
-      codecs = new CodecTable(classes, entityTypes, retired, dictionary, lazyConstants);
+      Set<Class<?>> hashes = loader.entry(CodeGraph.RESOURCE) == null ? null : escapedHashes;
+      codecs = new CodecTable(classes, entityTypes, retired, dictionary, lazyConstants, hashes);
       depthLimit = Math.min(depthLimit, lazyConstants.finish());
       catalogue = Catalogue.of(classes, entityTypes, isOutdated);
     } finally {
@@ -255,6 +263,16 @@ public final class CompiledProgram implements Program {
     StepRunner reader = new StepRunner(this, null);
     Map<String, EntityType> types = typesByName();
     return (typeName, key, state) -> reader.liveKindsIn(types.get(typeName), key, state);
+  }
+
+  @Override
+  public StateCheck newKeyCheck(Program replaced) {
+    CompiledProgram old = (CompiledProgram) replaced;
+    return new KeyCheck(
+            new ProgramSandbox(old, old.typesByName()),
+            new ProgramSandbox(this, typesByName()),
+            SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)))
+        ::obstacleIn;
   }
 
   private Map<String, EntityType> typesByName() {

@@ -136,6 +136,13 @@ public final class Execution extends Context {
   }
 
   @Override
+  protected void noteEscapedHash(Class<?> type) {
+    if (program != null && !program.escapedHashes.contains(type)) {
+      program.escapedHashes.add(type);
+    }
+  }
+
+  @Override
   public long transactionName() {
     return transaction.name();
   }

@@ -5,6 +5,7 @@ import baton.abi.MethodTest;
 import baton.abi.Replaces;
 import baton.abi.codec.Encodable;
 import baton.abi.journal.Tracked;
+import baton.abi.values.HashEscapes;
 import java.math.MathContext;
 import java.text.CompactNumberFormat;
 import java.text.DecimalFormatSymbols;
@@ -36,8 +37,14 @@ public final class Hashes {
     }
     return switch (value) {
       case null -> 0;
-      case Enum<?> constant -> constant.name().hashCode();
-      case Encodable own -> own.hashCode();
+      case Enum<?> constant -> {
+        HashEscapes.asked(constant);
+        yield constant.name().hashCode();
+      }
+      case Encodable own -> {
+        HashEscapes.asked(own); // It may inherit a stand-in's hashCode, which notes nothing.
+        yield own.hashCode();
+      }
       case Tracked own -> own.hashCode();
       case List<?> list -> ofList(list);
       case Set<?> set -> ofSet(set);

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * so ties and iteration come out in the same order.
  */
 public class PriorityQueue<E> extends SequenceQueue<E> {
-  private Comparator<? super E> order;
+  Comparator<? super E> order;
 
   public PriorityQueue() {}
 

@@ -5,6 +5,7 @@ import baton.abi.MethodTest;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.Tracked;
 import baton.abi.values.Context;
+import baton.abi.values.HashEscapes;
 import java.util.UUID;
 
 /**
@@ -40,7 +41,7 @@ final class TableKeys {
 
   static int hashOf(Object key) {
     if (!hasNoHashOfItsOwn(key)) {
-      return Hashes.of(key);
+      return ownHashOf(key);
     } else if (!isFiledByName(key)) {
       return System.identityHashCode(key);
     }
@@ -49,6 +50,20 @@ final class TableKeys {
       context.values.borrows.noteFiledBy(name);
     }
     return Long.hashCode(name);
+  }
+
+  private static int ownHashOf(Object key) {
+    if (isOrdered(key)
+        || key instanceof Integer
+        || !(Context.current() instanceof Context context)) {
+      return Hashes.of(key);
+    }
+    int outer = HashEscapes.beginTable(context);
+    try {
+      return Hashes.of(key);
+    } finally {
+      HashEscapes.endTable(context, outer);
+    }
   }
 
   /**

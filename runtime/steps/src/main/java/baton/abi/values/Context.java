@@ -29,6 +29,9 @@ public class Context {
   /** How many of the application's calls the running code lies beneath, on all workers together. */
   public int depth;
 
+  /** Who gets the hash code that is being computed, as {@link HashEscapes} counts it. */
+  int hashing;
+
   private final EntityType[] entityTypes;
 
   public Context(List<EntityType> entityTypes, StubFactory stubFactory) {
@@ -96,6 +99,9 @@ public class Context {
     }
     depth = outerDepth;
   }
+
+  /** Notes that a hash code of that class may end up in stored state. */
+  protected void noteEscapedHash(Class<?> type) {}
 
   public final EntityType entityType(int number) {
     return entityTypes[number];

@@ -93,6 +93,7 @@ public final class Values {
     journal.beginEpoch();
     journal.removals().beginVisit(facts.position());
     movable.clear();
+    context.hashing = 0; // Another transaction may be waiting inside a hashCode.
     threadLocals = null;
     accounting.beginVisit(facts.position());
   }

@@ -88,9 +88,23 @@ public interface Program {
     return (_, _, _) -> new BitSet();
   }
 
+  /** Gives the obstacle to a deploy that a stored form holds, if any. For one thread. */
+  interface StateCheck {
+    Optional<String> obstacleIn(String typeName, String key, byte[] state);
+  }
+
   /**
-   * The classes and constants that this program's runners have encoded into stored forms so far, by
-   * numbers that later versions keep. Any thread may call it.
+   * Finds the stored collections that work under the program which this one is to replace, and not
+   * under this one. The check throws if only this one cannot decode the state.
+   */
+  default StateCheck newKeyCheck(Program replaced) {
+    return (_, _, _) -> Optional.empty();
+  }
+
+  /**
+   * The classes and constants that this program's runners have encoded into stored forms so far,
+   * and the hash codes that have escaped, by numbers that later versions keep. Any thread may call
+   * it.
    */
   default BitSet storedKinds() {
     return new BitSet();

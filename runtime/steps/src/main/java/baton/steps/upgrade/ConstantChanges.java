@@ -2,11 +2,14 @@ package baton.steps.upgrade;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import baton.Abort;
 import baton.abi.JdkNames;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.abi.journal.Tracked;
 import baton.abi.util.PriorityQueue;
+import baton.abi.values.Context;
+import baton.steps.Limits;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -157,12 +160,22 @@ final class ConstantChanges {
         .formatted(name);
   }
 
-  private Object successorOf(Enum<?> constant) {
+  Object successorOf(Enum<?> constant) {
     return mapping.next().constantNamed(nameOf(constant));
   }
 
   static String nameOf(Enum<?> constant) {
     return constant.getDeclaringClass().getName() + "." + constant.name();
+  }
+
+  /** False also if a method of the application's throws, which it may for any constant. */
+  boolean areSurelyAlike(Object was, Object now) {
+    Context.current().meter.begin(Limits.DEFAULT);
+    try {
+      return areAlike(was, now);
+    } catch (RuntimeException | Abort incomparable) {
+      return drain(false);
+    }
   }
 
   private boolean areAlike(Object was, Object now) {

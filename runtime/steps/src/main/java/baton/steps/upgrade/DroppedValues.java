@@ -4,6 +4,8 @@ import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.abi.util.PriorityQueue;
+import baton.abi.util.TreeMap;
 import baton.steps.calls.HiddenMembers;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
@@ -28,7 +30,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>Types can lie, through a view or an unchecked cast. So it is not enough that no remaining
  * field fits a class: a dropped field must also explain how it came to be stored. And what is
- * excused here becomes the deploy's {@link DroppedKinds}, for which the state is searched.
+ * excused here goes into the deploy's {@link SearchPlan}, so the state is searched for it.
  */
 final class DroppedValues {
   private static final List<Class<?>> ORDERING =
@@ -38,6 +40,9 @@ final class DroppedValues {
           ToIntFunction.class,
           ToLongFunction.class,
           ToDoubleFunction.class);
+
+  private static final List<Class<?>> SORTED =
+      List.of(TreeMap.class, baton.abi.util.TreeSet.class, PriorityQueue.class);
 
   /** Among the names once any version's code may have stored a view of a map. */
   private static final String VIEWS = "views of maps";
@@ -150,7 +155,7 @@ final class DroppedValues {
       if (!seen.add(raw)) {
         continue;
       }
-      if (ORDERING.contains(raw) || OrderChanges.SORTED.stream().anyMatch(raw::isAssignableFrom)) {
+      if (ORDERING.contains(raw) || SORTED.stream().anyMatch(raw::isAssignableFrom)) {
         ORDERING.forEach(each -> open.add(DeclaredType.of(each)));
       }
       stored.constants().entrySet().stream()

@@ -1,207 +1,100 @@
 package baton.steps.upgrade;
 
+import static baton.steps.upgrade.GenericTypes.nameOf;
+
 import baton.Entity;
-import baton.abi.codec.StoredClasses;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import baton.abi.codec.StoredTypes;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
- * Finds the keys that a new version would look for in the wrong place of a library's hash table,
- * such as Guava's {@code ImmutableSet}. Those are stored as they lie, while the JDK's are filled
- * again as they are read.
- *
- * @param successors of the classes of all stored values
+ * Objects to a change in any hash code that has escaped: something other than Baton's own tables
+ * asked for it, or the class keeps it in a field. A number that was computed from it may then be
+ * stored anywhere, and nothing shows where. It does not matter whether the class itself is stored.
  */
-record HashChanges(
-    ClassMapping mapping, CodeChanges codeChanges, Map<Class<?>, Class<?>> successors) {
+public final class HashChanges {
+  /**
+   * A deploy adds this to the jar that it logs. It names the classes that count whatever the stored
+   * kinds say, since they have had another name, or are older than the record.
+   */
+  public static final String RESOURCE = "META-INF/baton/escaped-hashes";
 
-  /** Guava's types that hash more than their first argument. */
-  private static final String HAS_MORE_KEYS = ".*(BiMap|SetMultimap|Table)";
+  private final List<String> sentences = new ArrayList<>();
+  private final List<String> obstacles = new ArrayList<>();
+  private final SortedSet<String> handedOn = new TreeSet<>();
+  private final CodeGraph nextGraph;
 
-  /** The stored classes whose hash code has changed, and may be part of a key's in such a field. */
-  List<Class<?>> within(DeclaredType declared, Field field) {
-    // A view's reference to the collection around it has lost its type arguments.
-    boolean isOuter = field != null && field.getName().startsWith("this$");
-    Set<Class<?>> keys = new LinkedHashSet<>();
-    if (!isOuter) {
-      addKeys(declared, keys, new HashSet<>(), new HashSet<>());
-      if (hidesTable(declared, field)) {
-        addParts(DeclaredType.of(Object.class), _ -> true, keys);
-      } else if (mayBeIndexedByHash(field)) {
-        addParts(DeclaredType.of(declared.raw()), _ -> true, keys);
+  HashChanges(Version old, StoredTypes stored, GraphChanges changes, AcceptedLosses consent) {
+    SortedSet<String> escaped = new TreeSet<>(old.escapedHashes());
+    escaped.addAll(stored.escapedHashes());
+    if (!old.codecs().recordsEscapedHashes()) {
+      old.codecs().classes().stream()
+          .filter(type -> !Entity.class.isAssignableFrom(type) && !ClassMapping.isNumbered(type))
+          .forEach(type -> escaped.add(type.getName()));
+    }
+    List<String> gone = new ArrayList<>();
+    for (String name : escaped) {
+      Class<?> successor = changes.successorOf(name);
+      if (successor == null) {
+        gone.add(name);
+      } else if (changes.changesHashCode(name, successor)) {
+        noteChange(successor, stored.escapedHashes().contains(name), consent);
+      } else {
+        handedOn.add(successor.getName());
       }
     }
-    boolean hashesOrdinals = keys.stream().anyMatch(this::hashesAnOrdinal);
-    return keys.stream().filter(key -> hashesDifferently(key, hashesOrdinals)).toList();
+    handedOn.addAll(gone);
+    nextGraph = changes.nextGraphWith(gone);
   }
 
-  /** Only here is it known what a generic class holds in a field such as a {@code Set<T>}. */
-  private void addKeys(
-      DeclaredType declared, Set<Class<?>> keys, Set<Class<?>> opened, Set<DeclaredType> seen) {
-    Class<?> raw = declared.raw();
-    if (raw.isArray() || declared.arguments().isEmpty()) {
-      return;
-    }
-    if (mayHoldTable(declared)) {
-      declared.arguments().stream()
-          .limit(hasMoreKeys(raw) ? Long.MAX_VALUE : 1)
-          .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
-          .forEach(key -> addParts(key, _ -> true, keys));
-    }
-    // Each type is opened once, since classes that hold each other have very many paths.
-    if (mapping.isOld(raw) && !isCollection(raw) && !opened.contains(raw) && seen.add(declared)) {
-      opened.add(raw);
-      // Guava marks its cached views transient, such as a multimap's inverse.
-      fieldsOf(raw)
-          .filter(field -> !field.isSynthetic())
-          .filter(field -> !Modifier.isTransient(field.getModifiers()) || !isOfLibrary(raw))
-          .flatMap(field -> declared.typeOf(field).withArguments())
-          .forEach(held -> addKeys(held, keys, opened, seen));
-      opened.remove(raw); // It may occur again, with other arguments.
+  private void noteChange(Class<?> type, boolean wasSeen, AcceptedLosses consent) {
+    String name = nameOf(type).replace('$', '.');
+    if (consent.allowsDropping(name + ".hashCode")) {
+      sentences.add(
+          "Changes the hash code of %s. What was computed from the old one no longer fits."
+              .formatted(name));
+    } else {
+      obstacles.add(
+          "%s has changed its hash code, but the old one %s, as in a library's hash table, a Bloom filter or a field that caches it. Leave it as it was, and add a new class. If nothing stored depends on it, deploy with --drop %s.hashCode."
+              .formatted(
+                  name,
+                  wasSeen ? "has been used and may be stored" : "may be in older data",
+                  name));
     }
   }
 
-  /** A field of the type {@code Map} may hold a {@code BiMap}. */
-  private boolean hasMoreKeys(Class<?> raw) {
-    return raw.getName().matches(HAS_MORE_KEYS)
-        || storedAs(raw)
-            .filter(type -> type.getName().matches(HAS_MORE_KEYS))
-            .anyMatch(type -> isTable(type) || !isCollection(type));
+  public List<String> sentences() {
+    return List.copyOf(sentences);
   }
 
-  /**
-   * Whether the field may hold a table whose keys its type does not name, as {@code Object} does. A
-   * library's fields and a collection's array are left out: the field that holds them names those.
-   */
-  private boolean hidesTable(DeclaredType declared, Field field) {
-    Class<?> raw = declared.raw();
-    return field != null
-        && declared.variable() == null
-        && !isCollection(raw)
-        && !(field.getType().isArray() && isCollection(field.getDeclaringClass()))
-        && storedAs(Object.class).anyMatch(HashChanges::isTable)
-        && !isOfLibrary(field.getDeclaringClass())
-        && !isOfLibrary(raw)
-        && storedAs(raw).anyMatch(type -> type != raw && (isTable(type) || isGeneric(type)));
+  public List<String> obstacles() {
+    return List.copyOf(obstacles);
   }
 
-  /** A class that is no collection may use an array as a table, if it asks for hash codes. */
-  private boolean mayBeIndexedByHash(Field field) {
-    return field != null
-        && !isCollection(field.getDeclaringClass())
-        && subtypesOf(field.getDeclaringClass())
-            .anyMatch(
-                holder ->
-                    DeclaredType.of(field, holder).raw().isArray()
-                        && CodeOutline.asksForHashCodes(holder));
+  /** The graph that the next version must hand on to the reviews of later ones. */
+  public CodeGraph nextGraph() {
+    return nextGraph;
   }
 
-  /** A jar does not say which classes are a library's. We take a table's package for one. */
-  private boolean isOfLibrary(Class<?> type) {
-    Predicate<Class<?>> isBeside = other -> other.getPackageName().equals(type.getPackageName());
-    return storedAs(Object.class).filter(isBeside).anyMatch(HashChanges::isTable)
-        && subtypesOf(Entity.class).noneMatch(isBeside);
+  /** The next version's {@link #RESOURCE}. */
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    handedOn.forEach(out::writeString);
+    return out.toByteArray();
   }
 
-  private Stream<Class<?>> storedAs(Class<?> bound) {
-    return successors.keySet().stream().filter(mapping::isOld).filter(bound::isAssignableFrom);
-  }
-
-  private Stream<Class<?>> subtypesOf(Class<?> bound) {
-    return mapping.old().classes().stream().filter(bound::isAssignableFrom);
-  }
-
-  private static boolean isGeneric(Class<?> type) {
-    return fieldsOf(type)
-        .flatMap(field -> DeclaredType.of(field, type).withArguments())
-        .anyMatch(held -> held.variable() != null);
-  }
-
-  private static boolean isTable(Class<?> type) {
-    return isHashed(type) && fieldsOf(type).anyMatch(field -> field.getType().isArray());
-  }
-
-  /** A view or a multimap has its table in another of the library's collections. */
-  private boolean mayHoldTable(DeclaredType declared) {
-    Set<Class<?>> parts = new LinkedHashSet<>();
-    addParts(
-        new DeclaredType(declared.raw(), List.of(), null),
-        part -> mapping.isOld(part) && isHashed(part),
-        parts);
-    return parts.stream().anyMatch(HashChanges::isTable);
-  }
-
-  private static boolean isHashed(Class<?> type) {
-    return isCollection(type)
-        && Stream.of(List.class, Queue.class).noneMatch(kind -> kind.isAssignableFrom(type));
-  }
-
-  private static boolean isCollection(Class<?> type) {
-    return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
-  }
-
-  /**
-   * Adds the stored classes that fit the type, and what their fields may hold. A type variable is
-   * met at the field that fills it in, and an entity is hashed by its name alone.
-   */
-  private void addParts(DeclaredType type, Predicate<Class<?>> isFollowed, Set<Class<?>> parts) {
-    List<Class<?>> bounds =
-        type.withArguments()
-            .filter(each -> each.variable() == null)
-            .<Class<?>>map(DeclaredType::raw)
-            .toList();
-    for (Class<?> part : successors.keySet()) {
-      if (mapping.isOld(part)
-          && !Entity.class.isAssignableFrom(part)
-          && bounds.stream().anyMatch(bound -> bound.isAssignableFrom(part))
-          && parts.add(part)
-          && !part.isEnum()) {
-        fieldsOf(part)
-            .filter(field -> isFollowed.test(field.getType()))
-            .forEach(field -> addParts(DeclaredType.of(field, part), isFollowed, parts));
-      }
+  /** Null stands for a jar that no deploy has added to. */
+  public static Set<String> namesIn(byte[] resource) {
+    Set<String> names = new TreeSet<>();
+    ByteReader in = new ByteReader(resource == null ? new byte[0] : resource);
+    while (in.hasMore()) {
+      names.add(in.readString());
     }
-  }
-
-  private static Stream<Field> fieldsOf(Class<?> type) {
-    return StoredClasses.fieldsOf(type).values().stream();
-  }
-
-  private boolean hashesAnOrdinal(Class<?> type) {
-    return CodeOutline.ofCallback(type, "hashCode", mapping.old().classes()).contains("ordinal");
-  }
-
-  /** An enum's constant has the hash code of its name. */
-  private boolean hashesDifferently(Class<?> type, boolean hashesOrdinals) {
-    return type.isEnum()
-        ? Stream.of(type.getEnumConstants())
-            .map(Enum.class::cast)
-            .anyMatch(
-                was ->
-                    mapping.next().constantNamed(ConstantChanges.nameOf(was)) instanceof Enum<?> now
-                        && (!now.name().equals(was.name())
-                            || (hashesOrdinals && now.ordinal() != was.ordinal())))
-        : !hashesByContract(type)
-            && !codeChanges.isSameCallback(type, successors.get(type), "hashCode");
-  }
-
-  /**
-   * The hash code of a library's collection follows from its elements. Its code is not compared,
-   * since what that may call grows with each class of the library that the application uses.
-   */
-  private boolean hashesByContract(Class<?> type) {
-    return (isCollection(type)
-            || Map.Entry.class.isAssignableFrom(type)
-            || type.getName().matches("com.google.common.collect.*(Multimap|Table|Entry|Cell)"))
-        && isOfLibrary(type);
+    return names;
   }
 }

@@ -23,7 +23,8 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
   private static final StoredCode UNKNOWN = new StoredCode(Set.of(), Map.of());
 
   /**
-   * The code of a class that has no name of its own, and so can be recognised only by its code.
+   * The code of a method, or of a class that has no name of its own and so can be recognised only
+   * by its code.
    *
    * @param digest of the instructions, without the names of what the application declares
    * @param uses for each class, field and method that they name, a digest of each name that it has
@@ -35,6 +36,22 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
           && uses.size() == other.uses.size()
           && IntStream.range(0, uses.size())
               .noneMatch(i -> Collections.disjoint(uses.get(i), other.uses.get(i)));
+    }
+
+    void write(ByteWriter out) {
+      out.writeLong(digest).writeUnsigned(uses.size());
+      for (List<Long> names : uses) {
+        out.writeUnsigned(names.size());
+        names.forEach(out::writeLong);
+      }
+    }
+
+    static Body read(ByteReader in) {
+      Body body = new Body(in.readLong(), new ArrayList<>());
+      for (int left = in.readCount(); left > 0; left--) {
+        body.uses.add(IntStream.range(0, in.readCount()).mapToObj(_ -> in.readLong()).toList());
+      }
+      return body;
     }
   }
 
@@ -51,14 +68,7 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeUnsigned(unmade.size());
     unmade.forEach(out::writeString);
-    bodies.forEach(
-        (name, body) -> {
-          out.writeString(name).writeLong(body.digest).writeUnsigned(body.uses.size());
-          for (List<Long> names : body.uses) {
-            out.writeUnsigned(names.size());
-            names.forEach(out::writeLong);
-          }
-        });
+    bodies.forEach((name, body) -> body.write(out.writeString(name)));
     return out.toByteArray();
   }
 
@@ -73,12 +83,7 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
       code.unmade.add(in.readString());
     }
     while (in.hasMore()) {
-      String name = in.readString();
-      Body body = new Body(in.readLong(), new ArrayList<>());
-      for (int left = in.readCount(); left > 0; left--) {
-        body.uses.add(IntStream.range(0, in.readCount()).mapToObj(_ -> in.readLong()).toList());
-      }
-      code.bodies.put(name, body);
+      code.bodies.put(in.readString(), Body.read(in));
     }
     return code;
   }

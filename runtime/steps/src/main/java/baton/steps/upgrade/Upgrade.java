@@ -44,43 +44,35 @@ public final class Upgrade {
   private final CodecTable next;
   private final BitSet storedKinds;
   private final ClassMapping mapping;
-  private final OrderChanges orderChanges;
+  private final Version nextVersion;
   private final CodeChanges codeChanges;
   private final StoredTypes stored;
   private final Map<Class<?>, Class<?>> successors;
-  private final HashChanges hashChanges;
   private final DroppedValues dropped;
   private final Set<String> obstacles = new LinkedHashSet<>();
-  private final Set<String> holdersOfUnknownOrders = new LinkedHashSet<>();
+
+  /** Null until it is needed. */
+  private GraphChanges graphChanges;
 
   public Upgrade(Version old, Version next, BitSet storedKinds) {
-    this(old, next, storedKinds, true);
-  }
-
-  private Upgrade(Version old, Version next, BitSet storedKinds, boolean isPresent) {
     this.old = old;
     this.next = next.codecs();
+    nextVersion = next;
     this.storedKinds = storedKinds;
     mapping = new ClassMapping(old.codecs(), next.codecs());
     stored = new StoredTypes(old.codecs(), storedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     successors = codeChanges.successorsOfValues(stored);
-    orderChanges =
-        new OrderChanges(
-            mapping, codeChanges, old.orders(), next.orders(), stored, successors, isPresent);
-    // An earlier version's hash codes were compared when it was replaced.
-    hashChanges = new HashChanges(mapping, codeChanges, isPresent ? successors : Map.of());
     dropped = new DroppedValues(old, mapping, stored);
   }
 
   /**
    * Checks the next version against one that ran before the present one. Each deploy since has kept
-   * the meaning of every stored name, but an object still has the fields and the order that its
-   * last writer gave it.
+   * the meaning of every stored name, but an object still has the fields that its last writer gave
+   * it.
    */
   public static List<String> obstaclesFromEarlier(Version earlier, Version next) {
-    Upgrade upgrade =
-        new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()), false);
+    Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
     upgrade.checkLayouts();
     return List.copyOf(upgrade.obstacles);
   }
@@ -92,11 +84,6 @@ public final class Upgrade {
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, stored).obstacles(dropped));
     checkLayouts();
-    if (!holdersOfUnknownOrders.isEmpty() && orderChanges.changesAnyCallback()) {
-      obstacles.add(
-          "Baton 0.2.0 compiled both this jar and the running one, so nothing shows that this edit leaves the order of %s alone. Deploy the jar's source instead."
-              .formatted(String.join(", ", holdersOfUnknownOrders)));
-    }
     return List.copyOf(obstacles);
   }
 
@@ -105,21 +92,46 @@ public final class Upgrade {
     return Stream.concat(
             new ConstantChanges(mapping, codeChanges, stored).removedEnumFields().stream(),
             stored.classes().stream()
-                .filter(type -> type.isEnum() && orderChanges.isRenumbered(type.getName()))
+                .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
                 .map(this::describeNewOrdinals))
         .toList();
   }
 
   private String describeNewOrdinals(Class<?> type) {
-    return orderChanges.isReordered(type.getName())
+    return !newOrdinals(type).equals(newOrdinals(type).stream().sorted().toList())
         ? "Reorders the constants of %s, in each stored EnumSet and EnumMap too."
             .formatted(nameOf(type))
         : "Changes the ordinals of the constants of %s.".formatted(nameOf(type));
   }
 
-  /** The sort orders that the next version must hand on to the reviews of later ones. */
-  public SortOrderDigests nextOrders() {
-    return orderChanges.ordersToHandOn();
+  /** Of the constants that stay. */
+  private List<Integer> oldOrdinals(Class<?> type) {
+    return stayingConstants(type).map(Enum::ordinal).toList();
+  }
+
+  private List<Integer> newOrdinals(Class<?> type) {
+    return stayingConstants(type)
+        .map(was -> ((Enum<?>) next.constantNamed(ConstantChanges.nameOf(was))).ordinal())
+        .toList();
+  }
+
+  private Stream<Enum<?>> stayingConstants(Class<?> type) {
+    return Stream.of(type.getEnumConstants())
+        .<Enum<?>>map(constant -> (Enum<?>) constant)
+        .filter(was -> next.constantNamed(ConstantChanges.nameOf(was)) instanceof Enum);
+  }
+
+  /** The changes to hash codes that have escaped. They are not among the {@link #obstacles}. */
+  public HashChanges hashChanges(AcceptedLosses consent) {
+    return new HashChanges(old, stored, graphChanges(), consent);
+  }
+
+  private GraphChanges graphChanges() {
+    if (graphChanges == null) {
+      ConstantChanges constants = new ConstantChanges(mapping, codeChanges, stored);
+      graphChanges = new GraphChanges(codeChanges, constants, old.graph(), nextVersion.graph());
+    }
+    return graphChanges;
   }
 
   /** The {@link OldEffectNames} of the next version. */
@@ -127,7 +139,6 @@ public final class Upgrade {
     Map<String, String> names = new TreeMap<>();
     for (Class<?> type : old.codecs().classes()) {
       if (Effect.class.isAssignableFrom(type)
-          && codeChanges.nextCode().isKnown()
           && mapping.successor(type) instanceof Class<?> successor) {
         (old.code().isKnown() ? OldEffectNames.of(type) : Optional.of(type.getSimpleName()))
             .ifPresent(name -> names.put(successor.getName(), name));
@@ -136,8 +147,8 @@ public final class Upgrade {
     return names;
   }
 
-  /** What {@link #obstacles} has let pass because only dropped fields seem to hold it. */
-  public DroppedKinds droppedKinds(long snapshotNumber) {
+  /** What {@link #obstacles} has let pass, since only the state itself can show it to be safe. */
+  public SearchPlan searchPlan(long snapshotNumber) {
     SortedMap<Integer, String> names = new TreeMap<>();
     stored
         .namesByNumber()
@@ -147,7 +158,7 @@ public final class Upgrade {
                 names.put(kind, name);
               }
             });
-    return new DroppedKinds(names, snapshotNumber);
+    return new SearchPlan(names, graphChanges().changedCallbacks(), snapshotNumber);
   }
 
   /** What the next version must hand on to the reviews of later ones. */
@@ -176,12 +187,6 @@ public final class Upgrade {
         && !dropped.excuse(type)) {
       obstacles.add(
           "%s is stored, but the new code never makes one, so its methods were left out. Keep a workflow that makes one."
-              .formatted(describe(type)));
-    } else if (hasInstances
-        && codeChanges.losesMethodsToAnOldJar(type, successor)
-        && !dropped.excuse(type)) {
-      obstacles.add(
-          "%s is stored, and this jar, which Baton 0.2.0 compiled, has left out some of its methods. Deploy the jar's source instead."
               .formatted(describe(type)));
     }
   }
@@ -313,17 +318,14 @@ public final class Upgrade {
               } else if (newField != null) {
                 checkOldNames(type, name, field, newFields);
                 checkType(
-                    DeclaredType.of(field, type),
-                    DeclaredType.of(newField, successor),
-                    field,
-                    holder);
+                    DeclaredType.of(field, type), DeclaredType.of(newField, successor), holder);
               }
             });
     if (StoredClasses.standInBeneath(type) instanceof Class<?> base) {
       DeclaredType was = DeclaredType.inside(type).as(base);
       DeclaredType now = DeclaredType.inside(successor).as(base);
       if (mapping.fits(was, now)) {
-        checkArguments(was, now, null, nameOf(type));
+        checkArguments(was, now, nameOf(type));
       } else {
         obstacles.add(
             "%s was a %s and is now a %s. Add a new class instead."
@@ -356,9 +358,9 @@ public final class Upgrade {
     }
   }
 
-  private void checkType(DeclaredType was, DeclaredType now, Field field, String holder) {
+  private void checkType(DeclaredType was, DeclaredType now, String holder) {
     if (mapping.fits(was, now)) {
-      checkContents(was, now, field, holder);
+      checkContents(was, now, holder);
     } else {
       obstacles.add(
           "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
@@ -366,9 +368,9 @@ public final class Upgrade {
     }
   }
 
-  /** Checks that whatever a field of this type may hold still fits there, in the same order. */
-  private void checkContents(DeclaredType was, DeclaredType now, Field field, String holder) {
-    checkArguments(was, now, field, holder);
+  /** Checks that whatever a field of this type may hold still fits there. */
+  private void checkContents(DeclaredType was, DeclaredType now, String holder) {
+    checkArguments(was, now, holder);
     if (was.raw().isArray() || was.raw().isPrimitive()) {
       return;
     }
@@ -380,39 +382,15 @@ public final class Upgrade {
                 .formatted(describe(type), holder));
       }
     }
-    for (String name : orderChanges.within(was.raw(), was.key(), field)) {
-      obstacles.add(
-          "%s has changed how it compares, but %s may be stored in its old order. Leave it as it was, and fill a new field that has the new order.%s"
-              .formatted(
-                  describe(name),
-                  holder,
-                  orderChanges.borrowsCallbacks() ? DEPLOY_UNCHANGED_FIRST : ""));
-    }
-    for (Class<?> type : hashChanges.within(was, field)) {
-      obstacles.add(
-          "%s has changed its hash code, but %s may be stored in a library's hash table. Leave it as it was, and fill a new field with objects of a new class."
-              .formatted(describe(type), holder));
-    }
-    if (orderChanges.mayHideCallbacks(was.raw(), was.key(), field)) {
-      holdersOfUnknownOrders.add(holder);
-    }
   }
 
-  private void checkArguments(DeclaredType was, DeclaredType now, Field field, String holder) {
+  private void checkArguments(DeclaredType was, DeclaredType now, String holder) {
     boolean areParallel = was.arguments().size() == now.arguments().size();
     for (int i = 0; i < was.arguments().size(); i++) {
       DeclaredType argument = was.arguments().get(i);
       checkContents(
-          argument,
-          areParallel ? now.arguments().get(i) : mapping.unchanged(argument),
-          field,
-          holder);
+          argument, areParallel ? now.arguments().get(i) : mapping.unchanged(argument), holder);
     }
-  }
-
-  private String describe(String className) {
-    Class<?> type = old.codecs().classNamed(className);
-    return type == Object.class ? "The constant " + className : describe(type);
   }
 
   private static String describe(Class<?> type) {

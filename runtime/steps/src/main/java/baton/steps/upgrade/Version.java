@@ -1,7 +1,16 @@
 package baton.steps.upgrade;
 
 import baton.abi.codec.CodecTable;
+import java.util.Set;
 
-/** All that a review knows of one version of an application. */
+/**
+ * All that a review knows of one version of an application.
+ *
+ * @param escapedHashes the classes that earlier reviews have handed on, for {@link HashChanges}
+ */
 public record Version(
-    CodecTable codecs, SortOrderDigests orders, StoredCode code, DeployHistory history) {}
+    CodecTable codecs,
+    StoredCode code,
+    DeployHistory history,
+    CodeGraph graph,
+    Set<String> escapedHashes) {}

@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import baton.abi.EntityType;
 import baton.abi.jar.JarLoader;
+import baton.abi.jar.Jars;
 import baton.abi.run.Compatibility;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.steps.PendingEffect;
@@ -10,8 +11,9 @@ import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
-import baton.steps.upgrade.SortOrderDigests;
-import baton.steps.upgrade.StoredCode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeTransform;
@@ -22,7 +24,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** Stored state and the versions that ran over it, with each deploy reviewed as a cluster does. */
 final class Deploys {
@@ -31,6 +37,7 @@ final class Deploys {
   private Map<String, byte[]> state = Map.of();
   private byte[] jar;
   private Program present;
+  private boolean hasSearched;
 
   Deploys(String source) {
     this(OneWorker.jarOf(source));
@@ -45,47 +52,19 @@ final class Deploys {
     return jar;
   }
 
-  /** Takes out of the running jar what 0.2.0 did not record. */
-  void forgetDigests() {
-    jar =
-        new JarLoader(jar)
-            .with(Map.of(StoredCode.RESOURCE, new StoredCode(Set.of(), Map.of()).toBytes()));
-  }
-
-  /** Leaves the running jar with no callbacks and no {@link StoredCode}, like one of 0.2.0. */
-  void forgetCallbacks() {
-    JarLoader entries = new JarLoader(jar);
-    SortOrderDigests orders = SortOrderDigests.fromBytes(entries.entry(SortOrderDigests.RESOURCE));
-    orders.meanings().keySet().removeIf(name -> name.contains("#"));
-    orders.meanings().values().forEach(each -> each.enums().removeIf(name -> name.contains("#")));
-    orders.sources().forEach(source -> source.parts().removeIf(name -> name.contains("#")));
-    jar =
-        entries.with(
-            Map.of(SortOrderDigests.RESOURCE, orders.toBytes(), StoredCode.RESOURCE, new byte[0]));
+  /** Leaves the running jar without the resource, as an earlier compiler did. */
+  void forget(String resource) {
+    SortedMap<String, byte[]> entries = new TreeMap<>();
+    try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        entries.put(entry.getName(), zip.readAllBytes());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    entries.remove(resource);
+    jar = Jars.of(entries);
     present = Programs.load(jar);
-  }
-
-  /** Takes a constant out of the running jar's orders, where 0.2.0 listed only comparators. */
-  void forgetPart(String name) {
-    JarLoader entries = new JarLoader(jar);
-    SortOrderDigests orders = SortOrderDigests.fromBytes(entries.entry(SortOrderDigests.RESOURCE));
-    orders.meanings().remove(name);
-    orders.sources().forEach(source -> source.parts().remove(name));
-    jar = entries.with(Map.of(SortOrderDigests.RESOURCE, orders.toBytes()));
-  }
-
-  /** Gives the running jar the narrow digests of a compiler that computed them another way. */
-  void changeNarrowDigests() {
-    JarLoader entries = new JarLoader(jar);
-    SortOrderDigests orders = SortOrderDigests.fromBytes(entries.entry(SortOrderDigests.RESOURCE));
-    orders
-        .meanings()
-        .replaceAll(
-            (name, was) ->
-                name.endsWith(SortOrderDigests.NARROW)
-                    ? new SortOrderDigests.Meaning(was.digest() + 1, was.enums())
-                    : was);
-    jar = entries.with(Map.of(SortOrderDigests.RESOURCE, orders.toBytes()));
   }
 
   /** Takes the name out of the one pending effect of that entity, as 0.2.0 stored it. */
@@ -121,11 +100,9 @@ final class Deploys {
     jar = entries.with(Map.of(name, main));
   }
 
-  /** Deploys a jar that lacks what 0.2.0 did not record. */
-  List<String> deployWithoutDigests(String source) {
-    return deploy(
-        () ->
-            new JarLoader(OneWorker.jarOf(source)).with(Map.of(StoredCode.RESOURCE, new byte[0])));
+  /** Whether the last deploy's review asked for a search of the state. */
+  boolean hasSearched() {
+    return hasSearched;
   }
 
   boolean holdsDroppedValues(String typeName, String key) {
@@ -155,13 +132,18 @@ final class Deploys {
     Program next = Programs.load(review.code());
     List<String> obstacles = new ArrayList<>(review.obstacles());
     earlier.forEach(version -> obstacles.addAll(Compatibility.checkEarlier(version, next)));
-    if (obstacles.isEmpty() && !review.dropped().names().isEmpty()) {
+    hasSearched = obstacles.isEmpty() && !review.search().isEmpty();
+    if (hasSearched) {
+      Program.StateCheck keys = next.newKeyCheck(present);
       Program.KindReader reader = next.newLiveKindReader();
       state.forEach(
           (entity, bytes) -> {
             String[] name = entity.split("/", 2);
             BitSet kinds = reader.kindsIn(name[0], name[1], bytes);
-            review.dropped().obstacleIn(entity, kinds).ifPresent(obstacles::add);
+            review.search().obstacleIn(entity, kinds).ifPresent(obstacles::add);
+            if (obstacles.isEmpty()) {
+              keys.obstacleIn(name[0], name[1], bytes).ifPresent(obstacles::add);
+            }
           });
     }
     if (obstacles.isEmpty()) {

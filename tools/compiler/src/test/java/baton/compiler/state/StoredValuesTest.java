@@ -2,17 +2,16 @@ package baton.compiler.state;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.program.Program;
+import baton.steps.upgrade.StoredCode;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -67,7 +66,7 @@ class StoredValuesTest {
     return deploys;
   }
 
-  private static String edited(String source, String edits) {
+  static String edited(String source, String edits) {
     for (String edit : edits.split(" && ")) {
       String[] sides = edit.split(" => ", -1);
       assertThat(source).contains(sides[0]);
@@ -76,7 +75,7 @@ class StoredValuesTest {
     return source;
   }
 
-  private static void assertAccepted(Deploys deploys, String source, String... dropped) {
+  static void assertAccepted(Deploys deploys, String source, String... dropped) {
     String before = deploys.read("show", "[]");
     assertThat(before).doesNotContain("type:");
     assertThat(deploys.deploy(source, dropped)).isEmpty();
@@ -113,8 +112,6 @@ class StoredValuesTest {
           record A() {} record B() {} | Supplier<Object> | fee > 0 ? A::new : B::new | held.get() | > 0 ? A::new : B::new => <= 0 ? B::new : A::new | A lambda in Main$Item.new is stored
           `` | Object | new Object() { public String toString() { return "x"; } } | held | "x" => "y" | anonymous class Main$Item$1 is stored
           static Object a() { record R() { public String toString() { return "a"; } } return new R(); } /**/ | Object | a() | held | static Object a() => static Object b() { record R() {} return new R(); } static Object a() | Main$1R is stored
-          enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(T::name)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
-          enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(t -> "" + t)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
           enum T { BASIC, GOLD } | Set<T> | EnumSet.allOf(T.class) | held | BASIC, => @Renamed("BASIC") | would become one
           enum T { GOLD(1000); final long c; T(long n) { c = n; } } | T | T.GOLD | held.c | 1000 => 1200 | fields of shop.Main$T.GOLD have changed
           enum T { GOLD(1000); final long c1; T(long n) { c1 = n; } } | T | T.GOLD | held.c1 | 1000 => 1200 && c1 => c2 | fields of shop.Main$T.GOLD have changed
@@ -133,8 +130,6 @@ class StoredValuesTest {
           record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
           record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
           interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); } | LongSupplier | wrap(new Half()) | held.getAsLong() | new Half() => () -> 1 | never makes one
-          record A() {} | Set<Object> | new TreeSet<>(Comparator.comparing(o -> o.getClass().getName())); held.add(new A()) | held.size() | record A => @Renamed("shop.Main$A") record Z && new A => new Z | has changed how it compares
-          enum T { GOLD } | Set<T> | new TreeSet<>(Comparator.comparing(T::hashCode)); held.add(T.values()[0]) | held | GOLD => @Renamed("GOLD") BEST | has changed how it compares
           interface S {} abstract static class B implements S {} static Object b() { return new B() {}; } | List<S> | List.of((S) b()) | held.size() | B implements S => B | no longer fits
           interface S {} interface R extends S { long of(); } static Object r() { return (R) () -> 3; } | S | (S) r() | held != null | R extends S => R | no longer fits
           interface S {} static class M implements S {} static final M ONE = new M(); | Object | new S[] {ONE} | held != null | M implements S => M && {ONE} => {} | stored in an array
@@ -154,126 +149,6 @@ class StoredValuesTest {
         edited(source, "class Main { => class Main { @Workflow public static void added() {}"));
   }
 
-  @ParameterizedTest(name = "{4}")
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          record Line(long c) {} static class Ls extends ArrayList<Line> {} | Ls | new Ls(); held.add(new Line(fee)) | held.get(0).c() | record Line => @Renamed("shop.Main$Line") record Line && Line> => Row> && Line( => Row(
-          interface R { long of(); } record Half() implements R { public long of() { return 2; } } | R | new Half() | held.of() | new Half() => null
-          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | return 2; => long two = 2; return two;
-          enum T { A, B } | ToLongFunction<T> | t -> switch (t) { case A -> 1; default -> 2; } | held.applyAsLong(T.A) | A, B => C, A, B
-          /**/ | ToLongFunction<java.time.Month> | m -> switch (m) { case MAY -> 1; default -> 2; } | held.applyAsLong(java.time.Month.MAY) | Item(String key, long => int f(java.time.Month m) { return switch (m) { case JULY -> 1; default -> 0; }; } Item(String key, long
-          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | rate() => factor()
-          `` | LongUnaryOperator | c -> c + fee | held.applyAsLong(1) | c + fee; => c + fee; List.of(1).forEach(n -> {});
-          record B(long a) {} | ToLongFunction<B> | B::a | held.applyAsLong(new B(4)) | long a => @Renamed("a") long z && B::a => B::z
-          enum T { BASIC, GOLD } | Set<T> | new TreeSet<>(List.of(T.values())) | held.contains(T.values()[0]) | BASIC => @Renamed("BASIC") USUAL
-          static final LongUnaryOperator FEE = c -> c + 1; | LongUnaryOperator | FEE | held.applyAsLong(1) | static final LongU => static final Runnable FIRST = () -> {}; static final LongU
-          static class M { final int c; M(int c) { this.c = c; } } static final M FEE = new M(9); | M | FEE | held.c | final int c; => final long c; String note = "n";
-          enum P { A(List.of("x")); final Set<String> s; P(List<String> l) { s = new HashSet<>(l); } } | Set<String> | P.A.s | held | final Set<String> s => @Renamed("s") final Set<String> t && { s = => { t = && A.s => A.t
-          static class Ls extends ArrayList<String> { public Object[] toArray() { return super.toArray(); } } static final Ls NONE = new Ls(); | Object | NONE | held | NONE; => NONE; fee++;
-          static final Map<Integer, long[]> BIG = new HashMap<>(); static { for (int i = 0; i < 5000; i++) BIG.put(i, null); } | Map<Integer, long[]> | BIG | held.size() | = BIG; => = BIG; fee++;
-          static class S {} static final S BASIC = new S(), GOLD = new S(), USUAL = BASIC; | S | USUAL | held == BASIC | USUAL = BASIC => USUAL = GOLD
-          """)
-  void aHarmlessChangeIsAccepted(
-      String declarations, String type, String value, String shown, String edits) {
-    String source = holding(declarations, type, value, shown);
-    assertAccepted(opened(source), edited(source, edits));
-  }
-
-  @ParameterizedTest(name = "{1}")
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          static class G implements Function<K, Long> { public Long apply(K k) { return k.rank(); } } | Comparator.comparing(new G()) | return n; => return -n;
-          static <T> Comparator<T> by(ToLongFunction<T> f) { return Comparator.comparingLong(f); } | by(K::rank) | return n; => return -n;
-          `` | Comparator.comparing(Object::toString) | return n; => return -n;
-          static <T> T same(T value) { return value; } | Comparator.comparing(Main::same) | (n, k.n) => (k.n, n)
-          """)
-  void anEditToWhatAComparatorCallsBackIsRefused(
-      String declarations, String comparator, String edit) {
-    String key =
-        """
-        record K(long n) implements Comparable<K> {
-          long rank() { return n; }
-          long other() { return 1; }
-          public String toString() { return "" + rank(); }
-          public int compareTo(K k) { return Long.compare(n, k.n); }
-        }
-        """;
-    String value =
-        "new TreeSet<>(%s); held.add(new K(1)); held.add(new K(2))".formatted(comparator);
-    String source =
-        holding(key + declarations, "Set<K>", value, "held + \"\" + new K(0).other() % 1");
-    Deploys deploys = opened(source);
-
-    assertRefused(deploys.deploy(edited(source, edit)), "how it compares");
-    assertAccepted(deploys, edited(source, "return 1; => return 2;"));
-
-    Deploys overOldJar = opened(source);
-    overOldJar.forgetCallbacks();
-    assertRefused(overOldJar.deploy(edited(source, edit)), "how it compares");
-    assertAccepted(overOldJar, edited(source, "return 1; => return 2;"));
-  }
-
-  @Test
-  void oneJarOf020DoesNotChangeWhatAComparatorOfAnotherCallsBack() {
-    String source =
-        holding(
-            "record K(long n) { public String toString() { return \"\" + (n + 1); } }",
-            "Set<K>",
-            "new TreeSet<>(Comparator.comparing(Object::toString)); held.add(new K(1))",
-            "held.size()");
-    Deploys deploys = opened(source);
-    deploys.forgetCallbacks();
-
-    assertRefused(
-        deploys.deployWithoutDigests(edited(source, "n + 1 => 9 - n")), "compiled both this jar");
-    assertThat(deploys.deployWithoutDigests(edited(source, "5, 30 => 6, 30"))).isEmpty();
-  }
-
-  @Test
-  void aKeyFunctionInAConstantIsSeenOverAJarOf020() {
-    String source =
-        holding(
-            "enum G implements Function<Long, Long> { ONE; public Long apply(Long n) { return n + 1; } }",
-            "Set<Long>",
-            "new TreeSet<>(Comparator.comparing(G.ONE)); held.add(1L)",
-            "held");
-    Deploys deploys = opened(source);
-    deploys.forgetCallbacks();
-    deploys.forgetPart("shop.Main$G.ONE");
-
-    assertRefused(deploys.deploy(edited(source, "n + 1 => 9 - n")), "how it compares");
-  }
-
-  @Test
-  void aJarOf020MayReplaceOneWhoseKeyFunctionIsAConstant() {
-    String source =
-        holding(
-            "enum G implements Function<Long, Long> { ONE; public Long apply(Long n) { return n + 1; } }",
-            "Set<Long>",
-            "new TreeSet<>(Comparator.comparing(G.ONE)); held.add(1L)",
-            "held");
-    Deploys deploys = opened(source);
-
-    assertRefused(
-        deploys.deploy(jarOf020(edited(source, "n + 1 => 9 - n"), "shop.Main$G.ONE")),
-        "how it compares");
-    assertThat(deploys.deploy(jarOf020(edited(source, "5, 30 => 6, 30"), "shop.Main$G.ONE")))
-        .isEmpty();
-  }
-
-  private static Supplier<byte[]> jarOf020(String source, String... unlistedConstants) {
-    Deploys compiled = new Deploys(source);
-    compiled.forgetCallbacks();
-    List.of(unlistedConstants).forEach(compiled::forgetPart);
-    return compiled::jar;
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -285,76 +160,12 @@ class StoredValuesTest {
         holding(
             declarations.formatted("public int compare(Long a, Long b) { return a.compareTo(b); }"),
             "Set<K>",
-            "new TreeSet<>(); held.add(new K(1))",
+            "new TreeSet<>(); held.add(new K(1)); held.add(new K(2))",
             "held.size()");
 
     assertRefused(
         opened(source).deploy(edited(source, "a.compareTo(b) => b.compareTo(a)")),
-        "By has changed how it compares");
-  }
-
-  @Test
-  void anOrderIsTheSameThoughAnOlderCompilerGaveItAnotherNarrowDigest() {
-    String source =
-        holding(
-            """
-            record K(long n) implements Comparable<K> { public int compareTo(K k) { return (int) (n - k.n); } }
-            static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }
-            """,
-            "Set<K>",
-            "new TreeSet<>(Main::compare); held.add(new K(1))",
-            "held");
-    Deploys deploys = opened(source);
-    deploys.changeNarrowDigests();
-
-    assertRefused(
-        deploys.deploy(edited(source, "a.compareTo(b) => b.compareTo(a)")), "how it compares");
-    assertAccepted(deploys, source);
-  }
-
-  /** Guava's {@code MinMaxPriorityQueue} is made like this. */
-  @Test
-  void aCollectionKeepsItsOrderThoughItsComparatorLiesOneObjectDeeper() {
-    String source =
-        holding(
-            """
-            record K(long n) implements Comparable<K> { public int compareTo(K k) { return Long.compare(n, k.n); } }
-            record Heap(Comparator<K> order) {}
-            static class Least extends AbstractCollection<K> {
-              final List<K> all = new ArrayList<>(); final Heap heap = new Heap(Comparator.naturalOrder());
-              public boolean add(K k) { all.add(k); all.sort(heap.order()); return true; }
-              public Iterator<K> iterator() { return all.iterator(); }
-              public int size() { return all.size(); }
-            }
-            """,
-            "Collection<K>",
-            "new Least(); held.add(new K(1))",
-            "held");
-    Deploys deploys = opened(source);
-
-    assertRefused(
-        deploys.deploy(edited(source, "(n, k.n) => (k.n, n)")), "K has changed how it compares");
-    assertAccepted(deploys, edited(source, "5, 30 => 6, 30"));
-  }
-
-  @Test
-  void oneJarOf020DoesNotChangeTheBodyOfAConstantThatAnotherComparesWith() {
-    String source =
-        holding(
-            """
-            enum By implements Comparator<Long> { ONE { public int compare(Long a, Long b) { return a.compareTo(b); } } }
-            static final Comparator<Long> ORDER = By.ONE.reversed();
-            """,
-            "Set<Long>",
-            "new TreeSet<>(ORDER); held.add(1L)",
-            "held");
-    Deploys deploys = opened(source);
-    deploys.forgetCallbacks();
-
-    assertRefused(
-        deploys.deploy(jarOf020(edited(source, "a.compareTo(b) => b.compareTo(a)"))),
-        "compiled both this jar");
-    assertThat(deploys.deploy(jarOf020(edited(source, "5, 30 => 6, 30")))).isEmpty();
+        "how it compares");
   }
 
   @Test
@@ -394,7 +205,7 @@ class StoredValuesTest {
 
     assertRefused(deploys.deploy(edited(source, "+ 1; => + 2;")), "K has changed its hash code");
     assertRefused(
-        deploys.deploy(edited(source, "{ DRAFT => { NEW, DRAFT")), "S has changed its hash code");
+        deploys.deploy(edited(source, "{ DRAFT => { NEW, DRAFT")), "K has changed its hash code");
     assertAccepted(
         deploys,
         edited(
@@ -472,9 +283,9 @@ class StoredValuesTest {
             .deploy(
                 source.replaceAll(
                     "(int [abc]\\)) \\{", "$1 { public int hashCode() { return 7; }")),
-        "A has changed its hash code, but Main$Item.map",
-        "B has changed its hash code, but Main$Item.two",
-        "C has changed its hash code, but Main$Item.index");
+        "A has changed its hash code",
+        "B has changed its hash code",
+        "C has changed its hash code");
   }
 
   /** A review that followed every path through these classes would never end. */
@@ -534,36 +345,6 @@ class StoredValuesTest {
     assertThat(deploys.deploy(() -> Compiler.compile(next))).isEmpty();
   }
 
-  /** This is in the README's known issues. */
-  @Test
-  void knownIssueAKeyKeepsItsHashCodeInANumberThatWasComputedFromIt() {
-    String source =
-        holding(
-            "record K(int n) { public int hashCode() { return n + 1; } }",
-            "BitSet",
-            "new BitSet(); held.set(new K(1).hashCode())",
-            "held.get(new K(1).hashCode())");
-    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
-
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  /** The review cannot tell which of the stored functions a comparator holds. */
-  @Test
-  void knownIssueAnEditToAFunctionThatNoComparatorHoldsIsAccepted() {
-    String source =
-        withFields(
-            """
-            static class Tax implements Function<Long, Long> { public Long apply(Long n) { return n + 1; } }
-            static Comparator<Long> by(ToLongFunction<Long> f) { return Comparator.comparingLong(f); }
-            """,
-            "Set<Long> sorted = new TreeSet<>(by(n -> -n)); Tax tax = new Tax();",
-            "sorted");
-    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
-
-    assertThatThrownBy(() -> assertThat(obstacles).isEmpty()).isInstanceOf(AssertionError.class);
-  }
-
   /** Kotlin's {@code compareBy} and Guava's {@code ComparisonChain} are made like this. */
   @Test
   void aNewComparableClassChangesNoStoredOrder() {
@@ -574,7 +355,7 @@ class StoredValuesTest {
             static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }
             """,
             "Set<K>",
-            "new TreeSet<>(Main::compare); held.add(new K(1))",
+            "new TreeSet<>(Main::compare); held.add(new K(1)); held.add(new K(2))",
             "held");
     String added =
         """
@@ -582,9 +363,6 @@ class StoredValuesTest {
         @Workflow public static int sign() { return new N(1).compareTo(new N(2)); }
         record K""";
     Deploys deploys = opened(source);
-    deploys.forgetCallbacks();
-    assertRefused(deploys.deploy(source.replace("record K", added)), "with no edits");
-    assertAccepted(deploys, source);
 
     assertAccepted(deploys, source.replace("record K", added));
     assertRefused(deploys.deploy(edited(source, "n - k.n => k.n - n")), "how it compares");
@@ -628,18 +406,6 @@ class StoredValuesTest {
   }
 
   @Test
-  void aSortedSetKeepsItsOrderForKeysThatOnlyALaterVersionStored() {
-    String key =
-        "record K(long n) implements Comparable<K> { public int compareTo(K k) { return Long.compare(n, k.n); } }";
-    Deploys deploys = opened(holding(key, "Set<K>", "new TreeSet<>()", "1"));
-    String second = holding(key, "Set<K>", "null", "held.add(new K(1))");
-    assertThat(deploys.deploy(second)).isEmpty();
-    deploys.write("show", "[]");
-
-    assertRefused(deploys.deploy(edited(second, "(n, k.n) => (k.n, n)")), "how it compares");
-  }
-
-  @Test
   void aNumberThatWasWidenedIsNotBoxedAsWhatItWas() {
     String first = withFields("", "char grade = 65;", "grade + 0");
     String second = edited(first, "char grade => int grade");
@@ -649,37 +415,6 @@ class StoredValuesTest {
     assertRefused(
         deploys.deploy(edited(second, "int grade => Object grade && grade + 0 => grade")),
         "narrower type");
-  }
-
-  @ParameterizedTest(name = "{2}")
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          `` | c -> c * percent / 100 + fee | c * percent / 100 + fee => fee + c * percent / 100
-          `` | fee > 0 ? c -> c * 2 : c -> c * 3 | > 0 ? c -> c * 2 : c -> c * 3 => <= 0 ? c -> c * 3 : c -> c * 2
-          `` | fee > 0 ? Math::abs : Math::negateExact | > 0 ? Math::abs : Math::negateExact => <= 0 ? Math::negateExact : Math::abs
-          `` | c -> switch (java.time.Month.of(5)) { case MAY -> 1; default -> 2; } | case MAY => case JUNE
-          static long f$lambda$0(long c) { return c + 7; } | Main::f$lambda$0 | + 7 => + 8
-          `` | c -> c + key().length() + 7 | + 7 => + 8
-          `` | new LongUnaryOperator() { public long applyAsLong(long c) { return c - fee; } } | c - fee => fee - c
-          static final LongUnaryOperator FEE = c -> c + 1000; | FEE | 1000 => 1200
-          `` | n -> { long a = n + 1; long b = n * 3; return a - b; } | a - b => b - a
-          `` | n -> { long a = 1; long b = 2; a = n; return a - b; } | a = n => b = n
-          `` | n -> { long a = 1; long b = 2; a = a + key().length(); return a - b; } | a - b => b - a
-          """)
-  void codeWithoutDigestsIsComparedAsItWasCompiled(String declarations, String value, String edit) {
-    String source = holding(declarations, "LongUnaryOperator", value, "held.applyAsLong(1000)");
-    Deploys deploys = opened(source);
-    deploys.forgetDigests();
-
-    assertRefused(deploys.deploy(edited(source, edit)), "Leave it as it was");
-    assertAccepted(
-        deploys,
-        edited(
-            source,
-            "class Main { => class Main { @Workflow public static void added() { List.of(1).forEach(n -> {}); }"));
   }
 
   @ParameterizedTest(name = "{1}")
@@ -899,23 +634,6 @@ class StoredValuesTest {
   }
 
   @Test
-  void aJarOfVersion020MustHaveTheCodeOfStoredObjects() {
-    String source =
-        holding(
-            "interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); }",
-            "LongSupplier",
-            "wrap(new Half())",
-            "held.getAsLong()");
-    Deploys deploys = opened(source);
-
-    assertRefused(
-        deploys.deployWithoutDigests(edited(source, "new Half() => () -> 1")),
-        "Baton 0.2.0 compiled");
-    assertThat(deploys.deployWithoutDigests(source + "class Added {}")).isEmpty();
-    assertThat(deploys.read("show", "[]")).isEqualTo("2");
-  }
-
-  @Test
   void aPendingEffectsBodyShowsItsDroppedComponent() {
     String source =
         """
@@ -1009,7 +727,7 @@ class StoredValuesTest {
         """;
     Deploys deploys = opened(source);
     if (wasSentWithoutItsName) {
-      deploys.forgetCallbacks();
+      deploys.forget(StoredCode.RESOURCE);
       deploys.forgetEffectName("Order/a", "Charge");
       assertAccepted(deploys, source);
     }

@@ -193,13 +193,21 @@ class UpgradeTest {
         Set<Size> sizes = new TreeSet<>();
         Map<String, SortedSet<String>> medals = new HashMap<>();
         Book(String key) { super(key); }
-        void add() { medals.put("a", new TreeSet<>((a, b) -> Main.rank(a) - Main.rank(b))); }
+        void add() {
+          medals.put("a", new TreeSet<>((a, b) -> Main.rank(a) - Main.rank(b)));
+          medals.get("a").addAll(Main.RANKS);
+          bids.addAll(List.of(new Bid(1, Side.BUY), new Bid(2, Side.SELL)));
+          queue.addAll(bids);
+          days.putAll(Map.of(new Day(1), "a", new Day(2), "b"));
+          sizes.addAll(List.of(Size.SMALL, Size.LARGE));
+        }
       }
       """;
 
   @Test
-  void everyChangeToAStoredOrderIsNamedAndNoOther() {
-    Program old = OneWorker.compile(SORTED);
+  void everyChangeToAStoredOrderIsRefusedAndNoOther() {
+    Deploys deploys = new Deploys(SORTED);
+    deploys.write("open", "[]");
     String harmless =
         SORTED
             .replace("x.length() - y.length()", "y.length() - x.length()")
@@ -208,31 +216,33 @@ class UpgradeTest {
             .replace("BUY, SELL", "HOLD, BUY, SELL")
             .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
             .replace("rank(", "placeOf(");
-    assertThat(checkOpened(old, OneWorker.compile(harmless))).isEmpty();
-
-    String changed =
-        SORTED
-            .replace("(Bid::price)", "(Bid::price).reversed()")
-            .replace("BUY, SELL", "SELL, BUY")
-            .replace("number - other.number", "other.number - number")
-            .replace("SMALL, LARGE", "LARGE, SMALL")
-            .replace("\"gold\", \"silver\"", "\"silver\", \"gold\"");
-    assertThat(check(old, OneWorker.compile(changed)))
-        .map(reason -> reason.replaceFirst(" has changed how it compares, but (\\S+) .*", " in $1"))
-        .contains(
-            "The constant shop.Main.BY_PRICE in Book.bids",
-            "The class Side in Book.queue",
-            "The class Day in Book.days",
-            "The class Size in Book.sizes",
-            "A lambda in Book.add in Book.medals");
+    for (String edit :
+        List.of(
+            "BUY, SELL => SELL, BUY",
+            "number - other.number => other.number - number",
+            "SMALL, LARGE => LARGE, SMALL",
+            "RANKS.indexOf(name) => -RANKS.indexOf(name)",
+            "Side side) {} => Side side) { public int price() { return -price; } }",
+            "\"gold\", \"silver\" => \"silver\", \"gold\"")) {
+      assertThat(deploys.deploy(StoredValuesTest.edited(SORTED, edit)))
+          .as(edit)
+          .singleElement()
+          .asString()
+          .contains("how it compares", "Book/b");
+    }
+    assertThat(deploys.deploy(SORTED.replace("(Bid::price)", "(Bid::price).reversed()")))
+        .anyMatch(reason -> reason.contains("BY_PRICE has changed"));
+    assertThat(deploys.deploy(harmless)).isEmpty();
   }
 
   private static final String VIEWS =
       """
       public class Main {
-        static final Comparator<Integer> UP = (a, b) -> a - b;
+        static final Comparator<Integer> UP = (a, b) -> up(a, b);
         static final SortedSet<Integer> NONE = new TreeSet<>(UP);
-        static final Comparator<Integer> DOWN = (a, b) -> b - a;
+        static final Comparator<Integer> DOWN = (a, b) -> down(a, b);
+        static int up(int a, int b) { return a - b; }
+        static int down(int a, int b) { return b - a; }
         @Workflow public static void open() { new Book("b").fill(true); }
       }
       record Day(int number) implements Comparable<Day> {
@@ -255,29 +265,33 @@ class UpgradeTest {
       delimiter = '|',
       textBlock =
           """
-          Book.keys    | var all = new TreeSet<>(Main.DOWN); keys = all.headSet(5).reversed();
-          Book.keys    | keys = new Index().map.keySet();
-          Book.keys    | var box = new Box<Set<Integer>>(); box.content = new TreeSet<>(Main.DOWN); keys = box.content;
-          Book.copy    | copy = new PriorityQueue<>(Main.NONE);
-          Book.values  | values = new TreeMap<Day, String>().headMap(new Day(5)).values();
-          Book.entries | entries = new TreeMap<Day, String>().entrySet();
+          var all = new TreeSet<>(Main.DOWN); all.addAll(List.of(6, 7)); keys = all.headSet(5).reversed();
+          var index = new Index(); index.map.putAll(Map.of(6, "", 7, "")); keys = index.map.keySet();
+          var box = new Box<Set<Integer>>(); box.content = new TreeSet<>(Main.DOWN); keys = box.content; keys.addAll(List.of(6, 7));
+          copy = new PriorityQueue<>(Main.NONE); copy.addAll(List.of(6, 7));
+          values = new TreeMap<>(Map.of(new Day(1), "", new Day(2), "")).headMap(new Day(5)).values();
+          entries = new TreeMap<>(Map.of(new Day(1), "", new Day(2), "")).entrySet();
           """)
-  void anOrderIsGuardedWhereverAViewOrACopyTakesIt(String holder, String fill) {
+  void anOrderIsGuardedWhereverAViewOrACopyTakesIt(String fill) {
     String source = VIEWS.replace("FILL", fill);
     String changed =
         source
-            .replace("a - b", "a / 2 - b / 2")
-            .replace("b - a", "a - b")
+            .replace("return a - b", "return 2 * b - 2 * a")
+            .replace("return b - a", "return a - b")
             .replace("number - other.number", "other.number - number");
-    assertThat(check(OneWorker.compile(source), OneWorker.compile(changed)))
-        .anyMatch(reason -> reason.contains("how it compares, but " + holder + " may be stored"));
+    Deploys deploys = new Deploys(source);
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(changed)).singleElement().asString().contains("no longer in order");
   }
 
   @Test
   void aViewThatIsOnlyReadGuardsNothing() {
     String source = VIEWS.replace("FILL", "keys = new HashSet<>(new Index().map.keySet());");
-    Program changed = OneWorker.compile(source.replace("b - a", "a - b"));
-    assertThat(checkOpened(OneWorker.compile(source), changed)).isEmpty();
+    Deploys deploys = new Deploys(source);
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(source.replace("b - a", "a - b"))).isEmpty();
   }
 
   /** Each step passes by itself, which is why a deploy is checked against every earlier version. */
@@ -285,13 +299,12 @@ class UpgradeTest {
   void someChangesShowOnlyAgainstTheVersionThatStoredTheObject() {
     String first = VIEWS.replace("FILL", "keys = new TreeSet<>(Main.DOWN);");
     String second = VIEWS.replace("FILL", "").replace("Queue<Integer> copy;", "");
-    String third = second.replace("b - a", "a - b").replace("keys;", "keys; String copy;");
+    String third = second.replace("keys;", "keys; String copy;");
     List<Program> versions = Stream.of(first, second, third).map(OneWorker::compile).toList();
 
     assertThat(check(versions.get(0), versions.get(1))).isEmpty();
     assertThat(checkOpened(versions.get(1), versions.get(2))).isEmpty();
     assertThat(check(versions.get(0), versions.get(2)))
-        .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
         .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));
   }
 

@@ -3,8 +3,8 @@ package baton.simulator.cluster;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.DroppedKinds;
 import baton.steps.upgrade.Review;
+import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
     return new byte[] {(byte) release, 3, 3, 3};
   }
 
-  /** Code that is longer than any of those has its {@link DroppedKinds} after the first byte. */
+  /** Code that is longer than any of those has its {@link SearchPlan} after the first byte. */
   @Override
   public Program load(byte[] code) {
     Program program = programs.get(code[0]);
@@ -76,13 +76,14 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
       long snapshotNumber,
       AcceptedLosses consent) {
     if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
-      DroppedKinds dropped = new DroppedKinds(new TreeMap<>(Map.of(0, "Note")), snapshotNumber);
+      SearchPlan dropped =
+          new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), snapshotNumber);
       byte[] bytes = dropped.toBytes();
       byte[] logged = ByteBuffer.allocate(1 + bytes.length).put(nextCode[0]).put(bytes).array();
       return new Review(List.of(), List.of(), logged, dropped);
     }
     byte[] logged = nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
     return new Review(
-        List.of(), obstacles(presentCode, nextCode, storedKinds), logged, DroppedKinds.NONE);
+        List.of(), obstacles(presentCode, nextCode, storedKinds), logged, SearchPlan.NONE);
   }
 }

@@ -176,7 +176,7 @@ final class Deployment {
     } else {
       finish(
           DeployResult.refused(
-              "The state changes too fast to show that only dropped fields hold the classes and constants that this deploy removes. Keep them, or deploy at a quieter time."));
+              "The state changes too fast to be searched, which this deploy needs since it removes stored classes or edits code that collections may call. Deploy at a quieter time."));
     }
   }
 

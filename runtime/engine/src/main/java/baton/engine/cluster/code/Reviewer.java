@@ -7,10 +7,10 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
 import baton.steps.upgrade.Review;
+import baton.steps.upgrade.SearchPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -35,10 +35,10 @@ final class Reviewer {
 
   private BitSet comparedKinds = new BitSet();
 
-  /** The snapshot whose state has been shown to hold none of those kinds. */
+  /** The snapshot whose state has passed the search by that plan. */
   private long searchedThrough;
 
-  private Map<Integer, String> searchedKinds = Map.of();
+  private SearchPlan searched = SearchPlan.NONE;
 
   /** Null unless a search is under way. */
   private StateSearch.Pass pass;
@@ -58,7 +58,7 @@ final class Reviewer {
 
   /** The snapshot from which a search of that one reads. It may go on from before its base. */
   long oldestNeededFor(Snapshot reviewed) {
-    boolean goesOn = !searchedKinds.isEmpty() && searchedThrough >= reviewed.oldestKeptNumber();
+    boolean goesOn = !searched.isEmpty() && searchedThrough >= reviewed.oldestKeptNumber();
     return Math.min(reviewed.base().number(), goesOn ? searchedThrough : Long.MAX_VALUE);
   }
 
@@ -85,9 +85,9 @@ final class Reviewer {
     Optional<String> refusal =
         joined(review.obstacles())
             .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
-    boolean searches = refusal.isEmpty() && !review.dropped().names().isEmpty();
+    boolean searches = refusal.isEmpty() && !review.search().isEmpty();
     if (searches) {
-      refusal = obstacleInState(review, latest);
+      refusal = obstacleInState(presentBytes, review, latest);
     }
     List<String> lines = new ArrayList<>(review.changes());
     if (refusal.isEmpty()) {
@@ -137,12 +137,12 @@ final class Reviewer {
     }
   }
 
-  private Optional<String> obstacleInState(Review review, Snapshot latest) {
+  private Optional<String> obstacleInState(byte[] presentBytes, Review review, Snapshot latest) {
     if (pass == null) {
-      StateSearch search = new StateSearch(log, programLoader.load(review.code()));
+      StateSearch search =
+          new StateSearch(log, programLoader.load(presentBytes), programLoader.load(review.code()));
       pass =
-          review.dropped().names().equals(searchedKinds)
-                  && searchedThrough >= latest.oldestKeptNumber()
+          review.search().hasTargetsOf(searched) && searchedThrough >= latest.oldestKeptNumber()
               ? search.between(searchedThrough, latest)
               : search.through(latest);
     }
@@ -152,7 +152,7 @@ final class Reviewer {
     Optional<String> obstacle = pass.obstacle();
     pass = null;
     if (obstacle.isEmpty()) {
-      searchedKinds = review.dropped().names();
+      searched = review.search();
       searchedThrough = latest.number();
     }
     return obstacle;

@@ -13,7 +13,7 @@ import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
-import baton.steps.upgrade.DroppedKinds;
+import baton.steps.upgrade.SearchPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,8 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Searches the snapshots in the log for an entity that still uses one of a deploy's {@link
- * DroppedKinds}. The review searches the whole state while the cluster serves. The old code runs on
+ * Searches the snapshots in the log for an entity that stands in the way of a deploy, by its {@link
+ * SearchPlan}. The review searches the whole state while the cluster serves. The old code runs on
  * meanwhile, so a {@link TrailingSearch} follows it, and the switch searches the rest. Only jobs
  * may search.
  */
@@ -39,18 +39,20 @@ final class StateSearch {
   private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
+  private final Program present;
   private final Program next;
-  private final DroppedKinds dropped;
+  private final SearchPlan plan;
 
-  /** The program is the one that the review gave. */
-  StateSearch(Log log, Program next) {
+  /** The next program is the one that the review gave. */
+  StateSearch(Log log, Program present, Program next) {
+    this.present = present;
     this.log = log;
     this.next = next;
-    dropped = DroppedKinds.fromBytes(next.resource(DroppedKinds.RESOURCE));
+    plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
   }
 
   boolean isNeeded() {
-    return !dropped.names().isEmpty();
+    return !plan.isEmpty();
   }
 
   /** Over the whole state of that snapshot. */
@@ -70,7 +72,7 @@ final class StateSearch {
 
   /** The number of the snapshot whose state the review searched. */
   long reviewedThrough() {
-    return dropped.searchedThrough();
+    return plan.searchedThrough();
   }
 
   /** Whether what was written between those two snapshots holds none. */
@@ -107,7 +109,7 @@ final class StateSearch {
 
   /** Only an entity's last form counts, unless there are too many to keep track of. */
   final class Pass {
-    private final Program.KindReader reader = next.newLiveKindReader();
+    private final Program.StateCheck check = newCheck();
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private final Deque<List<SnapshotPart>> steps;
 
@@ -143,20 +145,38 @@ final class StateSearch {
         String entity = name.typeName() + "/" + name.key();
         obstacles.remove(entity);
         if (!change.isDeletion()) {
-          obstacleIn(reader, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+          obstacleIn(check, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
         }
       }
     }
   }
 
-  private Optional<String> obstacleIn(Program.KindReader reader, StateKey name, byte[] state) {
+  /** Each half decodes the entity, so only those that the plan needs are run. */
+  private Program.StateCheck newCheck() {
+    List<Program.StateCheck> checks = new ArrayList<>();
+    if (!plan.droppedKinds().isEmpty()) {
+      Program.KindReader reader = next.newLiveKindReader();
+      checks.add(
+          (typeName, key, state) ->
+              plan.obstacleIn(typeName + "/" + key, reader.kindsIn(typeName, key, state)));
+    }
+    if (!plan.changedCallbacks().isEmpty()) {
+      checks.add(next.newKeyCheck(present));
+    }
+    return (typeName, key, state) ->
+        checks.stream().flatMap(each -> each.obstacleIn(typeName, key, state).stream()).findFirst();
+  }
+
+  private Optional<String> obstacleIn(Program.StateCheck check, StateKey name, byte[] state) {
     String entity = name.typeName() + "/" + name.key();
     try {
-      return dropped.obstacleIn(entity, reader.kindsIn(name.typeName(), name.key(), state));
+      return check.obstacleIn(name.typeName(), name.key(), state);
     } catch (RuntimeException | Abort unreadable) { // Decoding runs the hash codes of keys.
       return Optional.of(
-          "The new code cannot read %s, which may hold one of %s. Keep those as they were."
-              .formatted(entity, dropped.names().values()));
+          plan.droppedKinds().isEmpty()
+              ? "The new code cannot read %s: %s".formatted(entity, unreadable)
+              : "The new code cannot read %s, which may hold one of %s. Keep those as they were."
+                  .formatted(entity, plan.droppedKinds().values()));
     }
   }
 }

@@ -25,11 +25,12 @@ public final class TrailingSearch {
   private long searchedThrough;
   private boolean isRunning;
 
-  public TrailingSearch(WorkerClock clock, Jobs jobs, Log log, DeployedCode code, Program next) {
+  public TrailingSearch(
+      WorkerClock clock, Jobs jobs, Log log, DeployedCode code, Program present, Program next) {
     this.clock = clock;
     this.jobs = jobs;
     hash = code.hash();
-    search = new StateSearch(log, next);
+    search = new StateSearch(log, present, next);
     searchedThrough = search.reviewedThrough();
   }
 

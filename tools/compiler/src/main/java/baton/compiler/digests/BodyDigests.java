@@ -1,4 +1,4 @@
-package baton.compiler.orders;
+package baton.compiler.digests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
@@ -13,20 +13,20 @@ import baton.compiler.code.OldNames;
 import baton.steps.upgrade.StoredCode;
 import baton.steps.upgrade.StoredCode.Body;
 import java.util.*;
-import org.objectweb.asm.ClassReader;
+import java.util.function.Predicate;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
 /**
  * Computes the {@link Body} of each lambda, and each anonymous or local class. It covers the code
- * between the braces as javac wrote it. Unlike a {@link CodeDigest}, it only names the methods that
- * this code calls, so those may be edited.
+ * between the braces as javac wrote it. It only names the methods that this code calls, so those
+ * may be edited.
  */
 public final class BodyDigests {
   private final Application application;
   private final Hierarchy hierarchy;
-  private final Map<String, ClassNode> originals;
+  private final Originals originals;
   private final StringBuilder text = new StringBuilder();
   private final List<List<Long>> uses = new ArrayList<>();
   private final Map<Object, Integer> numbers = new HashMap<>();
@@ -34,21 +34,23 @@ public final class BodyDigests {
   /** Whether a method that is called is also known by its code, so that it may be renamed. */
   private final boolean looksIntoCalls;
 
-  private BodyDigests(
-      Application application, Map<String, ClassNode> originals, boolean looksIntoCalls) {
-    this.application = application;
+  /** Null unless this is the digest of a node of the {@link CodeGraphBuilder}'s. */
+  private Predicate<MethodInsnNode> isFollowed;
+
+  private BodyDigests(Originals originals, boolean looksIntoCalls) {
     this.originals = originals;
     this.looksIntoCalls = looksIntoCalls;
+    application = originals.application;
     hierarchy = application.hierarchy();
   }
 
   /** Lambdas must be classes by now. The keys are binary names. */
   public static Map<String, Body> of(Application application) {
-    Map<String, ClassNode> originals = new HashMap<>();
+    Originals originals = new Originals(application);
     Map<String, Body> bodies = new TreeMap<>();
     for (ClassNode type : application.classes()) {
       if (type.name.matches(".*\\$[0-9]+[^$]*")) {
-        BodyDigests digest = new BodyDigests(application, originals, true);
+        BodyDigests digest = new BodyDigests(originals, true);
         digest.addCodeOf(type.name);
         bodies.put(Names.binary(type.name), new Body(hash(digest.text), digest.uses));
       }
@@ -56,26 +58,24 @@ public final class BodyDigests {
     return bodies;
   }
 
-  private static long hash(Object text) {
-    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
+  /**
+   * The body of one method. It leaves out the name of each call that passes the test, since the
+   * caller compares that call's code instead.
+   */
+  static Body ofMethod(
+      Originals originals, MethodNode method, Predicate<MethodInsnNode> isFollowed) {
+    BodyDigests digest = new BodyDigests(originals, false);
+    digest.isFollowed = isFollowed;
+    digest.addCodeOf(method);
+    return new Body(hash(digest.text), digest.uses);
   }
 
-  /**
-   * Null for the JDK's classes. What the passes have made of a class, and whether they have kept
-   * it, depends on the rest of the application.
-   */
-  private ClassNode original(String name) {
-    return originals.computeIfAbsent(
-        name,
-        _ -> {
-          byte[] bytes = application.originalBytes().get(name);
-          if (bytes == null) {
-            return application.find(name);
-          }
-          ClassNode type = new ClassNode();
-          new ClassReader(bytes).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-          return type;
-        });
+  static Body ofNames(Collection<String> names) {
+    return new Body(hash(names), List.of());
+  }
+
+  private static long hash(Object text) {
+    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
   }
 
   private boolean isNew(Object thing) {
@@ -86,7 +86,7 @@ public final class BodyDigests {
 
   private void addCodeOf(String className) {
     if (isNew(className)) {
-      ClassNode type = original(className);
+      ClassNode type = originals.find(className);
       addClass(type.superName);
       // The compiler marks some classes with interfaces of its own.
       type.interfaces.stream().filter(each -> !each.startsWith("baton/")).forEach(this::addClass);
@@ -114,13 +114,14 @@ public final class BodyDigests {
       place += instruction.getOpcode() < 0 ? 0 : 1;
     }
     for (AbstractInsnNode instruction : method.instructions) {
-      if (EnumSwitch.at(instruction, this::original) instanceof EnumSwitch choice) {
+      if (EnumSwitch.at(instruction, originals::find) instanceof EnumSwitch choice) {
         add(choice, places);
-      } else if (EnumSwitch.comparedAt(instruction, this::original) instanceof FieldInsnNode only) {
+      } else if (EnumSwitch.comparedAt(instruction, originals::find)
+          instanceof FieldInsnNode only) {
         addField(only);
       } else if (instruction.getOpcode() >= 0) {
         add(instruction, places);
-        EnumSwitch.tableAt(instruction, this::original).values().forEach(this::addField);
+        EnumSwitch.tableAt(instruction, originals::find).values().forEach(this::addField);
       }
     }
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
@@ -166,7 +167,11 @@ public final class BodyDigests {
       case InvokeDynamicInsnNode dynamic -> {
         text.append(dynamic.name);
         addType(Type.getMethodType(dynamic.desc));
-        Arrays.stream(dynamic.bsmArgs).forEach(this::addConstant);
+        // Of a record's own methods, only toString reads the names of the components.
+        boolean skipsNames = isFollowed != null && dynamic.name.matches("hashCode|equals");
+        Arrays.stream(dynamic.bsmArgs)
+            .filter(argument -> !(skipsNames && argument instanceof String))
+            .forEach(this::addConstant);
       }
       default -> {}
     }
@@ -201,7 +206,7 @@ public final class BodyDigests {
   }
 
   private void addClass(String name) {
-    ClassNode type = original(name);
+    ClassNode type = originals.find(name);
     if (type == null) {
       text.append(name);
     } else if (!name.matches(".*\\$[0-9]+")) {
@@ -224,9 +229,13 @@ public final class BodyDigests {
   }
 
   private void addCall(MethodInsnNode call) {
+    if (isFollowed != null && isFollowed.test(call)) {
+      addType(Type.getMethodType(call.desc));
+      return;
+    }
     addType(Type.getObjectType(call.owner));
     addType(Type.getMethodType(call.desc));
-    MethodNode callee = original(call.owner) == null ? null : declared(call);
+    MethodNode callee = originals.find(call.owner) == null ? null : declared(call);
     if (callee == null) {
       addUse(call.name, List.of());
     } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC
@@ -239,7 +248,8 @@ public final class BodyDigests {
 
   /** Null if the class that the call names only inherits the method. */
   private MethodNode declared(MethodInsnNode call) {
-    for (ClassNode owner : Arrays.asList(original(call.owner), application.find(call.owner))) {
+    for (ClassNode owner :
+        Arrays.asList(originals.find(call.owner), application.find(call.owner))) {
       for (MethodNode method : owner == null ? List.<MethodNode>of() : owner.methods) {
         if (method.name.equals(call.name) && method.desc.equals(call.desc)) {
           return method;
@@ -252,7 +262,7 @@ public final class BodyDigests {
   /** An accessor is renamed with its component. Another method is recognised by its code. */
   private List<String> otherNamesOf(MethodInsnNode call, MethodNode callee) {
     List<String> names = new ArrayList<>();
-    original(call.owner).fields.stream()
+    originals.find(call.owner).fields.stream()
         .filter(field -> field.name.equals(call.name))
         .forEach(field -> names.addAll(OldNames.in(field.visibleAnnotations)));
     boolean mayBeOverridden =
@@ -261,7 +271,7 @@ public final class BodyDigests {
             .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
             .anyMatch(method -> method.node().name.equals(call.name));
     if (looksIntoCalls && !mayBeOverridden && callee.instructions.size() > 0) {
-      BodyDigests code = new BodyDigests(application, originals, false);
+      BodyDigests code = new BodyDigests(originals, false);
       code.addCodeOf(callee);
       names.add(code.text + " " + code.uses.stream().map(List::getFirst).toList());
     }

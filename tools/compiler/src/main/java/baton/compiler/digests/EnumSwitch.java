@@ -1,4 +1,4 @@
-package baton.compiler.orders;
+package baton.compiler.digests;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.GETSTATIC;

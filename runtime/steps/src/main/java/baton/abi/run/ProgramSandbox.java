@@ -1,0 +1,83 @@
+package baton.abi.run;
+
+import baton.Entity;
+import baton.abi.EntityType;
+import baton.abi.codec.CodecTable;
+import baton.abi.codec.KindCensus;
+import baton.abi.values.Context;
+import baton.steps.Limits;
+import baton.steps.upgrade.KeyCheck;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Runs a program's code on private copies of its entities, with no host and no request. */
+final class ProgramSandbox implements KeyCheck.Sandbox {
+  private final CompiledProgram program;
+  private final Map<String, EntityType> types;
+  private Execution execution;
+
+  /** Whether code has failed part of the way, and may have left the execution in any state. */
+  private boolean hasFailed = true;
+
+  ProgramSandbox(CompiledProgram program, Map<String, EntityType> types) {
+    this.program = program;
+    this.types = types;
+  }
+
+  @Override
+  public CodecTable codecs() {
+    return program.codecs();
+  }
+
+  @Override
+  public Map<String, Object> collectionsIn(String typeName, String key, byte[] state) {
+    if (hasFailed) {
+      execution = new Execution(program, null);
+      execution.values.open(program.codecs());
+    }
+    KindCensus census = new KindCensus();
+    execution.values.countDecodedIn(census);
+    execution.journal.clear();
+    Context outer = begin();
+    hasFailed = true;
+    try {
+      Entity entity = execution.stubs.stub(types.get(typeName), key);
+      execution.values.decode(entity, state);
+      hasFailed = false;
+      return census.liveCollections(program.codecs(), entity);
+    } finally {
+      Context.install(outer);
+    }
+  }
+
+  @Override
+  public Optional<Boolean> attempt(BooleanSupplier test) {
+    Context outer = begin();
+    long hops = execution.possibleHops();
+    try {
+      boolean result = test.getAsBoolean();
+      // The application may have caught what was thrown when it reached for an entity.
+      if (execution.possibleHops() == hops && execution.meter.pending() == null) {
+        return Optional.of(result);
+      }
+    } catch (OutOfMemoryError ours) {
+      throw ours;
+    } catch (Exception | Error thrown) {
+      // The result is empty, whatever the application's code threw.
+    } finally {
+      Context.install(outer);
+    }
+    hasFailed = true;
+    return Optional.empty();
+  }
+
+  private Context begin() {
+    execution.depth = 0;
+    execution.suspended = false;
+    execution.journal.beginEpoch();
+    execution.meter.begin(Limits.DEFAULT);
+    execution.meter.limitDepth(program.depthLimit());
+    return Context.install(execution);
+  }
+}

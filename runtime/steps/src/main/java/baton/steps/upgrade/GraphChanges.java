@@ -1,0 +1,264 @@
+package baton.steps.upgrade;
+
+import baton.Renamed;
+import baton.abi.JdkNames;
+import baton.abi.MethodTest;
+import baton.abi.codec.StoredClasses;
+import baton.steps.upgrade.CodeGraph.Kind;
+import baton.steps.upgrade.CodeGraph.Node;
+import baton.steps.upgrade.CodeGraph.Ref;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Compares the {@link CodeGraph}s of two versions. A method has changed if anything that it depends
+ * on has. Only the old version's edges are followed, since a new class has no stored objects.
+ */
+final class GraphChanges {
+  private static final MethodTest HAS_DEFAULT_HASH =
+      new MethodTest(CodeGraph.HASH_CODE, MethodTest::isDefault);
+
+  /** {@code now} is null if the class is gone. */
+  private record Pair(Ref was, Ref now) {}
+
+  private final ClassMapping mapping;
+  private final ConstantChanges constants;
+  private final Map<Ref, Node> old;
+  private final Map<Ref, Node> next;
+  private final boolean isSameBuild;
+
+  /** For each pair that has been met, those that depend on it. */
+  private final Map<Pair, List<Pair>> dependants = new HashMap<>();
+
+  private final Set<Pair> changed = new HashSet<>();
+
+  GraphChanges(CodeChanges code, ConstantChanges constants, CodeGraph old, CodeGraph next) {
+    this.constants = constants;
+    this.old = old.nodes();
+    this.next = next.nodes();
+    mapping = code.mapping();
+    isSameBuild = code.isSameBuild();
+    markWithDependants(
+        differencesFrom(
+            this.old.keySet().stream()
+                .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref))
+                .map(this::pairOf)
+                .toList()));
+  }
+
+  /**
+   * All that has changed of what the JDK can learn from the old version's objects. If the old jar
+   * has no graph, that is everything or nothing.
+   */
+  List<Ref> changedCallbacks() {
+    if (old.isEmpty() && !isSameBuild) {
+      return mapping.old().classes().stream()
+          .flatMap(
+              type ->
+                  Stream.of("equals", "compare")
+                      .map(method -> new Ref(Kind.METHOD, type.getName(), method)))
+          .toList();
+    }
+    return old.entrySet().stream()
+        .filter(each -> each.getKey().kind() == Kind.CALLBACKS)
+        .flatMap(each -> Stream.concat(Stream.of(each.getKey()), each.getValue().uses().stream()))
+        .filter(ref -> changed.contains(pairOf(ref)))
+        .distinct()
+        .toList();
+  }
+
+  /** Whether the successor of the class that had this name may give other hash codes. */
+  boolean changesHashCode(String className, Class<?> successor) {
+    Ref root = hashCodeOf(className);
+    Class<?> type = mapping.old().classNamed(className);
+    if (JdkNames.isSubstitute(successor)) {
+      return false;
+    } else if (old.containsKey(root)) {
+      return changed.contains(pairOf(root));
+    } else if (!mapping.isOld(type)) { // It comes back, after a version that had no graph.
+      return hasOwnHashCode(successor);
+    } else if (type.isEnum()) {
+      return !allConstantsKeep(type, (was, now) -> was.name().equals(now.name()));
+    }
+    return old.isEmpty() && !isSameBuild && (hasOwnHashCode(type) || hasOwnHashCode(successor));
+  }
+
+  /**
+   * The next version's graph, with the code of the old {@code hashCode} of each of those classes.
+   * They are gone, but a later version may bring them back.
+   */
+  CodeGraph nextGraphWith(List<String> goneClassNames) {
+    Map<Ref, Node> nodes = new LinkedHashMap<>(next);
+    Deque<Ref> open =
+        new ArrayDeque<>(goneClassNames.stream().map(GraphChanges::hashCodeOf).toList());
+    for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
+      if (old.get(ref) instanceof Node node && nodes.putIfAbsent(ref, node) == null) {
+        open.addAll(node.callees());
+        open.addAll(node.uses());
+      }
+    }
+    return new CodeGraph(nodes);
+  }
+
+  /** The class of the next version that takes the place of the one with this name, or null. */
+  Class<?> successorOf(String className) {
+    Class<?> type = mapping.old().classNamed(className);
+    if (mapping.isOld(type)) {
+      return mapping.successor(type);
+    }
+    Class<?> returned = mapping.next().classNamed(className);
+    return returned != Object.class && StoredClasses.isOwn(returned) ? returned : null;
+  }
+
+  private static Ref hashCodeOf(String className) {
+    return new Ref(Kind.METHOD, className, CodeGraph.HASH_CODE);
+  }
+
+  private static boolean isHashCode(Ref ref) {
+    return ref.equals(hashCodeOf(ref.className()));
+  }
+
+  /** The JDK's interfaces for collections say how those hash. */
+  private static boolean hasOwnHashCode(Class<?> type) {
+    return !Modifier.isAbstract(type.getModifiers())
+        && !HAS_DEFAULT_HASH.get(type)
+        && Stream.of(List.class, Set.class, Map.class, Map.Entry.class)
+            .noneMatch(contract -> contract.isAssignableFrom(type));
+  }
+
+  private Pair pairOf(Ref was) {
+    return new Pair(
+        was,
+        successorOf(was.className()) instanceof Class<?> successor
+            ? new Ref(was.kind(), successor.getName(), was.member())
+            : null);
+  }
+
+  /** The pairs that differ in themselves, of all that those depend on. */
+  private List<Pair> differencesFrom(List<Pair> roots) {
+    List<Pair> differences = new ArrayList<>();
+    Deque<Pair> open = new ArrayDeque<>(roots);
+    roots.forEach(root -> dependants.put(root, new ArrayList<>()));
+    for (Pair pair = open.poll(); pair != null; pair = open.poll()) {
+      if (differs(pair)) {
+        differences.add(pair);
+      }
+      for (Pair used : dependenciesOf(pair)) {
+        if (dependants.putIfAbsent(used, new ArrayList<>()) == null) {
+          open.add(used);
+        }
+        dependants.get(used).add(pair);
+      }
+    }
+    return differences;
+  }
+
+  private void markWithDependants(List<Pair> differences) {
+    Deque<Pair> open = new ArrayDeque<>(differences);
+    for (Pair pair = open.poll(); pair != null; pair = open.poll()) {
+      if (changed.add(pair)) {
+        open.addAll(dependants.get(pair));
+      }
+    }
+  }
+
+  private List<Pair> dependenciesOf(Pair pair) {
+    List<Pair> pairs = new ArrayList<>();
+    if (pair.was.kind() == Kind.STATIC) {
+      functionsIn(pair.was).map(this::pairOf).forEach(pairs::add);
+    } else if (old.get(pair.was) instanceof Node was
+        && (pair.now != null || pair.was.kind() == Kind.DISPATCH || isNumbered(pair.was))) {
+      was.uses().stream().map(this::pairOf).forEach(pairs::add);
+      if (next.get(pair.now) instanceof Node now && isSame(was, now)) {
+        for (int i = 0; i < was.callees().size(); i++) {
+          pairs.add(new Pair(was.callees().get(i), now.callees().get(i)));
+        }
+      }
+    }
+    return pairs;
+  }
+
+  /** A static may hold a comparator that the JDK has composed of the application's functions. */
+  private Stream<Ref> functionsIn(Ref field) {
+    return staticOf(mapping.old().classNamed(field.className()), field.member())
+        .flatMap(each -> ObjectGraph.from(mapping.old(), StoredClasses.read(each, null)).stream())
+        .filter(part -> !(part instanceof Enum))
+        .map(part -> new Ref(Kind.CALLBACKS, part.getClass().getName()))
+        .distinct()
+        .filter(old::containsKey)
+        .flatMap(callbacks -> old.get(callbacks).uses().stream())
+        .filter(Ref::maySort);
+  }
+
+  private static boolean isSame(Node was, Node now) {
+    return was.body().isSameAs(now.body()) && was.callees().size() == now.callees().size();
+  }
+
+  private boolean isNumbered(Ref ref) {
+    return ClassMapping.isNumbered(mapping.old().classNamed(ref.className()));
+  }
+
+  /**
+   * A class that is gone has no objects. But a lambda in a constant may live on under another
+   * number, where we cannot follow it.
+   */
+  private boolean differs(Pair pair) {
+    Ref ref = pair.was;
+    if (ref.kind() == Kind.DISPATCH) {
+      return false;
+    } else if (pair.now == null) {
+      return isNumbered(ref);
+    }
+    Class<?> type = mapping.old().classNamed(ref.className());
+    return switch (ref.kind()) {
+      case CODE, METHOD, CALLBACKS, DISPATCH ->
+          !(old.get(ref) instanceof Node was
+              && next.get(pair.now) instanceof Node now
+              && isSame(was, now));
+      case STATIC -> !keepsValue(type, ref.member());
+      case CLASS_NAME -> !ref.className().equals(pair.now.className());
+      case CONSTANT_NAMES -> !allConstantsKeep(type, (was, now) -> was.name().equals(now.name()));
+      case ORDINALS -> !allConstantsKeep(type, (was, now) -> was.ordinal() == now.ordinal());
+      case CONSTANT_FIELDS -> !allConstantsKeep(type, constants::areSurelyAlike);
+    };
+  }
+
+  private boolean allConstantsKeep(Class<?> type, BiPredicate<Enum<?>, Enum<?>> isKept) {
+    return !type.isEnum()
+        || Stream.of(type.getEnumConstants())
+            .map(constant -> (Enum<?>) constant)
+            .allMatch(
+                was ->
+                    !(constants.successorOf(was) instanceof Enum<?> now) || isKept.test(was, now));
+  }
+
+  /** The compiler leaves out a static that no code which can run uses. */
+  private boolean keepsValue(Class<?> type, String name) {
+    return staticOf(type, name)
+        .map(was -> StoredClasses.read(was, null))
+        .allMatch(
+            was ->
+                staticOf(mapping.successor(type), name)
+                    .allMatch(now -> constants.areSurelyAlike(was, StoredClasses.read(now, null))));
+  }
+
+  private Stream<Field> staticOf(Class<?> type, String name) {
+    return Stream.of(type.getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()))
+        .filter(
+            field ->
+                field.getName().equals(name)
+                    || StoredClasses.oldNames(field.getAnnotation(Renamed.class)).contains(name));
+  }
+}

@@ -1,0 +1,73 @@
+package baton.steps.upgrade;
+
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.upgrade.CodeGraph.Ref;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What the state itself must be searched for before a deploy is safe, since the code cannot show
+ * it.
+ *
+ * @param droppedKinds the stored classes and constants that the deploy removes or changes, by their
+ *     numbers. By their types only dropped fields hold them, but an unchecked cast can make types
+ *     lie.
+ * @param changedCallbacks the old version's methods that a collection may call, and that have
+ *     changed. If there are any, every entity must pass the {@link KeyCheck}.
+ * @param searchedThrough the number of the snapshot whose state was searched in the review
+ */
+public record SearchPlan(
+    SortedMap<Integer, String> droppedKinds, List<Ref> changedCallbacks, long searchedThrough) {
+  /** A deploy adds this to the jar that it logs. */
+  public static final String RESOURCE = "META-INF/baton/search-plan";
+
+  public static final SearchPlan NONE = new SearchPlan(Collections.emptySortedMap(), List.of(), 0);
+
+  public boolean isEmpty() {
+    return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
+  }
+
+  /** Whether an entity that passes one search passes the other. */
+  public boolean hasTargetsOf(SearchPlan other) {
+    return droppedKinds.equals(other.droppedKinds)
+        && changedCallbacks.equals(other.changedCallbacks);
+  }
+
+  /** Null stands for a jar that no deploy has added to. */
+  public static SearchPlan fromBytes(byte[] bytes) {
+    if (bytes == null) {
+      return NONE;
+    }
+    SortedMap<Integer, String> kinds = new TreeMap<>();
+    ByteReader in = new ByteReader(bytes);
+    long searchedThrough = in.readLong();
+    List<Ref> changedCallbacks = CodeGraph.read(in);
+    while (in.hasMore()) {
+      kinds.put(in.readBelow(Integer.MAX_VALUE), in.readString());
+    }
+    return new SearchPlan(kinds, changedCallbacks, searchedThrough);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().writeLong(isEmpty() ? 0 : searchedThrough);
+    CodeGraph.write(out, changedCallbacks);
+    droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));
+    return out.toByteArray();
+  }
+
+  /** The obstacle, as a sentence, if a dropped kind is among those that an entity still uses. */
+  public Optional<String> obstacleIn(String entity, BitSet liveKinds) {
+    return droppedKinds.entrySet().stream()
+        .filter(kind -> liveKinds.get(kind.getKey()))
+        .findFirst()
+        .map(
+            kind ->
+                "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
+                    .formatted(kind.getValue(), entity));
+  }
+}

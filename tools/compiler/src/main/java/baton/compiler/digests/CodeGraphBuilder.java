@@ -1,0 +1,190 @@
+package baton.compiler.digests;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Names;
+import baton.steps.upgrade.CodeGraph;
+import baton.steps.upgrade.CodeGraph.Kind;
+import baton.steps.upgrade.CodeGraph.Node;
+import baton.steps.upgrade.CodeGraph.Ref;
+import java.util.*;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Builds the {@link CodeGraph}, starting from every method through which the JDK can call the
+ * application. It reads the classes as javac wrote them, so the graph of the same class files does
+ * not change with Baton's compiler.
+ */
+public final class CodeGraphBuilder {
+  /** The methods that a class inherits from these call none of its own. */
+  private static final Set<String> PLAIN_BASES =
+      Set.of(Hierarchy.OBJECT, Hierarchy.ENTITY, "java/lang/Record");
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Originals originals;
+  private final Map<Ref, Node> nodes = new LinkedHashMap<>();
+  private final Map<Ref, Method> code = new HashMap<>();
+  private final Deque<Ref> open = new ArrayDeque<>();
+
+  /** Lambdas must be classes by now. */
+  public CodeGraphBuilder(Application application) {
+    this.application = application;
+    hierarchy = application.hierarchy();
+    originals = new Originals(application);
+    open.addAll(dispatchOf(Hierarchy.OBJECT, ""));
+    for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
+      if (!nodes.containsKey(ref) && nodeOf(ref) instanceof Node node) {
+        nodes.put(ref, node);
+        open.addAll(node.callees());
+        open.addAll(node.uses());
+      }
+    }
+  }
+
+  public CodeGraph graph() {
+    return new CodeGraph(nodes);
+  }
+
+  /** The classes that declare a {@code hashCode} whose result may be kept in stored state. */
+  public Set<String> keepersOfHashCodes() {
+    Set<String> keepers = new HashSet<>();
+    nodes.forEach(
+        (ref, node) -> {
+          if (ref.kind() == Kind.METHOD
+              && ref.member().equals(CodeGraph.HASH_CODE)
+              && KeptHashCodes.isKeptBy(internal(ref), codeRunBy(ref), hierarchy)) {
+            node.callees().forEach(callee -> keepers.add(internal(callee)));
+          }
+        });
+    return keepers;
+  }
+
+  private List<Method> codeRunBy(Ref root) {
+    Set<Ref> seen = new LinkedHashSet<>();
+    Deque<Ref> waiting = new ArrayDeque<>(List.of(root));
+    for (Ref ref = waiting.poll(); ref != null; ref = waiting.poll()) {
+      if (ref.kind() != Kind.CALLBACKS && nodes.get(ref) instanceof Node node && seen.add(ref)) {
+        waiting.addAll(node.callees());
+        waiting.addAll(node.uses());
+      }
+    }
+    return seen.stream().map(code::get).filter(Objects::nonNull).toList();
+  }
+
+  private static String internal(Ref ref) {
+    return ref.className().replace('.', '/');
+  }
+
+  /** Null for what the review compares by its value. */
+  private Node nodeOf(Ref ref) {
+    return switch (ref.kind()) {
+      case CODE -> nodeOfCode(code.get(ref));
+      case METHOD -> nodeOfMethod(internal(ref), ref.member());
+      case CALLBACKS -> nodeOfCallbacks(internal(ref));
+      case DISPATCH -> nodeOfNames(List.of(), List.of(), dispatchOf(internal(ref), ref.member()));
+      default -> null;
+    };
+  }
+
+  private static Node nodeOfNames(Collection<String> names, List<Ref> callees, List<Ref> uses) {
+    return new Node(BodyDigests.ofNames(names), callees, uses);
+  }
+
+  private List<Ref> dispatchOf(String owner, String method) {
+    return hierarchy.subtypes(owner).stream()
+        .filter(type -> (type.access & ACC_ABSTRACT) == 0 || (type.access & ACC_ENUM) != 0)
+        .map(
+            type ->
+                new Ref(
+                    method.isEmpty() ? Kind.CALLBACKS : Kind.METHOD,
+                    Names.binary(type.name),
+                    method))
+        .toList();
+  }
+
+  /** The supertypes count, since {@code equals} and the like may test them. */
+  private Node nodeOfCallbacks(String className) {
+    String name = Names.binary(className);
+    Set<String> ofTheJdk = new TreeSet<>();
+    Set<String> methods = new TreeSet<>(Set.of(CodeGraph.HASH_CODE));
+    Set<String> supertypes = new TreeSet<>(hierarchy.supertypes(className));
+    supertypes.remove(className);
+    for (String supertype : supertypes) {
+      if (!application.contains(supertype)
+          && !supertype.startsWith("baton/")
+          && hierarchy.find(supertype) instanceof ClassNode library) {
+        library.methods.forEach(method -> ofTheJdk.add(method.name));
+      }
+    }
+    originals.instanceMethodsOf(className).stream()
+        .map(method -> method.node().name)
+        .filter(ofTheJdk::contains)
+        .forEach(methods::add);
+    List<Ref> uses = new ArrayList<>(List.of(new Ref(Kind.CLASS_NAME, name)));
+    methods.forEach(method -> uses.add(new Ref(Kind.METHOD, name, method)));
+    if (enumOf(className) instanceof String type) {
+      uses.add(new Ref(Kind.ORDINALS, type));
+    }
+    supertypes.removeIf(each -> each.startsWith("baton/"));
+    supertypes.addAll(methods);
+    return nodeOfNames(supertypes, List.of(), uses);
+  }
+
+  /** The binary name of the enum that the class is, or is a constant of. Otherwise null. */
+  private String enumOf(String className) {
+    return hierarchy.superclasses(className).stream()
+        .filter(type -> "java/lang/Enum".equals(type.superName))
+        .map(type -> Names.binary(type.name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Node nodeOfMethod(String className, String name) {
+    List<Ref> callees =
+        originals.instanceMethodsOf(className).stream()
+            .filter(method -> method.node().name.equals(name))
+            .map(this::refOf)
+            .toList();
+    if (!callees.isEmpty()) {
+      return nodeOfNames(List.of(), callees, List.of());
+    }
+    // The JDK's own method runs, and may call any other of the object's.
+    String base = hierarchy.jdkBase(className);
+    Ref use = new Ref(Kind.CALLBACKS, Names.binary(className));
+    if (enumOf(className) instanceof String type && name.matches("ordinal|compareTo")) {
+      use = new Ref(Kind.ORDINALS, type);
+    } else if (enumOf(className) instanceof String type && name.matches("name|toString|hashCode")) {
+      use = new Ref(Kind.CONSTANT_NAMES, type);
+    } else if (name.equals(CodeGraph.HASH_CODE)
+        || (PLAIN_BASES.contains(base) && name.matches("equals|toString|key"))) {
+      // A collection's hash code is that of its elements, which note it themselves.
+      use = null;
+    }
+    return nodeOfNames(List.of(base), List.of(), use == null ? List.of() : List.of(use));
+  }
+
+  private Ref refOf(Method method) {
+    Ref ref =
+        new Ref(
+            Kind.CODE, Names.binary(method.owner().name), method.node().name + method.node().desc);
+    code.putIfAbsent(ref, method);
+    return ref;
+  }
+
+  private Node nodeOfCode(Method method) {
+    List<Ref> callees = new ArrayList<>();
+    var body =
+        BodyDigests.ofMethod(
+            originals,
+            method.node(),
+            call ->
+                originals.boundTargetOf(call) instanceof Method callee
+                    && callees.add(refOf(callee)));
+    KeptHashCodes.writersOfResult(method, originals).forEach(writer -> callees.add(refOf(writer)));
+    return new Node(body, callees, MethodUses.of(method, originals));
+  }
+}
