@@ -1,17 +1,29 @@
 package baton.client;
 
+import baton.Entity;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The order in which a reply lists the keys of a sorted collection. It stands in for the
- * application's comparator, which a reply cannot hold. Any other key comes after them.
+ * application's comparator, which a reply cannot hold. Only that could say where any other key
+ * belongs, or whether it is the same as one of these, so comparing one throws.
  */
 final class ReplyOrder implements Comparator<Object> {
+  private static final Map<String, Comparator<?>> NAMED =
+      Map.of(
+          "natural", Comparator.naturalOrder(),
+          "reverse", Collections.reverseOrder(),
+          "caseInsensitive", String.CASE_INSENSITIVE_ORDER);
+
   private final Map<Object, Integer> places = new HashMap<>();
 
   private ReplyOrder(List<Object> keys) {
@@ -22,36 +34,75 @@ final class ReplyOrder implements Comparator<Object> {
     }
   }
 
-  /** The natural order (null) or its reverse, if the keys are in that order. */
-  static Comparator<Object> of(List<Object> keys) {
-    if (isNatural(keys, 1)) {
-      return null;
+  /**
+   * The comparator that the reply names, where null is the natural order, or else a stand-in.
+   *
+   * @param name from the reply's details, or empty if they have none
+   */
+  static Comparator<Object> of(String name, List<Object> keys) {
+    Comparator<Object> named = named(name);
+    if (named == null || !holdsFor(keys, i -> named.compare(keys.get(i - 1), keys.get(i)) < 0)) {
+      return new ReplyOrder(keys);
     }
-    return isNatural(keys, -1) ? Collections.reverseOrder() : new ReplyOrder(keys);
+    return name.equals("natural") ? null : named;
   }
 
-  private static boolean isNatural(List<Object> keys, int direction) {
+  /**
+   * A queue of the elements of that binary heap, in the same places. If the reply does not name its
+   * comparator, it throws where it would have to compare.
+   */
+  static Queue<Object> queueOf(String name, List<Object> heap) {
+    Comparator<Object> named = named(name);
+    if (named != null
+        && holdsFor(heap, i -> named.compare(heap.get((i - 1) / 2), heap.get(i)) <= 0)) {
+      Queue<Object> queue = new PriorityQueue<>(name.equals("natural") ? null : named);
+      queue.addAll(heap);
+      return queue;
+    }
+    AtomicBoolean isFilled = new AtomicBoolean();
+    Queue<Object> queue =
+        new PriorityQueue<>(
+            (one, other) -> {
+              if (isFilled.get()) {
+                throw unknownOrder("reorder its elements");
+              }
+              return 1; // Each stays at the end, where it is added.
+            });
+    queue.addAll(heap);
+    isFilled.set(true);
+    return queue;
+  }
+
+  @SuppressWarnings("unchecked") // A key that does not fit throws, as it would on the server.
+  private static Comparator<Object> named(String name) {
+    return (Comparator<Object>) NAMED.get(name);
+  }
+
+  /** A key's natural order may need an entity's fields, which the client does not have. */
+  private static boolean holdsFor(List<Object> keys, IntPredicate isInOrder) {
     try {
-      return keys.stream().allMatch(Comparable.class::isInstance)
-          && IntStream.range(1, keys.size())
-              .allMatch(
-                  i -> Integer.signum(compareNaturally(keys.get(i), keys.get(i - 1))) == direction);
-    } catch (
-        RuntimeException
-            incomparable) { // They are of different classes, or need an entity's fields.
+      return keys.stream().noneMatch(Entity.class::isInstance)
+          && IntStream.range(1, keys.size()).allMatch(isInOrder);
+    } catch (RuntimeException incomparable) {
       return false;
     }
   }
 
-  @SuppressWarnings("unchecked") // Keys that have no natural order throw.
-  private static int compareNaturally(Object one, Object other) {
-    return ((Comparable<Object>) one).compareTo(other);
+  private static UnsupportedOperationException unknownOrder(String action) {
+    return new UnsupportedOperationException(
+        "The server sorted this result by a comparator that the client does not have, so it cannot %s. Copy it into a collection of your own first."
+            .formatted(action));
   }
 
   @Override
   public int compare(Object one, Object other) {
-    int last = places.size();
-    int order = Integer.compare(places.getOrDefault(one, last), places.getOrDefault(other, last));
-    return order != 0 || places.containsKey(one) ? order : compareNaturally(one, other);
+    return Integer.compare(placeOf(one), placeOf(other));
+  }
+
+  private int placeOf(Object key) {
+    if (!places.containsKey(key)) {
+      throw unknownOrder("search for " + key + ", which is not among its keys");
+    }
+    return places.get(key);
   }
 }

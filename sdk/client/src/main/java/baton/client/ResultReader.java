@@ -34,6 +34,8 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -46,7 +48,8 @@ final class ResultReader {
   private static final String NOWHERE = "-";
 
   /**
-   * By place, the classes of parts that are of a subclass, and the times of dates. May be missing.
+   * By place, the classes of parts that are of a subclass, the times of dates, and the orders of
+   * sorted collections. May be missing.
    */
   private final JsonNode details;
 
@@ -168,17 +171,27 @@ final class ResultReader {
       }
       return array;
     }
-    if (type.hasRawClass(Iterable.class)) {
+    String order = details.path(place).asText("");
+    Class<?> raw = type.getRawClass();
+    if (raw == PriorityQueue.class || (isQueue(raw) && !order.isEmpty())) {
+      return ReplyOrder.queueOf(order, values);
+    } else if (raw.isAssignableFrom(TreeSet.class)
+        && (SortedSet.class.isAssignableFrom(raw) || !order.isEmpty())) {
+      Set<Object> sorted = new TreeSet<>(ReplyOrder.of(order, values));
+      sorted.addAll(values);
+      return sorted;
+    } else if (type.hasRawClass(Iterable.class)) {
       return values;
     } else if (type.hasRawClass(Set.class)) {
       return new LinkedHashSet<>(values);
     }
-    Collection<Object> collection =
-        type.isTypeOrSubTypeOf(SortedSet.class) && isJdk(type.getRawClass())
-            ? new TreeSet<>(ReplyOrder.of(values))
-            : MAPPER.readValue("[]", type);
+    Collection<Object> collection = MAPPER.readValue("[]", type);
     collection.addAll(values);
     return collection;
+  }
+
+  private static boolean isQueue(Class<?> type) {
+    return Queue.class.isAssignableFrom(type) && type.isAssignableFrom(PriorityQueue.class);
   }
 
   private Object readMap(JsonNode json, JavaType type, String place)
@@ -198,8 +211,11 @@ final class ResultReader {
           read(new TextNode(entry.getKey()), key(type), NOWHERE),
           readPart(json, entry.getKey(), content(type), place));
     }
-    if (type.isTypeOrSubTypeOf(SortedMap.class) && isJdk(type.getRawClass())) {
-      return filled(new TreeMap<>(ReplyOrder.of(new ArrayList<>(map.keySet()))), map);
+    String order = details.path(place).asText("");
+    Class<?> raw = type.getRawClass();
+    if (raw.isAssignableFrom(TreeMap.class)
+        && (SortedMap.class.isAssignableFrom(raw) || !order.isEmpty())) {
+      return filled(new TreeMap<>(ReplyOrder.of(order, new ArrayList<>(map.keySet()))), map);
     }
     return filled(
         MAPPER.readValue(

@@ -18,9 +18,13 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class ClientJsonTest {
@@ -152,9 +156,53 @@ class ClientJsonTest {
     assertThat(league.scores().headSet(1L)).containsExactly(2L, 3L);
     assertThat(league.names().keySet()).containsExactly("a", "B", "c");
     assertThat(league.names().get("B")).isEqualTo(2);
-    assertThat(league.names().get("d")).isNull();
     assertThat(league.best().contains(new Player("ann"))).isTrue();
-    assertThat(league.best().contains(new Player("bob"))).isFalse();
+    assertUnsupported(() -> league.names().get("d"));
+    assertUnsupported(() -> league.best().contains(new Player("bob")));
+  }
+
+  record Names(SortedSet<String> sorted, Set<String> set, Map<String, Long> map) {}
+
+  private static Names namesIn(String order) throws Exception {
+    return resultOf(
+        """
+        {"sorted": ["ann", "bob"], "set": ["ann", "bob"], "map": {"ann": 1}},
+        "details": {"/sorted": "%1$s", "/set": "%1$s", "/map": "%1$s"}"""
+            .formatted(order),
+        Names.class);
+  }
+
+  @Test
+  void aKeyThatIsNotInASortedResultIsSoughtOnlyByTheOrderThatTheReplyNames() throws Exception {
+    assertThat(namesIn("natural").sorted().headSet("b")).containsExactly("ann");
+    assertThat(namesIn("natural").sorted().contains("ANN")).isFalse();
+    assertThat(namesIn("caseInsensitive").set().contains("ANN")).isTrue();
+    assertThat(namesIn("caseInsensitive").map().get("ANN")).isEqualTo(1);
+
+    Names other = namesIn("other");
+    assertThat(other.set().contains("ann")).isTrue();
+    assertUnsupported(() -> other.sorted().contains("ANN"));
+    assertUnsupported(() -> other.set().contains("ANN"));
+    assertUnsupported(() -> other.map().get("ANN"));
+  }
+
+  record Waiting(Queue<Long> named, PriorityQueue<Long> unnamed) {}
+
+  @Test
+  void aPriorityQueueGivesItsElementsInTheServersOrderOrThrows() throws Exception {
+    Waiting waiting =
+        resultOf(
+            "{\"named\": [9, 5, 7], \"unnamed\": [9, 5, 7]}, \"details\": {\"/named\": \"reverse\"}",
+            Waiting.class);
+
+    assertThat(Stream.generate(waiting.named()::poll).limit(3)).containsExactly(9L, 7L, 5L);
+    assertThat(waiting.unnamed()).containsExactly(9L, 5L, 7L);
+    assertThat(waiting.unnamed().peek()).isEqualTo(9);
+    assertUnsupported(waiting.unnamed()::poll);
+  }
+
+  private static void assertUnsupported(ThrowingCallable search) {
+    assertThatThrownBy(search).isInstanceOf(UnsupportedOperationException.class);
   }
 
   @Test

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The keys of a map or a queue as they lie, for the review of a deploy. Nothing here goes through a
- * method that a subclass of the application's could override, or that would reorder the map.
+ * The keys of a map or a queue as they lie, for code that inspects them from outside. Nothing here
+ * goes through a method that a subclass of the application's could override, or that would reorder
+ * the map.
  */
 public final class OwnKeys {
   private final TrackedMap<?, ?> map;
@@ -25,6 +26,20 @@ public final class OwnKeys {
       own.nodes.forEach(node -> own.keys.add(node.key));
     }
     return own;
+  }
+
+  /** The collection whose keys a read-only view shows, or else the value. */
+  public static Object beneathViews(Object value) {
+    return switch (value) {
+      case ReadOnlyCollection<?> view -> beneathViews(view.backing);
+      case ReadOnlyMap<?, ?> view -> beneathViews(view.backing);
+      default -> value;
+    };
+  }
+
+  /** The JDK's constant for that order, if it has one, or else the comparator itself. */
+  public static Object plainFormOf(Comparator<?> order) {
+    return Composed.orJdksConstant(order);
   }
 
   public List<Object> keys() {

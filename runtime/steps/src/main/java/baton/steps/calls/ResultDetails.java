@@ -13,9 +13,9 @@ import java.util.Set;
 
 /**
  * Notes what the JSON of one result does not show: the class of a part that is of a subclass of its
- * declared one, and the milliseconds of a {@link Date}. It is stored after the result, as the
- * reply's next member, so the result keeps the form that every client knows: {@code "ann",
- * "details":{"":"shop.Savings"}}.
+ * declared one, the milliseconds of a {@link Date}, and the order of a sorted collection. It is
+ * stored after the result, as the reply's next member, so the result keeps the form that every
+ * client knows: {@code "ann", "details":{"":"shop.Savings"}}.
  */
 public final class ResultDetails {
   /** No result has this in it, since a {@link JsonWriter} writes no space between tokens. */
@@ -44,6 +44,7 @@ public final class ResultDetails {
       Shape shape = open.remove();
       if (shape.hasSubclass
           || shape.raw == Date.class
+          || mayBeSorted(shape)
           || (shape.form == JsonKind.OTHER && !shape.shapes.superclasses.isEmpty())
           || seen.size() > MAX_SHAPES) {
         return true;
@@ -58,6 +59,13 @@ public final class ResultDetails {
       }
     }
     return false;
+  }
+
+  /** Outdated jars name no order, since their replies must replay as they were. */
+  private static boolean mayBeSorted(Shape shape) {
+    return !shape.shapes.isOutdated
+        && (shape.form == JsonKind.MAP
+            || (shape.form == JsonKind.COLLECTION && !List.class.isAssignableFrom(shape.raw)));
   }
 
   /** The result alone, from the body of a committed reply. */
@@ -88,13 +96,25 @@ public final class ResultDetails {
     }
   }
 
-  /** No pointer leads to a member's name, so the whole map is marked as unknown. */
-  void noteKeys(Iterable<?> keys, Shape declared) {
+  /**
+   * No pointer leads to a member's name, so the whole map is marked as unknown. Returns whether it
+   * was.
+   */
+  boolean noteKeys(Iterable<?> keys, Shape declared) {
     for (Object key : keys) {
       if (isOfSubclass(key, declared)) {
         add(null);
-        return;
+        return true;
       }
+    }
+    return false;
+  }
+
+  void noteOrder(Object collection, Shape declared) {
+    if (mayBeSorted(declared)
+        && KeyOrders.detailOf(collection, declared.raw).orElse(null) instanceof String order) {
+      begin();
+      add(order);
     }
   }
 

@@ -148,7 +148,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case CHAR, STRING, UUID, TIME, ENUM, ENTITY -> out.string(text(value, declared));
       case OPTIONAL -> write(Optionals.valueIn(value), declared.element());
       case ARRAY -> array(value, declared.element());
-      case COLLECTION -> collection((Collection<?>) value, declared.element());
+      case COLLECTION -> collection((Collection<?>) value, declared);
       case MAP -> map((Map<?, ?>) value, declared);
       case RECORD, PLAIN ->
           object(value, membersOf(actual, declared), declared.form == JsonKind.SEALED);
@@ -210,7 +210,11 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     out.mark(']');
   }
 
-  private void collection(Collection<?> values, Shape element) {
+  private void collection(Collection<?> values, Shape declared) {
+    Shape element = declared.element();
+    if (details != null) {
+      details.noteOrder(values, declared);
+    }
     out.mark('[');
     if (Sizes.isImmutableList(values)) {
       List<?> list = (List<?>) values;
@@ -233,8 +237,11 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     for (Object key : map.keySet()) {
       isObject &= key != null && (canBeName(shapeOf(key, declared.key()).form) || isText(key));
     }
-    if (isObject && details != null && declared.key().hasSubclass) {
-      details.noteKeys(map.keySet(), declared.key());
+    if (details != null
+        && !(isObject
+            && declared.key().hasSubclass
+            && details.noteKeys(map.keySet(), declared.key()))) {
+      details.noteOrder(map, declared);
     }
     out.mark(isObject ? '{' : '[');
     int index = 0;

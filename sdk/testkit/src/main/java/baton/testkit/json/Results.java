@@ -3,6 +3,7 @@ package baton.testkit.json;
 import static baton.testkit.json.Json.NODES;
 
 import baton.Entity;
+import baton.steps.calls.KeyOrders;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -83,6 +84,8 @@ public final class Results {
       noteDetail(Long.toString(date.getTime()));
     } else if (isOfSubclass(value, declared)) {
       noteDetail(value.getClass().getName());
+    } else if (value instanceof Collection || value instanceof Map) {
+      KeyOrders.detailOf(value, declared.getRawClass()).ifPresent(this::noteDetail);
     }
     return switch (value) {
       case null -> NODES.nullNode();

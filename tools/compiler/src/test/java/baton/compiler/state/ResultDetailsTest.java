@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.steps.run.Programs;
 import java.lang.classfile.ClassFile;
@@ -29,6 +30,16 @@ class ResultDetailsTest {
             @Workflow public static Map<Account, Long> sums() { return Map.of(new Savings("cy"), 1L); }
             @Workflow public static Map.Entry<String, Tariff> best() { return Map.entry("a", new HalfPrice()); }
             @Workflow public static List<Date> dates() { return List.of(new Date(1234)); }
+            static <S extends Collection<String>> S ann(S set) { set.add("ann"); return set; }
+            record Sorted(SortedSet<String> up, SortedSet<String> down, Set<String> blind, Set<String> plain,
+                Map<String, Long> byLength, Queue<String> queue) {}
+            @Workflow public static Sorted sorted() {
+              Map<String, Long> byLength = new TreeMap<>(Comparator.comparing(String::length));
+              byLength.put("ann", 1L);
+              return new Sorted(ann(new TreeSet<>()), ann(new TreeSet<String>()).descendingSet(),
+                  Collections.unmodifiableSet(ann(new TreeSet<>(String.CASE_INSENSITIVE_ORDER))),
+                  ann(new TreeSet<>()), byLength, ann(new PriorityQueue<>(Comparator.reverseOrder())));
+            }
             @Workflow public static Plain plain() { return new Plain(5); }
           }
           """);
@@ -44,6 +55,21 @@ class ResultDetailsTest {
     assertThat(replyOf(JAR, "best")).endsWith("'details':{'/value':'shop.Main$HalfPrice'}");
     assertThat(replyOf(JAR, "dates")).endsWith("'details':{'/0':'1234'}");
     assertThat(replyOf(JAR, "plain")).isEqualTo("{'cents':5}");
+  }
+
+  @Test
+  void theyNameTheOrderOfASortedCollectionWhereThatDecidesWhatItFinds() {
+    assertThat(replyOf(JAR, "sorted"))
+        .endsWith(
+            "'details':{'/up':'natural','/down':'reverse','/blind':'caseInsensitive',"
+                + "'/byLength':'other','/queue':'reverse'}");
+  }
+
+  @Test
+  void anOutdatedJarNamesNoOrder() {
+    byte[] outdated = new JarLoader(JAR).with(Map.of(CompilerVersion.RESOURCE, new byte[] {0}));
+
+    assertThat(replyOf(outdated, "sorted")).endsWith("'queue':['ann']}");
   }
 
   @Test

@@ -1,0 +1,78 @@
+package baton.steps.calls;
+
+import baton.abi.util.OwnKeys;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.Spliterator;
+
+/**
+ * Names the order of a sorted collection or a priority queue in a reply's details. The JSON has the
+ * keys in order, but does not show which keys the comparator would take for one of them, or where
+ * it would put another.
+ */
+public final class KeyOrders {
+  private KeyOrders() {}
+
+  /** Empty if the value has no such order, or if a client that knows its type needs none. */
+  public static Optional<String> detailOf(Object value, Class<?> declared) {
+    Object base = OwnKeys.beneathViews(value);
+    boolean isQueue = Queue.class.isAssignableFrom(declared);
+    String order =
+        switch (base) {
+          case SortedSet<?> set -> nameOf(set.comparator());
+          case SortedMap<?, ?> map -> nameOf(map.comparator());
+          case PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
+          case baton.abi.util.PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
+          case Set<?> set when isOfTheJdk(set) -> orderOfView(set);
+          case Map<?, ?> map when isOfTheJdk(map) -> orderOfView(map.keySet());
+          default -> null;
+        };
+    boolean showsOrder =
+        isQueue
+            || SortedSet.class.isAssignableFrom(declared)
+            || SortedMap.class.isAssignableFrom(declared);
+    return Optional.ofNullable(order).filter(_ -> showsOrder || !agreesWithEquals(order, base));
+  }
+
+  private static String nameOf(Comparator<?> order) {
+    Object plain = OwnKeys.plainFormOf(order);
+    if (order == null || Comparator.naturalOrder().equals(plain)) {
+      return "natural";
+    } else if (Comparator.reverseOrder().equals(plain)) {
+      return "reverse";
+    }
+    return String.CASE_INSENSITIVE_ORDER.equals(plain) ? "caseInsensitive" : "other";
+  }
+
+  private static boolean isOfTheJdk(Object collection) {
+    return collection.getClass().getModule().isNamed();
+  }
+
+  /** Of the JDK's read-only views, which uncompiled code has, only the spliterator tells. */
+  private static String orderOfView(Set<?> keys) {
+    Spliterator<?> elements = keys.spliterator();
+    return elements.hasCharacteristics(Spliterator.SORTED)
+        ? nameOf(elements.getComparator())
+        : null;
+  }
+
+  /** Whether it finds the same keys as a hash table would. */
+  private static boolean agreesWithEquals(String order, Object collection) {
+    Collection<?> keys =
+        collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
+    if (keys.isEmpty()) {
+      return true;
+    }
+    return switch (keys.iterator().next()) {
+      case String _, Integer _, Long _, Enum<?> _ -> order.matches("natural|reverse");
+      case null, default -> false;
+    };
+  }
+}
