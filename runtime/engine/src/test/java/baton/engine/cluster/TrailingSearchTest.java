@@ -14,12 +14,15 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
+import baton.steps.upgrade.CodeGraph.Kind;
+import baton.steps.upgrade.CodeGraph.Ref;
 import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,19 +61,33 @@ class TrailingSearchTest {
     assertThat(allowsSwitch()).isFalse();
   }
 
+  @Test
+  void anEntityThatFailsTheKeyCheckSinceTheReviewPreventsTheSwitch() {
+    addDelta(1);
+    List<Ref> changed = List.of(new Ref(Kind.METHOD, "Email", "equals"));
+    SearchPlan plan = new SearchPlan(new TreeMap<>(), changed, 0);
+
+    assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.empty())).isTrue();
+    assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.of("two are equal")))
+        .isFalse();
+  }
+
   private boolean allowsSwitch() {
-    byte[] dropped = new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), 0).toBytes();
     Program.KindReader reader =
         (_, key, _) -> {
           searchedKeys.add(key);
           return new BitSet();
         };
+    return allowsSwitch(new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), 0), reader);
+  }
+
+  private boolean allowsSwitch(SearchPlan plan, Object reader) {
     Program next =
         (Program)
             Proxy.newProxyInstance(
                 Program.class.getClassLoader(),
                 new Class<?>[] {Program.class},
-                (_, method, _) -> method.getName().equals("resource") ? dropped : reader);
+                (_, method, _) -> method.getName().equals("resource") ? plan.toBytes() : reader);
     DeployedCode code = new DeployedCode(BlobRef.NONE, "next", 0);
     return new TrailingSearch(null, null, log, code, next, next).verdictAt(latest).get();
   }

@@ -13,9 +13,13 @@ import java.util.function.BooleanSupplier;
 
 /** Runs a program's code on private copies of its entities, with no host and no request. */
 final class ProgramSandbox implements KeyCheck.Sandbox {
+  /** No visit ends here to empty an execution's lists, so it is replaced from time to time. */
+  private static final int ENTITIES_FOR_AN_EXECUTION = 1_000;
+
   private final CompiledProgram program;
   private final Map<String, EntityType> types;
   private Execution execution;
+  private long entityCount;
 
   /** Whether code has failed part of the way, and may have left the execution in any state. */
   private boolean hasFailed = true;
@@ -32,7 +36,7 @@ final class ProgramSandbox implements KeyCheck.Sandbox {
 
   @Override
   public Map<String, Object> collectionsIn(String typeName, String key, byte[] state) {
-    if (hasFailed) {
+    if (hasFailed || ++entityCount % ENTITIES_FOR_AN_EXECUTION == 0) {
       execution = new Execution(program, null);
       execution.values.open(program.codecs());
     }

@@ -36,7 +36,9 @@ public record CodeGraph(Map<Ref, Node> nodes) {
     CONSTANT_NAMES,
     ORDINALS,
     /** The values in the fields of an enum's constants. */
-    CONSTANT_FIELDS
+    CONSTANT_FIELDS,
+    /** Says only that the code makes an object of the class. */
+    MADE
   }
 
   /** One thing that code may depend on. The class is given by its binary name. */
@@ -49,6 +51,11 @@ public record CodeGraph(Map<Ref, Node> nodes) {
     boolean maySort() {
       return kind == Kind.ORDINALS
           || (kind == Kind.METHOD && !isEquality() && !member.equals("toString"));
+    }
+
+    /** Whether it matters only where there is an object of exactly that class. */
+    boolean needsAnObject() {
+      return kind == Kind.METHOD || kind == Kind.CALLBACKS;
     }
 
     boolean isEquality() {

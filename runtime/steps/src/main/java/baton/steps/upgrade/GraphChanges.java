@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +42,8 @@ final class GraphChanges {
   /** For each pair that has been met, those that depend on it. */
   private final Map<Pair, List<Pair>> dependants = new HashMap<>();
 
-  private final Set<Pair> changed = new HashSet<>();
+  private final List<Pair> differences;
+  private final Set<Pair> changed;
 
   GraphChanges(CodeChanges code, ConstantChanges constants, CodeGraph old, CodeGraph next) {
     this.constants = constants;
@@ -49,19 +51,20 @@ final class GraphChanges {
     this.next = next.nodes();
     mapping = code.mapping();
     isSameBuild = code.isSameBuild();
-    markWithDependants(
+    differences =
         differencesFrom(
             this.old.keySet().stream()
                 .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref))
                 .map(this::pairOf)
-                .toList()));
+                .toList());
+    changed = changesThrough(_ -> true);
   }
 
   /**
-   * All that has changed of what the JDK can learn from the old version's objects. If the old jar
-   * has no graph, that is everything or nothing.
+   * All that has changed of what the JDK can learn from the objects of those classes. If the old
+   * jar has no graph, that is everything or nothing.
    */
-  List<Ref> changedCallbacks() {
+  List<Ref> changedCallbacks(Set<String> classNames) {
     if (old.isEmpty() && !isSameBuild) {
       return mapping.old().classes().stream()
           .flatMap(
@@ -70,10 +73,13 @@ final class GraphChanges {
                       .map(method -> new Ref(Kind.METHOD, type.getName(), method)))
           .toList();
     }
+    Set<Pair> met =
+        changesThrough(ref -> !ref.needsAnObject() || classNames.contains(ref.className()));
     return old.entrySet().stream()
         .filter(each -> each.getKey().kind() == Kind.CALLBACKS)
+        .filter(each -> classNames.contains(each.getKey().className()))
         .flatMap(each -> Stream.concat(Stream.of(each.getKey()), each.getValue().uses().stream()))
-        .filter(ref -> changed.contains(pairOf(ref)))
+        .filter(ref -> met.contains(pairOf(ref)))
         .distinct()
         .toList();
   }
@@ -147,12 +153,12 @@ final class GraphChanges {
 
   /** The pairs that differ in themselves, of all that those depend on. */
   private List<Pair> differencesFrom(List<Pair> roots) {
-    List<Pair> differences = new ArrayList<>();
+    List<Pair> found = new ArrayList<>();
     Deque<Pair> open = new ArrayDeque<>(roots);
     roots.forEach(root -> dependants.put(root, new ArrayList<>()));
     for (Pair pair = open.poll(); pair != null; pair = open.poll()) {
       if (differs(pair)) {
-        differences.add(pair);
+        found.add(pair);
       }
       for (Pair used : dependenciesOf(pair)) {
         if (dependants.putIfAbsent(used, new ArrayList<>()) == null) {
@@ -161,16 +167,19 @@ final class GraphChanges {
         dependants.get(used).add(pair);
       }
     }
-    return differences;
+    return found;
   }
 
-  private void markWithDependants(List<Pair> differences) {
+  /** The differences and all that depends on them, but only through what passes the test. */
+  private Set<Pair> changesThrough(Predicate<Ref> counts) {
+    Set<Pair> found = new HashSet<>();
     Deque<Pair> open = new ArrayDeque<>(differences);
     for (Pair pair = open.poll(); pair != null; pair = open.poll()) {
-      if (changed.add(pair)) {
+      if (counts.test(pair.was) && found.add(pair)) {
         open.addAll(dependants.get(pair));
       }
     }
+    return found;
   }
 
   private List<Pair> dependenciesOf(Pair pair) {
@@ -215,14 +224,14 @@ final class GraphChanges {
    */
   private boolean differs(Pair pair) {
     Ref ref = pair.was;
-    if (ref.kind() == Kind.DISPATCH) {
+    if (ref.kind() == Kind.DISPATCH || ref.kind() == Kind.MADE) {
       return false;
     } else if (pair.now == null) {
       return isNumbered(ref);
     }
     Class<?> type = mapping.old().classNamed(ref.className());
     return switch (ref.kind()) {
-      case CODE, METHOD, CALLBACKS, DISPATCH ->
+      case CODE, METHOD, CALLBACKS, DISPATCH, MADE ->
           !(old.get(ref) instanceof Node was
               && next.get(pair.now) instanceof Node now
               && isSame(was, now));

@@ -158,7 +158,8 @@ public final class Upgrade {
                 names.put(kind, name);
               }
             });
-    return new SearchPlan(names, graphChanges().changedCallbacks(), snapshotNumber);
+    return new SearchPlan(
+        names, graphChanges().changedCallbacks(ReachedClasses.of(old, stored)), snapshotNumber);
   }
 
   /** What the next version must hand on to the reviews of later ones. */

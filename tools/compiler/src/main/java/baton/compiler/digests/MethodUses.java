@@ -170,7 +170,9 @@ final class MethodUses {
 
   private void addCall(MethodInsnNode call) {
     Method target = originals.resolve(call);
-    if (target != null) {
+    if (target != null && target.isConstructor()) {
+      uses.add(new Ref(Kind.MADE, Names.binary(call.owner)));
+    } else if (target != null) {
       String signature = target.node().signature;
       touch(signature == null ? null : resultIn(signature), resultIn(call.desc));
     }

@@ -293,6 +293,9 @@ class KeyChangesTest {
           static <T> T same(T value) { return value; } | new TreeSet<>(Comparator.comparing(Main::same)) | (n, k.n) => (k.n, n)
           enum By implements Comparator<K> { ONE { public int compare(K a, K b) { return a.compareTo(b); } } } | new TreeSet<>(By.ONE.reversed()) | a.compareTo(b) => b.compareTo(a)
           enum T { A, B, C } static T tier(K k) { return k.n() == 1 ? T.A : T.B; } | new TreeSet<>(Comparator.comparing(Main::tier)) | A, B, C => B, A, C
+          record By(long n) implements Comparable<By> { public int compareTo(By b) { return (int) (n - b.n); } } | new TreeSet<>(Comparator.comparing(k -> new By(k.n()))) | n - b.n => b.n - n
+          enum T { ONE(Comparator.comparing(k -> k.rank())); final Comparator<K> by; T(Comparator<K> c) { by = c; } } | new TreeSet<>((a, b) -> T.ONE.by.compare(a, b)) | return n; => return -n;
+          static final Map<String, Function<K, Long>> KEYS = Map.of("a", k -> k.rank()); | new TreeSet<>((a, b) -> Comparator.comparing(KEYS.get("a")).compare(a, b)) | return n; => return -n;
           static final long[] RANKS = {0, 1, 2}; | new TreeSet<>(Comparator.comparing(k -> RANKS[(int) k.n()])) | {0, 1, 2} => {0, 2, 1}
           static class Ties implements Comparator<K> { public int compare(K a, K b) { return a.rank() < b.rank() ? -1 : 1; } } | new TreeSet<>(new Ties()) | return n; => return -n;
           record Heap(Comparator<K> order) {} static class Least extends AbstractCollection<K> { final List<K> all = new ArrayList<>(); final Heap heap = new Heap(Comparator.naturalOrder()); public boolean add(K k) { all.add(k); all.sort(heap.order()); return true; } public Iterator<K> iterator() { return all.iterator(); } public int size() { return all.size(); } } | new Least() | (n, k.n) => (k.n, n)
@@ -443,10 +446,17 @@ class KeyChangesTest {
 
   @Test
   void theStateIsNotSearchedIfNothingThatACollectionCanCallHasChanged() {
-    String source = holding(RANKED, "Set<K>", "new TreeSet<>(List.of(new K(1), new K(2)))", "held");
+    String reply =
+        "record Reply(int n) {} @Workflow public static Object reply() { return Optional.of(3).map(n -> new Reply(n + 4)); }";
+    String source =
+        holding(RANKED + reply, "Set<K>", "new TreeSet<>(List.of(new K(1), new K(2)))", "held");
     Deploys deploys = opened(source);
 
-    assertAccepted(deploys, edited(source, "return 1; => return 2; && held; => held; int more;"));
+    assertAccepted(
+        deploys,
+        edited(
+            source,
+            "return 1; => return 2; && held; => held; int more; && n + 4 => n + 5 && Reply(int => Reply(long"));
     assertThat(deploys.hasSearched()).isFalse();
   }
 }
