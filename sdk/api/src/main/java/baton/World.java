@@ -2,10 +2,11 @@ package baton;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,8 +15,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Where entities live when the classes run uncompiled, as in a unit test. Each thread has a current
@@ -24,6 +28,8 @@ import java.util.random.RandomGenerator;
 public final class World {
   /** An effect that has been sent, and has no answer yet. */
   public record Sent(Entity sender, String id, Effect<?> effect) {}
+
+  private record Due(Entity entity, Instant time) {}
 
   private record Name(Class<?> type, String key) {
     static Name of(Entity entity) {
@@ -49,6 +55,12 @@ public final class World {
   private final Map<Entity, Map<String, Long>> effectsBySender = new HashMap<>();
   private long sendCount;
   private Consumer<Sent> onSend = sent -> {};
+  private Consumer<Entity> onUse = entity -> {};
+
+  /** The runs that may fall due. The one that was woken last comes last, so that all get turns. */
+  private final Set<Run<?>> watched = new LinkedHashSet<>();
+
+  private Executor threads;
 
   // The request in progress.
   private final Set<Name> deleted = new HashSet<>();
@@ -60,6 +72,8 @@ public final class World {
   private Instant time = Instant.EPOCH;
   private RandomGenerator random = new Random(0);
   private Abort abort;
+  private boolean canUndo = true;
+  private boolean isInACondition;
 
   public static World current() {
     return CURRENT.get();
@@ -83,6 +97,7 @@ public final class World {
     this.requestId = requestId;
     abort = null;
     isReadOnly = false;
+    canUndo = true;
     position++;
     deleted.clear();
     sendCounts.clear();
@@ -99,6 +114,11 @@ public final class World {
   /** Sets what sees each effect as it is sent, since what it holds may change afterwards. */
   public void onSend(Consumer<Sent> observer) {
     onSend = observer;
+  }
+
+  /** Sets what is told before an entity hands out something that none of its own fields holds. */
+  public void onUse(Consumer<Entity> observer) {
+    onUse = observer;
   }
 
   /** Gives the request in progress its place in the serial order, which effects' IDs include. */
@@ -129,22 +149,29 @@ public final class World {
     return due.isBefore(Instant.EPOCH) ? 0 : due.plusNanos(999_999).toEpochMilli();
   }
 
-  /** Wakes every entity that falls due by then, the earliest first, each at its own due time. */
+  /**
+   * Wakes every entity that falls due by then, the earliest first, each at its own due time. A run
+   * is due once its wait is over.
+   */
   public void advanceTo(Instant until) {
     if (until.isBefore(time)) {
       throw new IllegalArgumentException("time never goes back, and it is already " + time);
     }
-    while (!dueMillis.isEmpty()) {
-      Map.Entry<Entity, Long> next =
-          Collections.min(dueMillis.entrySet(), Map.Entry.comparingByValue());
-      Instant due = Instant.ofEpochMilli(next.getValue());
-      if (due.isAfter(until)) {
-        break;
-      }
-      time = due.isAfter(time) ? due : time;
-      asInternalRequest(() -> wakeIfDue(next.getKey()));
+    for (Due next = earliest(); next != null && !next.time.isAfter(until); next = earliest()) {
+      Entity entity = next.entity;
+      time = next.time.isAfter(time) ? next.time : time;
+      asInternalRequest(() -> wakeIfDue(entity));
     }
     time = until;
+  }
+
+  /** Null if nothing will ever be due. */
+  private Due earliest() {
+    watched.removeIf(run -> run.plain.isOver());
+    return Stream.concat(dueMillis.keySet().stream(), watched.stream())
+        .flatMap(entity -> dueTime(entity).map(due -> new Due(entity, due)).stream())
+        .min(Comparator.comparing(Due::time))
+        .orElse(null);
   }
 
   /** The effects that have no answer yet, oldest first. */
@@ -152,7 +179,10 @@ public final class World {
     return effects.values().stream().<Effect<?>>map(Sent::effect).toList();
   }
 
-  /** Removes the oldest pending effect that equals this one, and calls its {@code onAnswer}. */
+  /**
+   * Removes the oldest pending effect that equals this one, fills any {@link Answer} to it, and
+   * calls its {@code onAnswer}. A run that waits for it goes on at the next {@link #advanceTo}.
+   */
   public <A> void answer(Effect<A> effect, A answer) {
     Sent sent =
         effects.values().stream()
@@ -168,21 +198,44 @@ public final class World {
     Long number = effectsBySender.get(sent.sender).get(sent.id);
     removeEffect(sent);
     undo.add(() -> putEffect(number, sent));
+    if (sent.sender instanceof Run<?> run) {
+      run.plain.answered(sent.id, answer);
+    }
     ((Effect<Object>) sent.effect).onAnswer(answer);
   }
 
-  /** As part of the request in progress. Returns whether the entity's timer was due. */
+  /** As part of the request in progress. Returns whether the entity was due. */
   public boolean wakeIfDue(Entity entity) {
     if (dueTime(entity).filter(due -> !due.isAfter(time)).isEmpty()) {
       return false;
     }
-    cancelWake(entity);
-    ((Timed) entity).wake();
+    if (entity instanceof Run<?> run) {
+      watch(run);
+      run.plain.wake();
+    } else {
+      cancelWake(entity);
+      ((Timed) entity).wake();
+    }
     return true;
   }
 
+  /** When its timer is due. For a run, that is when a wake would first do anything. */
   public Optional<Instant> dueTime(Entity entity) {
-    return Optional.ofNullable(dueMillis.get(entity)).map(Instant::ofEpochMilli);
+    return entity instanceof Run<?> run
+        ? run.plain.dueTime()
+        : Optional.ofNullable(dueMillis.get(entity)).map(Instant::ofEpochMilli);
+  }
+
+  public static RunStatus statusOf(Run<?> run) {
+    return run.plain.status();
+  }
+
+  /**
+   * As part of the request in progress, ends a waiting run as cancelled, and runs no more of its
+   * {@code run()}. Returns whether it was waiting.
+   */
+  public boolean cancelByForce(Run<?> run) {
+    return run.plain.cancelByForce();
   }
 
   /** That entity's pending effects, oldest first. */
@@ -195,12 +248,18 @@ public final class World {
 
   /**
    * Takes back the request's creations, deletions, timers and effects, but no change to a field.
+   * See {@link #canUndoRequest} too.
    */
   public void undoRequest() {
     while (!undo.isEmpty()) {
       undo.remove(undo.size() - 1).run();
     }
     deleted.clear();
+  }
+
+  /** False if the request has resumed a run, whose thread cannot go back. */
+  public boolean canUndoRequest() {
+    return canUndo;
   }
 
   /** What has aborted this request, or null. Uncompiled code may have caught it and gone on. */
@@ -261,7 +320,7 @@ public final class World {
     }
   }
 
-  void send(Entity sender, Effect<?> effect) {
+  Sent send(Entity sender, Effect<?> effect) {
     requireAlive(sender);
     Objects.requireNonNull(effect, "effect");
     int count = sendCounts.merge(sender, 1, Integer::sum) - 1;
@@ -271,10 +330,14 @@ public final class World {
     onSend.accept(sent);
     putEffect(sendCount++, sent);
     undo.add(() -> removeEffect(sent));
+    return sent;
   }
 
   void delete(Entity entity) {
     requireAlive(entity);
+    if (entity instanceof Run<?> run) {
+      run.plain.requireEnded();
+    }
     if (effectsBySender.containsKey(entity)) {
       throw new IllegalStateException(problemWithPending(entity.toString()));
     }
@@ -283,6 +346,64 @@ public final class World {
     entities.remove(name);
     deleted.add(name);
     undo.add(() -> entities.put(name, entity));
+    if (entity instanceof Run<?> run && watched.remove(run)) {
+      undo.add(() -> watch(run));
+    }
+  }
+
+  /**
+   * Puts the run last among those that may fall due, in the place of any earlier one of its name.
+   */
+  void watch(Run<?> run) {
+    watched.remove(run);
+    watched.add(run);
+  }
+
+  Executor threads() {
+    threads = threads == null ? Coroutine.newThreads() : threads;
+    return threads;
+  }
+
+  void onUndo(Runnable action) {
+    undo.add(action);
+  }
+
+  void forbidUndo() {
+    canUndo = false;
+  }
+
+  void noteUse(Entity entity) {
+    onUse.accept(entity);
+  }
+
+  /** Evaluates the condition of a wait. */
+  boolean test(BooleanSupplier condition) {
+    isInACondition = true;
+    try {
+      return condition.getAsBoolean();
+    } finally {
+      isInACondition = false;
+    }
+  }
+
+  /** A condition that throws ends its wait too, since the run is to see that exception. */
+  boolean holdsOrThrows(BooleanSupplier condition) {
+    Abort earlier = abort;
+    World outer = enter();
+    try {
+      return test(condition);
+    } catch (Throwable thrown) {
+      return true;
+    } finally {
+      abort = earlier;
+      outer.enter();
+    }
+  }
+
+  void refuseInACondition() {
+    if (isInACondition) {
+      throw aborting(new Unsupported(RunStatus.PROBLEM_WITH_CONDITION));
+    }
   }
 
   private void putEffect(long number, Sent sent) {
@@ -318,12 +439,13 @@ public final class World {
     }
   }
 
-  private Abort aborting(Abort thrown) {
+  Abort aborting(Abort thrown) {
     abort = abort == null ? thrown : abort;
     return thrown;
   }
 
   <T extends Entity> T find(Class<T> type, String key) {
+    refuseInACondition();
     checkKey(key);
     return type.cast(entities.get(new Name(type, key)));
   }
@@ -336,6 +458,7 @@ public final class World {
   }
 
   private void refuseIfReadOnly() {
+    refuseInACondition();
     if (isReadOnly) {
       throw aborting(new Unsupported(PROBLEM_WITH_READ));
     }
@@ -347,6 +470,7 @@ public final class World {
   }
 
   Instant time() {
+    refuseInACondition();
     return time;
   }
 

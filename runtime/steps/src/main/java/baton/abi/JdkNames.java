@@ -30,6 +30,8 @@ public final class JdkNames {
         .replace(SUBSTITUTES + "Reentrant", "java.util.concurrent.locks.Reentrant")
         .replace(SUBSTITUTES + "Synchronized", "java.util.Collections$Synchronized")
         .replace(SUBSTITUTES + "UnseededRandom", "java.util.Random")
+        .replace(SUBSTITUTES + "CompiledRun", "baton.Run")
+        .replace(SUBSTITUTES + "StoredAnswer", "baton.Answer")
         .replace(SUBSTITUTES + "Co", "java.util.concurrent.Co")
         .replace("baton.abi.util.StringBuilder", "java.lang.StringBuilder")
         .replace("baton.abi.util.", "java.util.");

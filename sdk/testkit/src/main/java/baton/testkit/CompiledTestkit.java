@@ -1,5 +1,7 @@
 package baton.testkit;
 
+import baton.RunStatus;
+import baton.World;
 import baton.abi.values.RunnerThread;
 import baton.steps.Facts;
 import baton.steps.LogLine;
@@ -7,6 +9,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -25,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Runs a compiled program. An {@link AssertionError} from it means a fault in Baton itself. */
 public final class CompiledTestkit extends Testkit {
+  private record Progress(RunStatus.State state, int resumptions) {}
+
   private final Program program;
   private final Mode mode;
   private final InProcessCluster cluster;
@@ -52,7 +57,40 @@ public final class CompiledTestkit extends Testkit {
 
   @Override
   public Reply run(String requestId, Facts facts, InternalCall call) {
-    return onDeepStack(() -> run(new EncodedRequest(requestId, facts, call.toBytes()), false));
+    Optional<Progress> before = progressOfRun(call);
+    Reply reply =
+        onDeepStack(() -> run(new EncodedRequest(requestId, facts, call.toBytes()), false));
+    // A wake that finds a run's wait not over commits only its timer, which a test cannot rely on.
+    return reply.committed() && before.isPresent() && before.equals(progressOfRun(call))
+        ? Reply.GAP
+        : reply;
+  }
+
+  /** Empty unless the call is a wake of a run that exists. */
+  private Optional<Progress> progressOfRun(InternalCall call) {
+    return existing(call.entity())
+        .filter(
+            _ -> call instanceof InternalCall.Wake && program.catalogue().isRun(call.typeName()))
+        .flatMap(
+            name ->
+                HiddenRun.of(cluster.worker(0).decode(name, cluster.stored().get(name))).stream())
+        .map(run -> new Progress(run.status().state(), run.resumptions()))
+        .findFirst();
+  }
+
+  @Override
+  public Reply cancel(String run, boolean force, Facts facts) {
+    String[] name = run.split("/", 2);
+    byte[] call = program.catalogue().encodeRunCancel(name[0], name[1], force);
+    String requestId = World.internalRequestId(facts.position());
+    return onDeepStack(() -> run(new EncodedRequest(requestId, facts, call), false));
+  }
+
+  @Override
+  public Reply status(String run, Facts facts) {
+    String[] name = run.split("/", 2);
+    byte[] call = program.catalogue().encodeRunStatus(name[0], name[1]);
+    return onDeepStack(() -> run(new EncodedRequest("", facts, call), true));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package baton.testkit;
 
 import baton.Entity;
+import baton.Run;
 import baton.Sender;
 import baton.Timed;
 import baton.Workflow;
@@ -37,6 +38,12 @@ public final class PlainApplication {
     return entityClasses.values().stream()
         .anyMatch(
             type -> Timed.class.isAssignableFrom(type) || Sender.class.isAssignableFrom(type));
+  }
+
+  /** Whether a name such as {@code Reservation/r1} is that of a run. */
+  public boolean isRun(String entity) {
+    return entityClasses.get(entity.split("/", 2)[0]) instanceof Class<?> type
+        && Run.class.isAssignableFrom(type);
   }
 
   private void add(Class<?> type) {

@@ -1,6 +1,8 @@
 package baton.testkit;
 
 import baton.Entity;
+import baton.Run;
+import baton.Timed;
 import baton.Unsupported;
 import baton.Workflow;
 import baton.World;
@@ -21,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs the uncompiled classes. It has no limit but that on keys, and refuses no sharing. */
@@ -30,10 +32,13 @@ final class PlainTestkit extends Testkit {
   private record Transaction(
       String requestId, String randomSeed, Facts facts, Class<?> target, Supplier<Reply> work) {}
 
+  private static final Reply COMMITTED = new Reply(true, "null");
+
   private final PlainApplication application;
   private final Arguments arguments;
   private final Results results = new Results();
   private final List<Transaction> committed = new ArrayList<>();
+  private final Rollback.Slot rollbacks = new Rollback.Slot();
   private World world;
 
   /** Each effect as it was when it was sent. */
@@ -48,6 +53,7 @@ final class PlainTestkit extends Testkit {
   private void emptyTheWorld() {
     world = new World();
     bodies.clear();
+    world.onUse(Rollback::using);
     world.onSend(sent -> bodies.put(sent, results.write(sent.effect(), sent.effect().getClass())));
   }
 
@@ -76,6 +82,35 @@ final class PlainTestkit extends Testkit {
   }
 
   @Override
+  public Reply cancel(String run, boolean force, Facts facts) {
+    return onRun(
+        run,
+        facts,
+        found -> new Reply(true, "" + (force ? world.cancelByForce(found) : found.cancel())));
+  }
+
+  @Override
+  public Reply status(String run, Facts facts) {
+    return onRun(run, facts, found -> new Reply(true, results.writeStatus(found)));
+  }
+
+  private Reply onRun(String run, Facts facts, Function<Run<?>, Reply> work) {
+    String[] name = run.split("/", 2);
+    Class<? extends Entity> type = application.entityClass(name[0]);
+    if (!Run.class.isAssignableFrom(type)) {
+      throw new IllegalArgumentException(name[0] + " is not a class of runs");
+    }
+    String requestId = World.internalRequestId(facts.position());
+    return transact(
+        new Transaction(
+            requestId,
+            requestId,
+            facts,
+            type,
+            () -> outcomeOf(() -> work.apply((Run<?>) Entity.get(type, name[1])))));
+  }
+
+  @Override
   public List<PendingEffect> pendingEffects(String entity) {
     String[] name = entity.split("/", 2);
     World outer = world.enter();
@@ -97,14 +132,15 @@ final class PlainTestkit extends Testkit {
     String[] name = entity.split("/", 2);
     World outer = world.enter();
     try {
-      return Entity.find(application.entityClass(name[0]), name[1]).flatMap(world::dueTime);
+      return WorkerDefaults.during(
+          () -> Entity.find(application.entityClass(name[0]), name[1]).flatMap(world::dueTime));
     } finally {
       outer.enter();
     }
   }
 
   private Reply transact(Transaction transaction) {
-    Rollback rollback = Rollback.begin();
+    Rollback rollback = Rollback.begin(rollbacks);
     Reply reply = null;
     try {
       reply = perform(transaction);
@@ -122,13 +158,14 @@ final class PlainTestkit extends Testkit {
   /** Undoes in place where that is exact, since a replay takes as long as all earlier requests. */
   private void undo(Transaction aborted, Rollback rollback) {
     boolean isExact =
-        inside(
-            aborted,
-            () -> {
-              rollback.restore();
-              world.undoRequest();
-              return rollback.isExact();
-            });
+        world.canUndoRequest()
+            && inside(
+                aborted,
+                () -> {
+                  rollback.restore();
+                  world.undoRequest();
+                  return rollback.isExact();
+                });
     if (!isExact) {
       replay();
     }
@@ -137,7 +174,7 @@ final class PlainTestkit extends Testkit {
   private void replay() {
     emptyTheWorld();
     for (Transaction transaction : committed) {
-      try (Rollback _ = Rollback.begin()) {
+      try (Rollback _ = Rollback.begin(rollbacks)) {
         Reply reply = perform(transaction);
         if (!reply.committed()) {
           throw new IllegalStateException(
@@ -177,7 +214,7 @@ final class PlainTestkit extends Testkit {
 
   private Reply invoke(Entity entity, InternalCall call) {
     if (!(call instanceof InternalCall.Answer answer)) {
-      return outcomeOf(() -> world.wakeIfDue(entity));
+      return outcomeOf(() -> world.wakeIfDue(entity) ? COMMITTED : Reply.GAP);
     }
     World.Sent sent =
         world.sentBy(entity).stream()
@@ -192,7 +229,7 @@ final class PlainTestkit extends Testkit {
       return outcomeOf(
           () -> {
             world.answer(sent, value);
-            return true;
+            return COMMITTED;
           });
     } catch (InvocationTargetException thrown) {
       return Reply.abortedBy(thrown.getCause());
@@ -201,9 +238,9 @@ final class PlainTestkit extends Testkit {
     }
   }
 
-  private static Reply outcomeOf(BooleanSupplier didAnything) {
+  private static Reply outcomeOf(Supplier<Reply> work) {
     try {
-      return didAnything.getAsBoolean() ? new Reply(true, "null") : Reply.GAP;
+      return work.get();
     } catch (Throwable thrown) {
       return Reply.abortedBy(thrown);
     }
@@ -247,7 +284,10 @@ final class PlainTestkit extends Testkit {
   public SortedMap<String, String> state() {
     SortedMap<String, String> state = new TreeMap<>();
     for (Entity entity : world.entities()) {
-      long dueMillis = world.dueTime(entity).map(Instant::toEpochMilli).orElse(PendingSummary.NONE);
+      long dueMillis =
+          entity instanceof Timed
+              ? world.dueTime(entity).map(Instant::toEpochMilli).orElse(PendingSummary.NONE)
+              : PendingSummary.NONE;
       state.put(
           entity.toString(),
           StateText.of(

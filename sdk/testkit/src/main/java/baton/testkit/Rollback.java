@@ -1,6 +1,9 @@
 package baton.testkit;
 
+import baton.Answer;
 import baton.Entity;
+import baton.Run;
+import baton.World;
 import baton.testkit.state.Fields;
 import baton.testkit.state.StateText;
 import java.lang.reflect.Array;
@@ -39,11 +42,19 @@ public final class Rollback implements AutoCloseable {
   private static final Class<?> LAST_IN_FIRST_OUT =
       Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final Pattern VIEW = Pattern.compile(".*\\$\\w*(SubList|KeySet|Values|EntrySet)");
-  private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
+
+  /** A run's thread inherits the slot of its testkit, and so sees each later transaction's. */
+  private static final ThreadLocal<Slot> SLOT = new InheritableThreadLocal<>();
+
+  /** Holds the rollback of one testkit's running transaction. */
+  static final class Slot {
+    private Rollback current;
+  }
 
   /** Two or three are enough, unless some container cannot be put back as it was. */
   private static final int MAX_PASSES = 4;
 
+  private final Slot slot;
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Entity> entities = new ArrayList<>();
   private final Deque<Object> toSave = new ArrayDeque<>();
@@ -63,20 +74,34 @@ public final class Rollback implements AutoCloseable {
   private boolean isRestoring;
   private boolean hasRefilled;
 
-  private Rollback() {}
+  private Rollback(Slot slot) {
+    this.slot = slot;
+  }
 
-  static Rollback begin() {
-    Rollback rollback = new Rollback();
-    CURRENT.set(rollback);
+  static Rollback begin(Slot slot) {
+    Rollback rollback = new Rollback(slot);
+    rollback.open();
     return rollback;
+  }
+
+  private void open() {
+    SLOT.set(slot);
+    slot.current = this;
+  }
+
+  private static Rollback current() {
+    return SLOT.get() instanceof Slot slot ? slot.current : null;
   }
 
   /** Called by the application's classes, before each use of a field of that entity. */
   public static void using(Entity entity) {
-    Rollback current = CURRENT.get();
+    Rollback current = current();
     if (current != null && entity != null && current.saved.add(entity)) {
       current.entities.add(entity);
       current.saveFields(entity);
+      if (entity instanceof Run<?> run) {
+        current.reach(World.statusOf(run).result());
+      }
       while (!current.toSave.isEmpty()) {
         current.save(current.toSave.pop());
       }
@@ -85,7 +110,7 @@ public final class Rollback implements AutoCloseable {
 
   /** Undoes the running transaction, and returns whether that made any difference to an entity. */
   static boolean restoreAndCompare() {
-    Rollback current = CURRENT.get();
+    Rollback current = current();
     current.close();
     current.lazyFieldRestorers.forEach(Runnable::run);
     List<Entity> used = List.copyOf(current.entities);
@@ -99,7 +124,7 @@ public final class Rollback implements AutoCloseable {
    * runs the application's code, whose own changes are then undone in a further pass.
    */
   void restore() {
-    CURRENT.set(this);
+    open();
     isRestoring = true;
     try {
       hasRefilled = true;
@@ -131,12 +156,13 @@ public final class Rollback implements AutoCloseable {
 
   /** Called with each answer of {@code removeEldestEntry}, so that a refilled map drops nothing. */
   public static boolean evicts(boolean wanted) {
-    return wanted && !(CURRENT.get() instanceof Rollback current && current.isRestoring);
+    return wanted && !(current() instanceof Rollback current && current.isRestoring);
   }
 
   @Override
   public void close() {
-    CURRENT.remove();
+    slot.current = null;
+    SLOT.remove();
   }
 
   private void reach(Object value) {
@@ -163,6 +189,7 @@ public final class Rollback implements AutoCloseable {
           saveCollection(collection);
       case Map<?, ?> map when Fields.keepsElementsInTheJdk(value) -> saveMap(map);
       case Optional<?> optional -> reach(optional.orElse(null));
+      case Answer<?> answer when answer.isReady() -> reach(answer.get());
       case Map.Entry<?, ?> entry -> saveEntry(entry);
       case BitSet bits -> saveBits(bits, (BitSet) bits.clone());
       case StringBuilder text -> saveText(text, text.toString());

@@ -73,13 +73,39 @@ public abstract class Testkit {
    */
   public abstract Reply run(String requestId, Facts facts, InternalCall call);
 
+  /**
+   * Cancels a run, such as {@code Reservation/r1}, as {@code baton cancel} does. The result is
+   * whether that did anything.
+   */
+  public abstract Reply cancel(String run, boolean force, Facts facts);
+
+  /** Cancels a run at the next position, and the same time as the last. */
+  public final Reply cancel(String run, boolean force) {
+    return cancel(run, force, nextFacts(time));
+  }
+
+  /** Reads a run's state, and its wait or its result, in the form that its route gives. */
+  public abstract Reply status(String run, Facts facts);
+
+  /** Reads a run at the next position, and the same time as the last. */
+  public final Reply status(String run) {
+    return status(run, nextFacts(time));
+  }
+
   /** The effects that an entity, such as {@code Reservation/r1}, is waiting for, oldest first. */
   public abstract List<PendingEffect> pendingEffects(String entity);
 
-  /** When an entity's timer is due, unless it has none or does not exist. */
+  /**
+   * When an entity's timer is due, unless it has none or does not exist. A run is due by the time
+   * that its wait is over. Once compiled, it is also due after a change that has not ended its
+   * wait.
+   */
   public abstract Optional<Instant> dueTime(String entity);
 
-  /** Wakes an entity if its timer is due, and otherwise gives {@link Reply#GAP}. */
+  /**
+   * Wakes an entity if its timer is due, or a run if its wait is over, and otherwise gives {@link
+   * Reply#GAP}.
+   */
   public final Reply wake(String entity, Facts facts) {
     String[] name = entity.split("/", 2);
     return run(
@@ -111,8 +137,8 @@ public abstract class Testkit {
   }
 
   /**
-   * Every entity's fields, timer and effects as text, by its name. Equal states give equal text,
-   * compiled or not.
+   * Every entity's fields, timer, wait and effects as text, by its name. Equal states give equal
+   * text, compiled or not.
    */
   public abstract SortedMap<String, String> state();
 

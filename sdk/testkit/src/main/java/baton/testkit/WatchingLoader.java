@@ -1,6 +1,7 @@
 package baton.testkit;
 
 import baton.Entity;
+import baton.Run;
 import baton.abi.jar.ResourceLoader;
 import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
@@ -24,6 +25,8 @@ import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Loads an application with a call to {@link Rollback#using} before each use of an entity's field.
+ * It leaves out monitors. A request is alone, but a run has a thread of its own, which would block
+ * on one that its caller holds, or hold one while it waits.
  */
 final class WatchingLoader extends ResourceLoader {
   private final Map<String, byte[]> classFiles;
@@ -114,7 +117,12 @@ final class WatchingLoader extends ResourceLoader {
                   String signature,
                   String[] exceptions) {
                 MethodVisitor next =
-                    super.visitMethod(access, name, descriptor, signature, exceptions);
+                    super.visitMethod(
+                        access & ~Opcodes.ACC_SYNCHRONIZED,
+                        name,
+                        descriptor,
+                        signature,
+                        exceptions);
                 if ((name + descriptor).equals("removeEldestEntry(Ljava/util/Map$Entry;)Z")) {
                   next = new EvictionGuard(next);
                 }
@@ -165,6 +173,7 @@ final class WatchingLoader extends ResourceLoader {
     byte[] classFile = classFiles.get(internalName);
     return classFile == null
         ? internalName.equals(Type.getInternalName(Entity.class))
+            || internalName.equals(Type.getInternalName(Run.class))
         : isEntity(new ClassReader(classFile).getSuperName());
   }
 
@@ -192,6 +201,20 @@ final class WatchingLoader extends ResourceLoader {
     Watcher(MethodVisitor next, String constructedClass) {
       super(Opcodes.ASM9, next);
       this.unborn = constructedClass;
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      if (opcode == Opcodes.MONITORENTER) {
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC,
+            "java/util/Objects",
+            "requireNonNull",
+            "(Ljava/lang/Object;)Ljava/lang/Object;",
+            false);
+      }
+      boolean isMonitor = opcode == Opcodes.MONITORENTER || opcode == Opcodes.MONITOREXIT;
+      super.visitInsn(isMonitor ? Opcodes.POP : opcode);
     }
 
     @Override

@@ -47,6 +47,7 @@ import baton.compiler.lower.LowerFieldAccess;
 import baton.compiler.lower.LowerLambdas;
 import baton.compiler.meter.DepthMeter;
 import baton.compiler.meter.Meters;
+import baton.compiler.runs.NoteChanges;
 import baton.compiler.split.SplitMethod;
 import baton.compiler.split.SplitProgram;
 import baton.compiler.split.Splitter;
@@ -254,6 +255,7 @@ public final class Compiler {
     InheritOldNames.run(application);
     LowerFieldAccess.run(application);
     DeclareInherited.run(application);
+    NoteChanges.run(application);
   }
 
   private SplitProgram split() {

@@ -10,6 +10,7 @@ import baton.conformance.differ.ComparisonReport;
 import baton.conformance.differ.DifferCampaign;
 import baton.conformance.differ.LimitCoverage;
 import baton.conformance.random.RandomPrograms;
+import baton.conformance.random.RunPrograms;
 import baton.conformance.random.SharingPrograms;
 import baton.testkit.Call;
 import java.io.IOException;
@@ -83,6 +84,9 @@ final class DifferCommand implements Callable<Integer> {
               + " it does, so a request may abort as unsupported.")
   private boolean sharing;
 
+  @Option(names = "--runs", description = "Makes the random programs' entities runs, which wait.")
+  private boolean runs;
+
   @Option(names = "--seed", description = "The seed of the first program. The others follow on.")
   private long seed = 1;
 
@@ -138,6 +142,9 @@ final class DifferCommand implements Callable<Integer> {
   }
 
   private List<CorpusApplication> generate(long firstSeed, int count) {
+    if (runs) {
+      return RunPrograms.generate(firstSeed, count);
+    }
     return sharing
         ? SharingPrograms.generate(firstSeed, count)
         : RandomPrograms.generate(firstSeed, count);

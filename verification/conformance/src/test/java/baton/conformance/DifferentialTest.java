@@ -8,6 +8,7 @@ import baton.conformance.differ.ComparisonReport;
 import baton.conformance.differ.DifferCampaign;
 import baton.conformance.differ.LimitCoverage;
 import baton.conformance.random.RandomPrograms;
+import baton.conformance.random.RunPrograms;
 import baton.conformance.random.SharingPrograms;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,11 @@ class DifferentialTest {
   @TestFactory
   Stream<DynamicTest> sharingNeverGivesAnotherAnswer() {
     return compare(SharingPrograms.generate(1, 20));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> randomRunsWaitAsUncompiled() {
+    return compare(RunPrograms.generate(1, 8));
   }
 
   private static Stream<DynamicTest> compare(List<CorpusApplication> applications) {

@@ -61,6 +61,7 @@ public final class Journal implements Undo {
   private final BitSet invisible = new BitSet();
 
   private boolean isFillingCache;
+  private boolean recordsEveryAssignment;
   private int size;
   private int epochStart;
   private long clearCount;
@@ -84,7 +85,22 @@ public final class Journal implements Undo {
     epoch += EPOCH_STEP;
     epochStart = size;
     isFillingCache = false;
+    recordsEveryAssignment = false;
     arrays.beginEpoch();
+  }
+
+  /**
+   * For the rest of this epoch, assigning a reference makes an entry even if it is the old one.
+   * Whether two equal strings are one object depends on placement, so only then may an entry decide
+   * an outcome.
+   */
+  public void recordEveryAssignment() {
+    recordsEveryAssignment = true;
+  }
+
+  /** Whether replacing one reference by the other needs an entry. */
+  public boolean isChange(Object old, Object next) {
+    return old != next || recordsEveryAssignment;
   }
 
   /** The mark for an object that is made now. */

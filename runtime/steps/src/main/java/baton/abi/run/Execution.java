@@ -40,6 +40,7 @@ public final class Execution extends Context {
   final TransactionHeader transaction = new TransactionHeader();
   final UnverifiedArguments unverified = new UnverifiedArguments();
   final ReadOnlyGuard readOnly = new ReadOnlyGuard(this);
+  final Conditions conditions = new Conditions(this);
 
   /** The cell of the entity whose code is running. Null for a static workflow or after a hop. */
   Cell cell;
@@ -108,6 +109,7 @@ public final class Execution extends Context {
     values.beginVisit(facts);
     traversals.beginVisit(host.maxWalkedBytes(facts));
     readOnly.beginVisit();
+    conditions.beginVisit();
     localInputs = 0;
     depth = 0;
     suspended = false;
@@ -249,6 +251,7 @@ public final class Execution extends Context {
 
   /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
   boolean moveTo(EntityType type, String key, boolean creates) {
+    conditions.refuseIfTesting();
     checkOnLeaving();
     try {
       if (arriveAt(creates ? host.enterToCreate(type, key) : host.enter(type, key))) {

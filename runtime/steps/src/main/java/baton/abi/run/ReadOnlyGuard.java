@@ -31,6 +31,10 @@ final class ReadOnlyGuard {
     isOn = endpoint.isReadOnly() || "".equals(execution.transaction.requestId);
   }
 
+  boolean isOn() {
+    return isOn;
+  }
+
   void refuseIfReading() {
     if (isOn) {
       throw execution.meter.unsupported(World.PROBLEM_WITH_READ);

@@ -25,7 +25,7 @@ public final class Requests {
     refuseInARead();
     TransactionHeader transaction = transaction();
     String id = Objects.requireNonNull(transaction.requestId, "no request runs");
-    return Execution.current().program.endpoint(transaction.endpoint).isInternal()
+    return Execution.current().program.endpoint(transaction.endpoint).isHidden()
         ? World.internalRequestId(TimersAndEffects.position())
         : id;
   }
@@ -43,12 +43,14 @@ public final class Requests {
 
   private static TransactionHeader transaction() {
     Execution execution = Execution.current();
+    execution.conditions.refuseIfTesting();
     execution.localInputs++;
     return execution.transaction;
   }
 
   private static void refuseInARead() {
     if (Context.current() instanceof Execution execution) {
+      execution.conditions.refuseIfTesting();
       execution.readOnly.refuseIfReading();
     }
   }

@@ -104,7 +104,7 @@ public class Sequence<E> extends TrackedList<E> {
   void put(int index, E element) {
     requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
-    if (needsEntry(journal, 1) && at(index) != element) {
+    if (needsEntry(journal, 1) && journal.isChange(at(index), element)) {
       record(journal, PUT, index, at(index));
     }
     removing(journal, index, index + 1);

@@ -138,7 +138,7 @@ public final class Barriers {
     if (MarkWord.isFrozen(mark)) {
       throw journal.frozen(object);
     }
-    if (old != next && (mark & ~MarkWord.FLAGS) != journal.epoch()) {
+    if (journal.isChange(old, next) && (mark & ~MarkWord.FLAGS) != journal.epoch()) {
       journal.recordField(object, mark, slot, 0, old);
     }
     if (MarkWord.isInState(mark)) {
@@ -158,7 +158,9 @@ public final class Barriers {
   public static void store(Object[] array, int index, Object value) {
     Object old = array[index];
     Journal journal = journal();
-    journal.arrays().beforeElement(array, array.length, index, old != value, 0, old);
+    journal
+        .arrays()
+        .beforeElement(array, array.length, index, journal.isChange(old, value), 0, old);
     array[index] = value;
     journal.removals().add(old);
     journal.additions().addUncertain(value);

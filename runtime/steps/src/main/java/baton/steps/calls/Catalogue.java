@@ -109,7 +109,7 @@ public final class Catalogue {
       byFirstByte[first] = Arrays.copyOf(byFirstByte[first], byFirstByte[first].length + 1);
       byFirstByte[first][byFirstByte[first].length - 1] = endpoint;
       Name name = new Name(owner.getSimpleName(), method.getName(), endpoint.isStatic());
-      if (endpoint.isInternal()) {
+      if (endpoint.isHidden()) {
         internal.put(name, endpoint);
       } else {
         byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(endpoint);
@@ -119,7 +119,7 @@ public final class Catalogue {
 
   /** Those that clients may call. */
   public List<Endpoint> workflows() {
-    return workflows.stream().filter(endpoint -> !endpoint.isInternal()).toList();
+    return workflows.stream().filter(endpoint -> !endpoint.isHidden()).toList();
   }
 
   /** The workflows and the targets of wakes and answers, each at the index of its number. */
@@ -160,6 +160,35 @@ public final class Catalogue {
     }
     var _ = translate(answer);
     return answer;
+  }
+
+  public boolean isRun(String typeName) {
+    return internal.containsKey(new Name(typeName, HiddenMembers.RUN_STATUS, false));
+  }
+
+  /**
+   * The read that gives a run's state, and its wait or its result.
+   *
+   * @throws BadCall if there is no such class of runs
+   */
+  public byte[] encodeRunStatus(String typeName, String key) {
+    return encodeOfRun(typeName, key, HiddenMembers.RUN_STATUS, "[]");
+  }
+
+  /**
+   * @throws BadCall if there is no such class of runs
+   */
+  public byte[] encodeRunCancel(String typeName, String key, boolean force) {
+    return encodeOfRun(typeName, key, HiddenMembers.RUN_CANCEL, "[" + force + "]");
+  }
+
+  private byte[] encodeOfRun(String typeName, String key, String method, String arguments) {
+    if (!isRun(typeName)) {
+      throw BadCall.unknown("there is no class of runs " + BadCall.quote(typeName));
+    }
+    byte[] json = arguments.getBytes(StandardCharsets.US_ASCII);
+    return encode(
+        List.of(internal.get(new Name(typeName, method, false))), key, json, 0, json.length);
   }
 
   private Endpoint endpointOf(InternalCall call) {

@@ -85,6 +85,11 @@ public final class Endpoint {
     return isInternal;
   }
 
+  /** Whether the compiler added it, so that no client can name it. */
+  public boolean isHidden() {
+    return isInternal || HiddenMembers.isRunRoute(method.getName());
+  }
+
   /** See {@link CallBytes#nameOfRead(byte[])}. */
   public String nameOfRead() {
     return nameOfRead;

@@ -2,7 +2,9 @@ package baton.steps.calls;
 
 import java.lang.reflect.Method;
 
-/** The names of what the compiler adds to entities that are {@code Timed} or {@code Sender}s. */
+/**
+ * The names of what the compiler adds to entities that are {@code Timed}, {@code Sender}s or runs.
+ */
 public final class HiddenMembers {
   /** A long: one more than the due time in milliseconds, so that zero means no timer. */
   public static final String TIMER = "$timer";
@@ -22,6 +24,17 @@ public final class HiddenMembers {
   /** A workflow of every entity class, which the runtime carries out by itself. */
   public static final String REWRITE = "$rewrite";
 
+  /** Begins the name of each field that {@link HiddenRun} reads. */
+  public static final String RUN_FIELD_PREFIX = "$run";
+
+  /** A read-only workflow of every run, which gives its state, and its wait or its result. */
+  public static final String RUN_STATUS = "$status";
+
+  /**
+   * A workflow of every run, which takes whether to use force, and returns whether it cancelled.
+   */
+  public static final String RUN_CANCEL = "$cancel";
+
   /** Gives {@link #REWRITE} a method to be described by. */
   private interface Rewritable {
     @SuppressWarnings("unused")
@@ -35,7 +48,7 @@ public final class HiddenMembers {
   }
 
   public static boolean isField(String name) {
-    return name.equals(TIMER) || name.equals(OUTBOX);
+    return name.equals(TIMER) || name.equals(OUTBOX) || name.startsWith(RUN_FIELD_PREFIX);
   }
 
   /** Whether it is the field by which Baton tells one lock from another. */
@@ -46,6 +59,11 @@ public final class HiddenMembers {
   /** Whether it is the class that holds the pending effects. */
   public static boolean isOutbox(Class<?> type) {
     return type.getName().equals("baton.compiler.library.Outbox");
+  }
+
+  /** Whether it serves a route of runs. It is called like any workflow, but never by its name. */
+  public static boolean isRunRoute(String name) {
+    return name.equals(RUN_STATUS) || name.equals(RUN_CANCEL);
   }
 
   public static boolean isWorkflow(String name) {

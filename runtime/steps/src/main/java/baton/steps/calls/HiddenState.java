@@ -114,7 +114,7 @@ public final class HiddenState {
   }
 
   /** Null if its class has no such field. */
-  private static Object read(Object owner, String name) {
+  static Object read(Object owner, String name) {
     return BY_CLASS.get(owner.getClass()).fields.get(name) instanceof Field field
         ? StoredClasses.read(field, owner)
         : null;

@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.RunStatus;
 import baton.abi.OwnSerialForm;
 import baton.abi.codec.EncodableThrowable;
 import baton.abi.codec.StoredClasses;
@@ -234,6 +235,9 @@ public final class StateJson {
     }
     if (owner instanceof Entity entity) {
       writePending(entity);
+      if (HiddenRun.of(entity).orElse(null) instanceof HiddenRun run) {
+        writeRun(run);
+      }
     }
     json.writeEndObject();
   }
@@ -307,6 +311,29 @@ public final class StateJson {
 
   private static String nameOf(Class<?> type) {
     return type.getSimpleName().isEmpty() ? type.getName() : type.getSimpleName();
+  }
+
+  private void writeRun(HiddenRun run) throws IOException {
+    RunStatus status = run.status();
+    json.writeObjectFieldStart("$run");
+    json.writeStringField("state", status.state().label());
+    if (status.at() != null) {
+      json.writeStringField("at", status.at());
+      if (status.deadline() != null) {
+        json.writeStringField("deadline", status.deadline().toString());
+      }
+      json.writeObjectFieldStart("variables");
+      for (Map.Entry<String, Field> variable : run.variables().entrySet()) {
+        Field field = variable.getValue();
+        json.writeFieldName(variable.getKey());
+        write(StoredClasses.read(field, run.variableHolder()), field.getGenericType());
+      }
+      json.writeEndObject();
+    } else if (status.state() == RunStatus.State.DONE) {
+      json.writeFieldName("result");
+      write(status.result(), UNKNOWN);
+    }
+    json.writeEndObject();
   }
 
   private void writePending(Entity entity) throws IOException {

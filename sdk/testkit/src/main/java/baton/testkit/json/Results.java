@@ -2,7 +2,11 @@ package baton.testkit.json;
 
 import static baton.testkit.json.Json.NODES;
 
+import baton.Answer;
 import baton.Entity;
+import baton.Run;
+import baton.RunStatus;
+import baton.World;
 import baton.steps.calls.KeyOrders;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
@@ -60,6 +64,19 @@ public final class Results {
     return new WrittenValue(once.node(value, types.of(declared)), once.specified, once.details);
   }
 
+  /** A run's state, and its wait or its result. */
+  public String writeStatus(Run<?> run) {
+    RunStatus status = World.statusOf(run);
+    ObjectNode object = NODES.objectNode().put("state", status.state().label());
+    if (status.at() != null) {
+      object.put("at", status.at());
+    } else if (status.state() == RunStatus.State.DONE) {
+      JavaType declared = types.argument(types.of(run.getClass()), Run.class, 0);
+      object.set("result", new Results(types).node(status.result(), declared));
+    }
+    return object.toString();
+  }
+
   private JsonNode specified(JsonNode node) {
     specified.add(node);
     return node;
@@ -89,6 +106,7 @@ public final class Results {
     }
     return switch (value) {
       case null -> NODES.nullNode();
+      case Answer<?> _ -> NODES.nullNode();
       case Boolean flag -> NODES.booleanNode(flag);
       case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
       case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());

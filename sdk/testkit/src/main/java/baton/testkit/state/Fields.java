@@ -1,6 +1,8 @@
 package baton.testkit.state;
 
+import baton.Answer;
 import baton.Entity;
+import baton.Run;
 import baton.steps.calls.HiddenMembers;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -43,6 +45,7 @@ public final class Fields {
 
   public static boolean isJdk(Object value) {
     return value.getClass().getModule().isNamed()
+        || value instanceof Answer
         || value.getClass().getName().startsWith("baton.library.");
   }
 
@@ -50,6 +53,8 @@ public final class Fields {
   static boolean isApplication(Class<?> type) {
     return !type.getModule().isNamed()
         && type != Entity.class
+        && type != Run.class
+        && type != Answer.class
         && !type.getName().startsWith("baton.abi.")
         && !type.getName().startsWith("baton.steps.")
         && !type.getName().startsWith("baton.library.");

@@ -1,13 +1,19 @@
 package baton.testkit.state;
 
+import baton.Answer;
 import baton.Entity;
+import baton.Run;
+import baton.RunStatus;
+import baton.World;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -49,11 +55,16 @@ public final class StateText {
   /** The due time is {@link PendingSummary#NONE} for an entity with no timer. */
   public static String of(Entity entity, long dueMillis, List<String> effectIds) {
     StateText state = new StateText();
+    Optional<RunStatus> status =
+        entity instanceof Run<?> run
+            ? Optional.of(World.statusOf(run))
+            : HiddenRun.of(entity).map(HiddenRun::status);
+    status.ifPresent(known -> state.pending.push(() -> state.run(known)));
     state.fields(entity);
     while (!state.pending.isEmpty()) {
       state.pending.pop().run();
     }
-    if (dueMillis != PendingSummary.NONE) {
+    if (dueMillis != PendingSummary.NONE && status.isEmpty()) {
       state.text.append(" wakes at ").append(dueMillis);
     }
     if (!effectIds.isEmpty()) {
@@ -77,6 +88,22 @@ public final class StateText {
             name ->
                 "%s\n  expected %.2000s\n  but was  %.2000s"
                     .formatted(name, expected.get(name), actual.get(name)));
+  }
+
+  /** It leaves out the variables, which a thread does not show. */
+  private void run(RunStatus status) {
+    text.append(" is ").append(status.state().label());
+    if (status.at() != null) {
+      text.append(" at ").append(status.at());
+      text.append(status.deadline() == null ? "" : " until " + status.deadline());
+    } else if (status.result() != null) {
+      text.append(" with ");
+      value(status.result());
+    }
+  }
+
+  private void answer(List<?> valueIfReady) {
+    listed("Answer", valueIfReady, true, this::value);
   }
 
   private void value(Object value) {
@@ -133,6 +160,13 @@ public final class StateText {
     switch (value) {
       case Object compiled when Fields.tableOfConcurrent(compiled) instanceof Object table ->
           library(table);
+      case Answer<?> answer ->
+          answer(answer.isReady() ? Collections.singletonList(answer.get()) : List.of());
+      case Object compiled when HiddenRun.isAnswer(compiled) ->
+          answer(
+              HiddenRun.isReady(compiled)
+                  ? Collections.singletonList(HiddenRun.valueOf(compiled))
+                  : List.of());
       case Optional<?> optional ->
           listed("Optional", optional.stream().toList(), true, this::value);
       case Set<?> set ->

@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
 import static org.objectweb.asm.Opcodes.H_INVOKEVIRTUAL;
 
 import baton.Entity;
+import baton.Run;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -74,9 +75,9 @@ record EntityUses(List<ClassNode> lineage, Function<String, ClassNode> classes) 
   }
 
   private boolean isEntity(String name) {
-    String entity = Type.getInternalName(Entity.class);
-    return name.equals(entity)
-        || lineageOf(name, classes).stream().anyMatch(each -> entity.equals(each.superName));
+    Set<String> roots = Set.of(Type.getInternalName(Entity.class), Type.getInternalName(Run.class));
+    return roots.contains(name)
+        || lineageOf(name, classes).stream().anyMatch(each -> roots.contains(each.superName));
   }
 
   static List<ClassNode> lineageOf(String className, Function<String, ClassNode> classes) {

@@ -140,6 +140,8 @@ public final class JsonMembers {
   /** Whether a client's JSON may arrive at it, as an argument or as an effect's answer. */
   public static boolean takesArguments(ClassNode type) {
     return type.interfaces.contains(OptIns.SENDER)
+        || OptIns.RUN.equals(type.superName)
+        || "baton/Run".equals(type.superName)
         || type.methods.stream()
             .anyMatch(each -> new Method(type, each).isWorkflow() && !each.name.startsWith("$"));
   }

@@ -1,5 +1,6 @@
 package baton.compiler.application;
 
+import baton.steps.calls.HiddenRun;
 import java.lang.classfile.ClassSignature;
 import java.lang.classfile.Signature;
 import java.util.ArrayList;
@@ -7,16 +8,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
-/** Which of an application's classes have timers, send effects, are effects or can be deleted. */
+/**
+ * Which of an application's classes have timers, send effects, are effects or runs, or can be
+ * deleted.
+ */
 public final class OptIns {
   public static final String TIMED = "baton/Timed";
   public static final String SENDER = "baton/Sender";
   public static final String DELETABLE = "baton/Deletable";
   public static final String EFFECT = "baton/Effect";
   public static final Set<String> INTERFACES = Set.of(TIMED, SENDER, DELETABLE, EFFECT);
+
+  /** The substitutes for {@code Run} and {@code Answer}, and the class of what a wait stores. */
+  public static final String RUN = HiddenRun.RUN_CLASS.replace('.', '/');
+
+  public static final String ANSWER = HiddenRun.ANSWER_CLASS.replace('.', '/');
+  public static final String WAIT = HiddenRun.WAIT_CLASS.replace('.', '/');
 
   private static final String OBJECT = "Ljava/lang/Object;";
 
@@ -52,16 +63,22 @@ public final class OptIns {
    * The generic signature of what an effect is answered with. It is Object's if that is unknown.
    */
   public String answerSignature(ClassNode effect) {
-    return answerSignature(effect, List.of());
+    return argumentOf(EFFECT, effect, List.of());
   }
 
-  private String answerSignature(ClassNode type, List<String> arguments) {
-    if (type.name.equals(EFFECT)) {
+  /** The generic signature of a run's result. It is Object's if that is unknown. */
+  public String resultSignature(ClassNode run) {
+    return argumentOf(RUN, run, List.of());
+  }
+
+  /** What the type, with those arguments of its own, gives to a supertype that takes one. */
+  private String argumentOf(String supertype, ClassNode type, List<String> arguments) {
+    if (type.name.equals(supertype)) {
       return arguments.isEmpty() ? OBJECT : arguments.getFirst();
     }
     String parent =
-        type.interfaces.stream()
-            .filter(name -> hierarchy.isSubtype(name, EFFECT))
+        Stream.concat(Stream.of(type.superName), type.interfaces.stream())
+            .filter(name -> hierarchy.isSubtype(name, supertype))
             .findFirst()
             .orElseThrow();
     List<String> handedOn = new ArrayList<>();
@@ -69,7 +86,9 @@ public final class OptIns {
       ClassSignature signature = ClassSignature.parseFrom(type.signature);
       List<String> variables =
           signature.typeParameters().stream().map(Signature.TypeParam::identifier).toList();
-      for (Signature.ClassTypeSig implemented : signature.superinterfaceSignatures()) {
+      List<Signature.ClassTypeSig> parents = new ArrayList<>(signature.superinterfaceSignatures());
+      parents.add(signature.superclassSignature());
+      for (Signature.ClassTypeSig implemented : parents) {
         if (implemented.classDesc().descriptorString().equals("L" + parent + ";")) {
           implemented
               .typeArgs()
@@ -77,7 +96,7 @@ public final class OptIns {
         }
       }
     }
-    return answerSignature(hierarchy.find(parent), handedOn);
+    return argumentOf(supertype, hierarchy.find(parent), handedOn);
   }
 
   private static String substitute(

@@ -35,7 +35,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 /**
  * Rewrites each class as it is read, to remove what exists only for threads. A request runs alone,
  * so locks are erased. Atomics, concurrent maps and loggers become the plain classes of {@code
- * baton.compiler.library}, which are then compiled and stored like any dependency's.
+ * baton.compiler.library}, which are then compiled and stored like any dependency's. So does a run,
+ * which keeps its place on a thread only while it is uncompiled.
  */
 public final class Substitutes {
   /** The package that those classes have in an application. Stored state names it. */
@@ -73,6 +74,9 @@ public final class Substitutes {
 
     @Override
     public String map(String name) {
+      if (name.equals("baton/Run") || name.equals("baton/Answer")) {
+        return name.equals("baton/Run") ? OptIns.RUN : OptIns.ANSWER;
+      }
       boolean isReplaced =
           name.startsWith(SOURCE_PACKAGE)
               || (name.startsWith("java/util/") && REPLACED.matcher(name).matches())

@@ -3,6 +3,7 @@ package baton.compiler.check;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.ICONST_1;
@@ -18,11 +19,17 @@ import static org.objectweb.asm.Opcodes.RETURN;
 import baton.Workflow;
 import baton.abi.run.TimersAndEffects;
 import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
 import baton.compiler.application.OptIns;
 import baton.compiler.application.Substitutes;
 import baton.compiler.code.Code;
 import baton.compiler.code.Types;
+import baton.compiler.runs.RunCalls;
 import baton.steps.calls.HiddenMembers;
+import java.lang.classfile.ClassSignature;
+import java.lang.classfile.Signature;
+import java.util.List;
+import java.util.Objects;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -31,9 +38,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Gives each entity class that is {@code Timed}, a {@code Sender} or {@code Deletable} the fields
- * and methods for it, as plain code. It comes before the other checks and all later stages, so
- * these are checked, and get gates, write barriers and codecs, as if the user had written them.
+ * Gives each entity class that is {@code Timed}, a {@code Sender}, {@code Deletable} or a run the
+ * fields and methods for it, as plain code. It comes before the other checks and all later stages,
+ * so these are checked, and get gates, write barriers and codecs, as if the user had written them.
  * Other classes are left alone.
  */
 final class AddHiddenMembers {
@@ -45,27 +52,66 @@ final class AddHiddenMembers {
   private static final int STACK_AND_LOCALS = 6;
 
   private final ClassNode entity;
+  private final boolean isRun;
+  private final RunCalls runCalls;
 
-  private AddHiddenMembers(ClassNode entity) {
+  private AddHiddenMembers(ClassNode entity, Hierarchy hierarchy) {
     this.entity = entity;
+    isRun = hierarchy.isSubtype(entity.name, OptIns.RUN);
+    runCalls = new RunCalls(hierarchy);
   }
 
   static void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
     OptIns optIns = new OptIns(application);
     optIns
         .firstEntitiesImplementing(OptIns.TIMED)
-        .forEach(type -> new AddHiddenMembers(type).addTimer());
+        .forEach(type -> new AddHiddenMembers(type, hierarchy).addTimer());
     optIns
         .firstEntitiesImplementing(OptIns.DELETABLE)
-        .forEach(type -> new AddHiddenMembers(type).addDelete());
+        .forEach(type -> new AddHiddenMembers(type, hierarchy).addDelete());
     for (ClassNode sender : optIns.firstEntitiesImplementing(OptIns.SENDER)) {
-      AddHiddenMembers members = new AddHiddenMembers(sender);
+      AddHiddenMembers members = new AddHiddenMembers(sender, hierarchy);
       members.addOutbox();
       for (ClassNode effect : optIns.implementing(OptIns.EFFECT)) {
         members.addAnswer(effect, optIns.answerSignature(effect));
       }
     }
-    application.hierarchy().forgetAnswers();
+    optIns
+        .firstEntitiesImplementing(OptIns.RUN)
+        .forEach(type -> new AddHiddenMembers(type, hierarchy).addRunMembers());
+    hierarchy.forgetAnswers();
+  }
+
+  private void addRunMembers() {
+    defineWorkflow(
+        runCalls.add(new Code().self(), "batonWake").op(IRETURN), HiddenMembers.WAKE, "()Z");
+
+    Code cancel = runCalls.add(new Code().self().load(Type.BOOLEAN_TYPE, 1), "batonCancel");
+    defineWorkflow(cancel.op(IRETURN), HiddenMembers.RUN_CANCEL, "(Z)Z").visitParameter("force", 0);
+
+    // The result gets its JSON form from the map's type of values, which a string ignores.
+    Code read = runCalls.add(new Code().self(), "batonStatus").op(ARETURN);
+    MethodNode status = define(read, HiddenMembers.RUN_STATUS, "()Ljava/util/Map;");
+    status.signature = "()Ljava/util/Map<Ljava/lang/String;" + ownResultSignature() + ">;";
+    status.visitAnnotation(Type.getDescriptor(Workflow.class), true).visit("readOnly", true);
+
+    Code lastId =
+        outbox(new Code().self(), GETFIELD).add(callOfOutbox("lastId", Code.STRING, OUTBOX));
+    define(lastId.op(ARETURN), "batonLastEffectId", "()Ljava/lang/String;");
+    Code hasEffects = outbox(new Code().self(), GETFIELD).call(Objects.class, "nonNull");
+    define(hasEffects.op(IRETURN), "batonHasEffects", "()Z");
+  }
+
+  /** It may be a type variable of the class, which a subclass fills in. */
+  private String ownResultSignature() {
+    return entity.signature != null
+            && entity.superName.equals(OptIns.RUN)
+            && ClassSignature.parseFrom(entity.signature).superclassSignature().typeArgs()
+                instanceof List<Signature.TypeArg> arguments
+            && !arguments.isEmpty()
+        ? ((Signature.TypeArg.Bounded) arguments.getFirst()).boundType().signatureString()
+        : Code.OBJECT.getDescriptor();
   }
 
   private void addTimer() {
@@ -83,7 +129,8 @@ final class AddHiddenMembers {
   }
 
   private void addDelete() {
-    define(new Code().call(TimersAndEffects.class, "delete").op(RETURN), "delete", "()V");
+    Code code = isRun ? runCalls.add(new Code().self(), "batonRequireEnded") : new Code();
+    define(code.call(TimersAndEffects.class, "delete").op(RETURN), "delete", "()V");
   }
 
   private void addOutbox() {
@@ -108,8 +155,11 @@ final class AddHiddenMembers {
     code.add(callOfOutbox("take", Code.OBJECT, OUTBOX, Code.STRING)).store(Code.OBJECT, 3);
     code.load(Code.OBJECT, 3).jump(IFNONNULL, isPending).op(ICONST_0, IRETURN).add(isPending);
     outbox(code.self().self(), GETFIELD).add(callOfOutbox("unlessEmpty", OUTBOX, OUTBOX));
-    outbox(code, PUTFIELD).load(Code.OBJECT, 3).cast(Types.of(effect));
-    (isVoid ? code.op(ACONST_NULL) : code.load(Code.OBJECT, 2))
+    outbox(code, PUTFIELD);
+    if (isRun) {
+      runCalls.add(pushAnswer(code.self().load(Code.STRING, 1), isVoid), "batonAnswered");
+    }
+    pushAnswer(code.load(Code.OBJECT, 3).cast(Types.of(effect)), isVoid)
         .invoke(INVOKEVIRTUAL, effect, "onAnswer", "(Ljava/lang/Object;)V");
 
     String signature = "(Ljava/lang/String;" + (isVoid ? "" : answerSignature) + ")Z";
@@ -124,6 +174,10 @@ final class AddHiddenMembers {
     if (!isVoid) {
       method.visitParameter("answer", 0);
     }
+  }
+
+  private static Code pushAnswer(Code code, boolean isVoid) {
+    return isVoid ? code.op(ACONST_NULL) : code.load(Code.OBJECT, 2);
   }
 
   private Code timer(Code code, int opcode) {

@@ -14,6 +14,7 @@ import baton.compiler.check.statics.Initialisers;
 import baton.compiler.check.statics.StaticsCheck;
 import baton.compiler.check.statics.UnreadStatics;
 import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.runs.LowerRuns;
 
 /** The first stage. It runs on the classes as javac wrote them. */
 public final class Checks {
@@ -28,6 +29,7 @@ public final class Checks {
 
   public static Reachability run(
       Application application, Diagnostics diagnostics, InitialiserFeedback feedback) {
+    LowerRuns.run(application, diagnostics);
     OptInCheck.run(application, diagnostics);
     RenamedCheck.run(application, diagnostics);
     if (diagnostics.errors().isEmpty()) {
@@ -46,6 +48,7 @@ public final class Checks {
     UnreadStatics.dropWrites(application);
     new WorkflowCheck(application, findings).run();
     new ReadOnlyCheck(application, findings).run();
+    new RunCheck(application, findings).run();
     new EntityCheck(application, findings).run();
     Initialisers initialisers = new Initialisers(application.hierarchy());
     InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);

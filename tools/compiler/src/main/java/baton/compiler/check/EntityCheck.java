@@ -40,6 +40,8 @@ final class EntityCheck {
   void run() {
     for (ClassNode type : hierarchy.subtypes(Hierarchy.ENTITY)) {
       checkFields(type);
+      WaitVariables.declaredBy(type, application)
+          .forEach(each -> checkType(each, TypeUse.of(each)));
       if (Application.simpleName(type).isEmpty()) {
         String what = "an anonymous class cannot be an entity, which is named by class and key";
         findings.declaration(Rule.ENTITY_KEY, findings.locations().of(type), what);
@@ -93,6 +95,9 @@ final class EntityCheck {
       if (!application.isDependency(own)) {
         checkFields(own);
       }
+    } else if (name.contains("/") && !isStorable(name) && WaitVariables.isOne(field)) {
+      String why = "a %s cannot be stored".formatted(Names.simple(name));
+      WaitVariables.refuse(field, why, Rule.ENTITY_FIELD, findings.locations(), findings::add);
     } else if (name.contains("/") && !isStorable(name)) {
       findings.declaration(
           Rule.ENTITY_FIELD,

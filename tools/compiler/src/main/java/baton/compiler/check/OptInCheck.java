@@ -8,6 +8,7 @@ import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Names;
+import baton.compiler.diagnostics.Diagnostic;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -54,6 +56,7 @@ final class OptInCheck {
     OptInCheck check = new OptInCheck(application, diagnostics);
     Stream.of(OptIns.TIMED, OptIns.SENDER, OptIns.DELETABLE).forEach(check::checkEntities);
     check.checkEffects();
+    check.checkRuns();
     application.methods().forEach(check::checkCalls);
     if (!check.optIns.implementing(OptIns.DELETABLE).isEmpty()) {
       application
@@ -86,6 +89,41 @@ final class OptInCheck {
                       Rule.OPT_IN,
                       locations.of(method),
                       "%s overrides a method of %s".formatted(method, Names.simple(optIn))));
+    }
+  }
+
+  private void checkRuns() {
+    for (ClassNode run : optIns.implementing(OptIns.RUN)) {
+      if (hierarchy.isSubtype(run.name, OptIns.TIMED)) {
+        String what = Names.simple(run.name) + " is a run, whose timer is Baton's, and is Timed";
+        diagnostics.add(
+            new Diagnostic(Rule.WAIT, locations.of(run), what)
+                .withFix("Use sleep, or await with a deadline."));
+      }
+      TypeUse result = TypeUse.of(optIns.resultSignature(run));
+      checkType(
+          run,
+          result,
+          new HashSet<>(),
+          name ->
+              refuse(
+                  Rule.DELETABLE_REFERENCE,
+                  locations.of(run),
+                  "%s keeps its result, which refers to the Deletable %s"
+                      .formatted(Names.simple(run.name), name)));
+      for (Field variable : WaitVariables.declaredBy(run, application)) {
+        checkType(
+            run,
+            TypeUse.of(variable),
+            new HashSet<>(),
+            name ->
+                WaitVariables.refuse(
+                    variable,
+                    "it refers to the Deletable " + name,
+                    Rule.DELETABLE_REFERENCE,
+                    locations,
+                    diagnostics::add));
+      }
     }
   }
 
@@ -157,22 +195,31 @@ final class OptInCheck {
   private void checkFields(ClassNode entity, ClassNode holder, Set<String> seen) {
     if (seen.add(holder.name)) {
       TypeUse.instanceFields(application, holder.name)
-          .forEach(field -> checkType(entity, field, TypeUse.of(field), seen));
+          .forEach(
+              field ->
+                  checkType(
+                      entity,
+                      TypeUse.of(field),
+                      seen,
+                      name ->
+                          refuse(
+                              Rule.DELETABLE_REFERENCE,
+                              locations.of(field),
+                              "%s is part of the entity %s, and refers to the Deletable %s"
+                                  .formatted(field, Names.simple(entity.name), name))));
     }
   }
 
-  private void checkType(ClassNode entity, Field field, TypeUse type, Set<String> seen) {
+  /** {@code refusal} is given the name of each Deletable that the type itself mentions. */
+  private void checkType(
+      ClassNode entity, TypeUse type, Set<String> seen, Consumer<String> refusal) {
     String name = type.name();
     if (!name.contains("/") && !application.contains(name)) {
-      type.arguments().forEach(element -> checkType(entity, field, element, seen));
+      type.arguments().forEach(element -> checkType(entity, element, seen, refusal));
     } else if (hierarchy.isSubtype(name, OptIns.DELETABLE)) {
       // An entity may refer to itself, so a field of its own class is left to the run.
       if (!hierarchy.isSubtype(entity.name, name)) {
-        refuse(
-            Rule.DELETABLE_REFERENCE,
-            locations.of(field),
-            "%s is part of the entity %s, and refers to the Deletable %s"
-                .formatted(field, Names.simple(entity.name), Names.simple(name)));
+        refusal.accept(Names.simple(name));
       }
     } else if (application.find(name) instanceof ClassNode own) {
       if (!hierarchy.isEntity(name) && !application.isDependency(own)) {
@@ -181,7 +228,7 @@ final class OptInCheck {
     } else if (name.startsWith("java/util/")
         && !name.startsWith("java/util/function/")
         && !name.equals("java/util/Comparator")) {
-      type.arguments().forEach(element -> checkType(entity, field, element, seen));
+      type.arguments().forEach(element -> checkType(entity, element, seen, refusal));
     }
   }
 

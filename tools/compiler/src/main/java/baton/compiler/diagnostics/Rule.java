@@ -84,6 +84,10 @@ public enum Rule {
       "B021",
       "A read is not logged, so it can change nothing, and has no ID and no random numbers.",
       "Remove readOnly, or move this into another workflow."),
+  WAIT(
+      "B022",
+      "A waiting run is stored as its wait's name and its variables, and goes on in whatever code is deployed by then.",
+      "Keep only storable values across a wait, and let a condition only read the run's own fields and variables."),
   STRING_IDENTITY(
       "B023",
       "A string is copied when it is stored or sent, so nothing says if equal ones are one object.",

@@ -38,6 +38,11 @@ public final class Outbox {
     return outbox == null || outbox.bodies.remove(id) == null ? null : outbox.effects.remove(id);
   }
 
+  /** That of the effect which was sent last. */
+  public static String lastId(Outbox outbox) {
+    return ((LinkedHashMap<String, String>) outbox.bodies).lastEntry().getKey();
+  }
+
   public static Outbox unlessEmpty(Outbox outbox) {
     return outbox.effects.isEmpty() ? null : outbox;
   }

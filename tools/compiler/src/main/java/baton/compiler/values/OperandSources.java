@@ -5,13 +5,13 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import baton.compiler.application.Method;
 import baton.compiler.application.OriginInterpreter;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.LeanAnalyzer;
 import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceValue;
@@ -30,7 +30,8 @@ final class OperandSources {
     try {
       // A method that the compiler added, such as a field's accessor, has no sizes yet.
       frames =
-          new Analyzer<>(new Sources()).analyzeAndComputeMaxs(method.owner().name, method.node());
+          new LeanAnalyzer<>(new Sources())
+              .analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalStateException("the code of " + method + " is not valid", e);
     }

@@ -30,12 +30,14 @@ import java.util.stream.Collectors;
 
 /**
  * Runs one application's requests in every mode side by side. After each request, the modes must
- * have the same reply as each other, and the same reply and state as the uncompiled classes.
+ * have the same reply as each other, and the same reply and state as the uncompiled classes. So
+ * must they after each of the {@link RunEvents} that follow a request.
  */
 final class Comparison {
   private static final String LIMIT_EXCEEDED = "baton.LimitExceeded";
   private static final String UNSUPPORTED = "baton.Unsupported";
   private static final int MAX_DIFFERENCES = 20;
+  private static final int LAST_ROUNDS_OF_EVENTS = 60;
   private static final long FIRST_TIME_MILLIS = 1_800_000_000_000L;
 
   /** Rewinding repeats an endless loop many times, so it gets a shorter end. */
@@ -49,8 +51,10 @@ final class Comparison {
   private final LimitCoverage coverage;
   private final Consumer<String> progress;
   private final Random random;
+  private final RunEvents runEvents;
   private final Map<Mode, CompiledTestkit> compiled = new EnumMap<>(Mode.class);
   private Testkit plain;
+  private Set<String> entities = Set.of();
   private long position;
   private Counts counts = Counts.NONE;
 
@@ -65,6 +69,7 @@ final class Comparison {
     this.program = program;
     this.progress = progress;
     this.random = new Random(application.name().hashCode());
+    this.runEvents = new RunEvents(plainApplication, random);
   }
 
   /** Tells {@code progress} what it is about to run, for the sake of a run that never ends. */
@@ -120,7 +125,12 @@ final class Comparison {
     counts = Counts.NONE;
     for (TestRequest request : requests) {
       try {
-        run(request);
+        run(Transaction.of(request.call()), request.expectation());
+        for (int round = request == requests.getLast() ? LAST_ROUNDS_OF_EVENTS : 2;
+            round > 0;
+            round--) {
+          runEvents.next(plain, entities, round <= 2).forEach(this::runEvent);
+        }
       } catch (AssertionError difference) {
         differences.add(request.call() + ": " + difference.getMessage());
         return request;
@@ -129,16 +139,26 @@ final class Comparison {
     return null;
   }
 
-  private void run(TestRequest request) {
-    if (request.expectation() == Expectation.EXCEEDS) {
+  private void runEvent(Transaction event) {
+    try {
+      run(event, Expectation.AGREES);
+    } catch (AssertionError difference) {
+      throw new AssertionError(
+          "after it, " + event.name() + ": " + difference.getMessage(), difference);
+    }
+  }
+
+  private void run(Transaction transaction, Expectation expectation) {
+    if (expectation == Expectation.EXCEEDS) {
       if (coverage == LimitCoverage.FULL) {
-        requireLimit(runCompiled(request.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
+        requireLimit(runCompiled(transaction, nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
       }
-      requireLimit(runCompiled(request.call(), nextFacts(REDUCED), compiled.keySet()));
-    } else if (random.nextInt(3) != 0 || !runWithin(tightLimits(), request)) {
-      runWithin(Limits.DEFAULT, request);
+      requireLimit(runCompiled(transaction, nextFacts(REDUCED), compiled.keySet()));
+    } else if (random.nextInt(3) != 0 || !runWithin(tightLimits(), transaction, expectation)) {
+      runWithin(Limits.DEFAULT, transaction, expectation);
     }
     Map<String, String> expected = plain.state();
+    entities = expected.keySet();
     compiled.forEach(
         (mode, testkit) -> {
           Map<String, String> actual = guarded(mode, testkit::state);
@@ -162,10 +182,9 @@ final class Comparison {
   }
 
   /** Returns false if limits below the default ones ended it. */
-  private boolean runWithin(Limits limits, TestRequest request) {
+  private boolean runWithin(Limits limits, Transaction transaction, Expectation expectation) {
     Facts facts = nextFacts(limits);
-    Reply actual = runCompiled(request.call(), facts, compiled.keySet());
-    Expectation expectation = request.expectation();
+    Reply actual = runCompiled(transaction, facts, compiled.keySet());
     if (!limits.equals(Limits.DEFAULT) && LIMIT_EXCEEDED.equals(actual.errorType())) {
       return false;
     }
@@ -174,10 +193,10 @@ final class Comparison {
           UNSUPPORTED.equals(actual.errorType()), "expected to be unsupported, but it " + actual);
     } else if (expectation == Expectation.OPEN) {
       require(actual.committed(), "expected a commit, but it " + actual);
-      plain.run(requestId(facts), facts, request.call());
+      transaction.runOn(plain, facts);
     } else if (expectation != Expectation.SHARES || !UNSUPPORTED.equals(actual.errorType())) {
-      progress.accept(request.call() + " uncompiled");
-      Reply expected = plain.run(requestId(facts), facts, request.call());
+      progress.accept(transaction.name() + " uncompiled");
+      Reply expected = transaction.runOn(plain, facts);
       require(
           expected.agreesWith(actual),
           "\n  plain    %.2000s\n  compiled %.2000s".formatted(expected, actual));
@@ -188,11 +207,11 @@ final class Comparison {
     return true;
   }
 
-  private Reply runCompiled(Call call, Facts facts, Set<Mode> modes) {
+  private Reply runCompiled(Transaction transaction, Facts facts, Set<Mode> modes) {
     Map<Mode, Reply> replies = new EnumMap<>(Mode.class);
     for (Mode mode : modes) {
-      progress.accept(call + " in " + mode);
-      replies.put(mode, guarded(mode, () -> compiled.get(mode).run(requestId(facts), facts, call)));
+      progress.accept(transaction.name() + " in " + mode);
+      replies.put(mode, guarded(mode, () -> transaction.runOn(compiled.get(mode), facts)));
     }
     Reply reply = replies.get(Mode.LOCAL);
     if (!replies.values().stream().allMatch(reply::equals)) {
@@ -217,10 +236,6 @@ final class Comparison {
   private Facts nextFacts(Limits limits) {
     position++;
     return new Facts(position, FIRST_TIME_MILLIS + 7 * position, 11, 13, limits);
-  }
-
-  private static String requestId(Facts facts) {
-    return "request-" + facts.position();
   }
 
   private static <T> T guarded(Mode mode, Supplier<T> action) {

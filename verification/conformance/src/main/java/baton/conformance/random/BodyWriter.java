@@ -27,17 +27,24 @@ final class BodyWriter {
     this.random = random;
   }
 
-  /** {@code owner} is workflow, entity, helper or stateless. An empty result is a void method's. */
+  /**
+   * {@code owner} is workflow, entity, run, helper or stateless. An empty result is a void
+   * method's.
+   */
   String write(String owner, String result, List<Scope.Variable> parameters) {
     boolean isWorkflow = owner.equals("workflow");
     callBudget = isWorkflow ? random.nextInt(3, 8) : random.nextInt(1, 5);
     // Half of the workflows hold nothing mutable, so that their frames can travel.
     boolean hasState = isWorkflow ? random.nextBoolean() : !owner.equals("stateless");
     code.append(isWorkflow && hasState ? LOCAL_STATE : "");
-    Scope scope = new Scope(parameters, hasState, owner.equals("entity"), result, 1);
+    Scope scope = new Scope(parameters, hasState, owner.matches("entity|run"), result, 1);
     scope =
         statements(
             random.nextInt(isWorkflow ? 2 : 0, 6), expand("int $a = arg; @V$a", scope, 0), 0);
+    if (owner.equals("run")) {
+      callBudget += 4;
+      expand("\n#Q\n#Q", scope, 0);
+    }
     callBudget += 1;
     expand(result.isEmpty() ? "" : "\nreturn " + result + ";", scope, 1);
     return code.toString();

@@ -49,6 +49,10 @@ public final class ViolationReporter {
     diagnostics.error(rule, location, what);
   }
 
+  public void add(Diagnostic error) {
+    diagnostics.add(error);
+  }
+
   public void warn(Rule rule, CodeLocation site, String what) {
     diagnostics.add(new Warning(rule, locate(site), what));
   }

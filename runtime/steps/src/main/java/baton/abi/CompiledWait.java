@@ -1,0 +1,28 @@
+package baton.abi;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks the class whose objects are stored for one wait of one concrete class of runs. Its fields
+ * are the variables that live across the wait.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface CompiledWait {
+  /** In a field's name, this stands between a variable's method and its name. */
+  String SEPARATOR = ":";
+
+  /** The field for the answer that is awaited, which need have no name in the source. */
+  String ANSWER_FIELD = "answer";
+
+  /** The simple name of the run's class. */
+  String run();
+
+  String name();
+
+  /** Which of the four methods the wait calls, such as {@code sleep(name, time)}. */
+  String method();
+}

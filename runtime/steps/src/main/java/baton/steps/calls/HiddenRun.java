@@ -1,0 +1,98 @@
+package baton.steps.calls;
+
+import baton.Entity;
+import baton.RunStatus;
+import baton.RunStatus.State;
+import baton.abi.CompiledWait;
+import baton.abi.codec.StoredClasses;
+import java.lang.reflect.Field;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Reads a compiled run, from the fields of the compiler's {@code CompiledRun}. Its methods would
+ * need a request.
+ */
+public final class HiddenRun {
+  /** The names that the compiler's classes have in an application. */
+  public static final String RUN_CLASS = "baton.library.CompiledRun";
+
+  public static final String ANSWER_CLASS = "baton.library.StoredAnswer";
+  public static final String WAIT_CLASS = "baton.library.StoredWait";
+
+  private final Entity run;
+  private final Object wait;
+
+  private HiddenRun(Entity run) {
+    this.run = run;
+    wait = read("Wait");
+  }
+
+  /** Empty unless the entity is a compiled run. */
+  public static Optional<HiddenRun> of(Entity entity) {
+    return isRun(entity.getClass()) ? Optional.of(new HiddenRun(entity)) : Optional.empty();
+  }
+
+  public static boolean isRun(Class<?> type) {
+    return type != null && (type.getName().equals(RUN_CLASS) || isRun(type.getSuperclass()));
+  }
+
+  public static boolean isAnswer(Object value) {
+    return value.getClass().getName().equals(ANSWER_CLASS);
+  }
+
+  public static boolean isReady(Object answer) {
+    return (boolean) HiddenState.read(answer, "isReady");
+  }
+
+  public static Object valueOf(Object answer) {
+    return HiddenState.read(answer, "value");
+  }
+
+  /** A variable of {@code run()} goes by its name, and any other by its method and its name. */
+  public static String nameOfVariable(String fieldName) {
+    return fieldName.equals(CompiledWait.ANSWER_FIELD)
+        ? "$answer"
+        : fieldName
+            .replaceFirst("^run" + CompiledWait.SEPARATOR, "")
+            .replace(CompiledWait.SEPARATOR, ".");
+  }
+
+  public RunStatus status() {
+    if (wait == null) {
+      return new RunStatus(State.values()[(byte) read("Phase")], null, null, read("Result"));
+    } else if (!(wait.getClass().getAnnotation(CompiledWait.class) instanceof CompiledWait at)) {
+      return new RunStatus(State.CANCELLED, null, null, null);
+    } else {
+      long timer = (long) read("Deadline");
+      Instant deadline = timer == 0 ? null : Instant.ofEpochMilli(timer - 1);
+      return new RunStatus(State.WAITING, at.name(), deadline, null);
+    }
+  }
+
+  /** How many waits a wake has ended. */
+  public int resumptions() {
+    return (int) read("Resumptions");
+  }
+
+  /** The fields of {@link #variableHolder}, by the names of their variables. */
+  SortedMap<String, Field> variables() {
+    SortedMap<String, Field> variables = new TreeMap<>();
+    for (Map.Entry<String, Field> field :
+        StoredClasses.fieldsOf(wait == null ? null : wait.getClass()).entrySet()) {
+      variables.put(nameOfVariable(field.getKey()), field.getValue());
+    }
+    return variables;
+  }
+
+  Object variableHolder() {
+    return wait;
+  }
+
+  private Object read(String name) {
+    return HiddenState.read(run, HiddenMembers.RUN_FIELD_PREFIX + name);
+  }
+}

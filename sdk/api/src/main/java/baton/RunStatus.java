@@ -1,0 +1,36 @@
+package baton;
+
+import java.time.Instant;
+import java.util.Locale;
+
+/**
+ * How far a {@link Run} has come, as Baton's tools see it whether or not the code is compiled.
+ *
+ * @param at the name of its wait, or null
+ * @param deadline that of its wait, or null
+ * @param result null unless it is done
+ */
+public record RunStatus(State state, String at, Instant deadline, Object result) {
+  /** Every way of running gives the same words for these mistakes. */
+  public static final String PROBLEM_WITH_ANSWER = "there is no answer yet";
+
+  public static final String PROBLEM_WITH_START = " has already started";
+  public static final String PROBLEM_WITH_DELETE = " has not ended";
+  public static final String PROBLEM_WITH_WAIT =
+      "a wait outside the run() of its own run, which only start() may call";
+  public static final String PROBLEM_WITH_CONDITION =
+      "the condition of a wait changed something, or used another entity, Request or waitingAt()";
+
+  /** The states that a run can have between transactions. Compiled runs store the ordinal. */
+  public enum State {
+    NEW,
+    WAITING,
+    DONE,
+    CANCELLED;
+
+    /** Its name in JSON. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

@@ -1,0 +1,341 @@
+package baton.compiler.library;
+
+import baton.Cancelled;
+import baton.Deletable;
+import baton.Effect;
+import baton.Entity;
+import baton.Request;
+import baton.RunStatus;
+import baton.Sender;
+import baton.abi.run.Conditions;
+import baton.abi.run.Refusals;
+import baton.abi.run.TimersAndEffects;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Takes the place of {@link baton.Run}: an entity with a timer, whose {@code run()} returns at each
+ * wait, and is called again to go on from there. Generated code calls the methods that begin with
+ * {@code baton}, and {@code HiddenRun} reads the fields by name.
+ *
+ * <p>The timer is due whenever the wait is over. A condition is code, and is never stored, so any
+ * change to the run sets the timer to now, and the wake then tests the condition.
+ */
+public abstract class CompiledRun<R> extends Entity implements Sender {
+  // These are stored, so they cannot change.
+  private static final byte NEW = 0;
+  private static final byte WAITING = 1;
+  private static final byte DONE = 2;
+  private static final byte CANCELLED = 3;
+  private static final byte RUNNING = 4;
+
+  private static final long NEVER = 0;
+
+  private long $timer;
+  private byte $runPhase;
+  private StoredWait $runWait;
+
+  /** In the form of a timer. Once the run has ended, this is the time of its deletion. */
+  private long $runDeadline;
+
+  /** Whether the run may have changed since its condition was last tested. */
+  private boolean $runIsChanged;
+
+  private boolean $runRefusesCancel;
+  private boolean $runIsCancelPending;
+
+  /** How many waits a wake has ended. It tells such a wake from one that found nothing to do. */
+  private int $runResumptions;
+
+  /** By the IDs of their effects, or null if there are none. */
+  @SuppressWarnings("rawtypes") // With a wildcard, any class would count as one that it may store.
+  private Map<String, StoredAnswer> $runAsked;
+
+  private R $runResult;
+
+  protected CompiledRun(String key) {
+    super(key);
+  }
+
+  protected abstract R run();
+
+  protected Duration keepFor() {
+    return Duration.ofDays(1);
+  }
+
+  public final void start() {
+    if ($runPhase != NEW) {
+      throw new IllegalStateException(toString() + RunStatus.PROBLEM_WITH_START);
+    }
+    try {
+      runStretch();
+    } finally {
+      // The caller may catch what the first stretch throws, and start the run again.
+      $runPhase = $runPhase == RUNNING ? NEW : $runPhase;
+    }
+  }
+
+  public boolean cancel() {
+    if (nameOfWait() == null || $runRefusesCancel) {
+      return false;
+    }
+    $runRefusesCancel = true;
+    $runIsCancelPending = true;
+    batonNoteChange(false);
+    return true;
+  }
+
+  public final String waitingAt() {
+    Conditions.refuseInside();
+    return nameOfWait();
+  }
+
+  public final Optional<R> result() {
+    return Optional.ofNullable($runResult);
+  }
+
+  // The compiler replaces every call of these four that it does not refuse.
+
+  protected final void sleep(String name, Duration time) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  protected final void await(String name, BooleanSupplier condition) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  protected final boolean await(String name, Instant deadline, BooleanSupplier condition) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  protected final <A> A await(String name, StoredAnswer<A> answer) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  protected final <A> StoredAnswer<A> ask(Effect<A> effect) {
+    send(effect);
+    StoredAnswer<A> answer = new StoredAnswer<>();
+    if ($runAsked == null) {
+      $runAsked = new LinkedHashMap<>();
+    }
+    $runAsked.put(batonLastEffectId(), answer);
+    return answer;
+  }
+
+  protected final void refuseCancel() {
+    $runRefusesCancel = true;
+  }
+
+  /** Generated along with the outbox. */
+  protected abstract String batonLastEffectId();
+
+  /** Generated along with the outbox. */
+  protected abstract boolean batonHasEffects();
+
+  /** Generated for each class that waits. The number is the wait's place in {@code run()}. */
+  protected StoredWait batonNewWait(int number) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  /** The wait that {@code run()} is to go on from, or null if it is to begin. */
+  protected final StoredWait batonResumedWait() {
+    return $runWait;
+  }
+
+  protected final void batonBeginSleep(Duration time) {
+    batonBeginWait(Request.time().plus(Objects.requireNonNull(time, "time")));
+  }
+
+  protected final void batonBeginWait(Instant deadline) {
+    $runDeadline = TimersAndEffects.timerFor(Objects.requireNonNull(deadline, "deadline"));
+  }
+
+  protected final void batonPollSleep() {
+    throwIfCancelled();
+    settle($runWait != null && TimersAndEffects.isDue($runDeadline));
+  }
+
+  /** Returns whether the condition holds. */
+  protected final boolean batonPollCondition(BooleanSupplier condition) {
+    throwIfCancelled();
+    boolean isOver = true; // An exception ends the wait too.
+    try {
+      boolean holds;
+      Conditions.begin();
+      try {
+        holds = condition.getAsBoolean();
+      } finally {
+        Conditions.end();
+      }
+      isOver = holds || TimersAndEffects.isDue($runDeadline);
+      return holds;
+    } finally {
+      settle(isOver);
+    }
+  }
+
+  /** Returns the answer if it is ready. */
+  protected final Object batonPollAnswer(StoredAnswer<?> answer) {
+    throwIfCancelled();
+    settle(Objects.requireNonNull(answer, "answer").isReady());
+    return answer.isReady() ? answer.get() : null;
+  }
+
+  /** Whether the last poll has found that {@code run()} must return. */
+  protected final boolean batonMustWait() {
+    return $runPhase == WAITING;
+  }
+
+  /** Returns the object to keep the variables in, or null if they are stored already. */
+  protected final StoredWait batonStoreWait(int number) {
+    if ($runWait != null) {
+      return null;
+    }
+    $runWait = batonNewWait(number);
+    return $runWait;
+  }
+
+  /**
+   * Comes first in each of the run's methods that may write, and last in each constructor. A method
+   * that starts the run may go on to change it, so a change counts before the start too.
+   */
+  protected final void batonNoteChange(boolean countsBeforeStart) {
+    boolean matters =
+        $runPhase == WAITING
+            ? $runIsCancelPending || $runWait.hasCondition()
+            : $runPhase == NEW && countsBeforeStart;
+    if (matters && !$runIsChanged && !Conditions.isInARead()) {
+      $runIsChanged = true;
+      if ($runPhase == WAITING && !TimersAndEffects.isDue($timer)) {
+        $timer = TimersAndEffects.timerFor(Request.time());
+      }
+    }
+  }
+
+  /** Returns whether the timer was due. A wake that finds nothing to do only sets it again. */
+  protected final boolean batonWake() {
+    if (!TimersAndEffects.isDue($timer)) {
+      return false;
+    }
+    $timer = NEVER;
+    $runIsChanged = false;
+    if (nameOfWait() != null) {
+      runStretch();
+    } else if ($runPhase == WAITING) {
+      endByForce();
+    } else if (!batonHasEffects()) {
+      ((Deletable) this).delete();
+    }
+    return true;
+  }
+
+  /** Follows the removal of the effect from the outbox, and precedes its {@code onAnswer}. */
+  @SuppressWarnings("unchecked")
+  protected final void batonAnswered(String effectId, Object value) {
+    if ($runAsked != null && $runAsked.containsKey(effectId)) {
+      $runAsked.remove(effectId).fill(value);
+      $runAsked = $runAsked.isEmpty() ? null : $runAsked;
+    }
+    if ($runPhase == DONE || $runPhase == CANCELLED) {
+      $timer = $runDeadline;
+    } else {
+      batonNoteChange(true);
+    }
+  }
+
+  protected final boolean batonCancel(boolean force) {
+    if (!force) {
+      return cancel();
+    }
+    boolean wasWaiting = nameOfWait() != null;
+    if ($runPhase == WAITING) {
+      endByForce();
+    }
+    return wasWaiting;
+  }
+
+  /** The members of the JSON that the route of a run gives. */
+  protected final Map<String, Object> batonStatus() {
+    Map<String, Object> status = new LinkedHashMap<>();
+    if (nameOfWait() != null) {
+      status.put("state", "waiting");
+      status.put("at", nameOfWait());
+    } else if ($runPhase == DONE) {
+      status.put("state", "done");
+      status.put("result", $runResult);
+    } else {
+      status.put("state", $runPhase == NEW ? "new" : "cancelled");
+    }
+    return status;
+  }
+
+  protected final void batonRequireEnded() {
+    if ($runPhase == NEW || $runPhase == RUNNING || nameOfWait() != null) {
+      throw new IllegalStateException(toString() + RunStatus.PROBLEM_WITH_DELETE);
+    }
+  }
+
+  private String nameOfWait() {
+    return $runPhase == WAITING ? $runWait.name() : null;
+  }
+
+  private void runStretch() {
+    $runPhase = RUNNING;
+    R returned;
+    try {
+      returned = run();
+    } catch (Cancelled cancelled) {
+      end(CANCELLED);
+      return;
+    }
+    if ($runPhase == WAITING) {
+      $runIsChanged = $runIsChanged && $runWait.hasCondition();
+      $timer = $runIsChanged ? TimersAndEffects.timerFor(Request.time()) : $runDeadline;
+    } else {
+      end(DONE);
+      $runResult = returned;
+    }
+  }
+
+  private void throwIfCancelled() {
+    if ($runIsCancelPending) {
+      $runIsCancelPending = false;
+      settle(true);
+      throw new Cancelled(toString());
+    }
+  }
+
+  private void settle(boolean isOver) {
+    if (isOver) {
+      $runResumptions += $runWait == null ? 0 : 1;
+      $runWait = null;
+      $runDeadline = NEVER;
+    } else {
+      $runPhase = WAITING;
+    }
+  }
+
+  /** A forced cancel drops the wait, as a deploy may. So every version knows a dropped wait. */
+  private void endByForce() {
+    $runWait = new StoredWait();
+    end(CANCELLED);
+  }
+
+  private void end(byte phase) {
+    $runDeadline =
+        this instanceof Deletable
+            ? TimersAndEffects.timerFor(
+                Request.time().plus(Objects.requireNonNull(keepFor(), "keepFor()")))
+            : NEVER;
+    $timer = $runDeadline;
+    $runPhase = phase;
+    $runWait = null;
+    $runIsChanged = false;
+    $runIsCancelPending = false;
+  }
+}

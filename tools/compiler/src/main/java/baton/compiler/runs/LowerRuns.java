@@ -1,0 +1,115 @@
+package baton.compiler.runs;
+
+import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Locations;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.diagnostics.Diagnostic;
+import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Location;
+import baton.compiler.diagnostics.Rule;
+import baton.compiler.runs.WaitingMethod.Wait;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Finds, checks and rewrites every wait of an application. */
+public final class LowerRuns {
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Locations locations;
+  private final Diagnostics diagnostics;
+  private final WaitClasses waitClasses;
+
+  /** By the class that declares the {@code run()}. */
+  private final Map<ClassNode, List<WaitLayout>> layouts = new HashMap<>();
+
+  private LowerRuns(Application application, Diagnostics diagnostics) {
+    this.application = application;
+    this.diagnostics = diagnostics;
+    hierarchy = application.hierarchy();
+    locations = new Locations(application);
+    waitClasses = new WaitClasses(application);
+  }
+
+  /** It rewrites no wait unless all of them are in order. */
+  public static void run(Application application, Diagnostics diagnostics) {
+    List<ClassNode> runClasses = new OptIns(application).implementing(OptIns.RUN);
+    if (!runClasses.isEmpty()) {
+      new LowerRuns(application, diagnostics).lower(runClasses);
+    }
+  }
+
+  private void lower(List<ClassNode> runClasses) {
+    Map<Method, List<MethodInsnNode>> sites = WaitFinder.sites(application, diagnostics);
+    List<WaitingMethod> roots =
+        sites.keySet().stream()
+            .filter(WaitFinder::isRun)
+            .map(run -> SiteReader.read(run, sites, application, diagnostics))
+            .toList();
+    roots.forEach(this::checkNames);
+    if (!diagnostics.errors().isEmpty()) {
+      return;
+    }
+    for (WaitingMethod root : roots) {
+      layouts.put(root.method().owner(), RunWriter.write(root, hierarchy));
+      layouts.get(root.method().owner()).forEach(waitClasses::declareVariables);
+    }
+    hierarchy.concreteSubtypes(OptIns.RUN).stream()
+        .filter(runClasses::contains)
+        .forEach(this::addWaitClasses);
+  }
+
+  /** javac copies a {@code finally} block for each way out of it, so its waits come twice. */
+  private void checkNames(WaitingMethod root) {
+    Set<String> names = new HashSet<>();
+    for (WaitingMethod method : root.withCallees().toList()) {
+      for (Wait wait : method.waits()) {
+        if (wait.name() != null && !names.add(wait.name())) {
+          refuse(
+              locations.of(method.method(), wait.site().call()),
+              "two waits are named \"%s\", or it is in a finally block".formatted(wait.name()),
+              "Give each wait a name of its own, and wait after the try statement or in a catch block.");
+        }
+      }
+    }
+  }
+
+  private void addWaitClasses(ClassNode concrete) {
+    List<ClassNode> upToItsRun = new ArrayList<>();
+    for (ClassNode type : hierarchy.superclasses(concrete.name)) {
+      upToItsRun.add(type);
+      if (type.methods.stream()
+          .map(node -> new Method(type, node))
+          .anyMatch(method -> WaitFinder.isRun(method) && !method.is(ACC_BRIDGE))) {
+        break;
+      }
+    }
+    List<WaitLayout> waits = layouts.getOrDefault(upToItsRun.getLast(), List.of());
+    Map<String, List<String>> oldNames =
+        RenamedWaits.oldNames(
+            upToItsRun,
+            waits.stream().map(layout -> layout.point().name()).collect(Collectors.toSet()),
+            what ->
+                refuse(
+                    locations.of(concrete),
+                    what,
+                    "Send each name that is gone to one wait that exists."));
+    if (!waits.isEmpty()) {
+      waitClasses.addTo(concrete, waits, oldNames);
+    }
+  }
+
+  private void refuse(Location where, String what, String fix) {
+    diagnostics.add(new Diagnostic(Rule.WAIT, where, what).withFix(fix));
+  }
+}

@@ -1,0 +1,272 @@
+package baton.compiler.runs;
+
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.INSTANCEOF;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import baton.abi.CompiledWait;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.MethodFlow;
+import baton.compiler.runs.WaitingMethod.Call;
+import baton.compiler.runs.WaitingMethod.Site;
+import baton.compiler.runs.WaitingMethod.Temporary;
+import baton.compiler.runs.WaitingMethod.Variable;
+import baton.compiler.runs.WaitingMethod.Wait;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LocalVariableNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Rewrites one {@code run()}. The private methods that wait move into it, and each wait amounts to
+ * this:
+ *
+ * <pre>{@code
+ * if (batonResumedWait() instanceof WaitForCard stored) { hold = stored.hold; goto poll; }
+ * ...
+ * batonBeginWait(deadline);
+ * poll:
+ * holds = batonPollCondition(() -> card != null);
+ * if (batonMustWait()) {
+ *   if (batonStoreWait(0) instanceof WaitForCard fresh) fresh.hold = hold;
+ *   return null;
+ * }
+ * }</pre>
+ *
+ * <p>The poll is where the wait was, so the same handlers get what it throws. The return passes
+ * none of them, so no {@code finally} block runs.
+ */
+final class RunWriter {
+  private static final Type ANSWER = Type.getObjectType(OptIns.ANSWER);
+
+  /** A site on the way to a wait, and by how much the slots of its method have moved. */
+  private record Level(Site site, int shift) {}
+
+  private final Method run;
+  private final RunCalls runCalls;
+  private final Map<WaitingMethod, Integer> shifts = new IdentityHashMap<>();
+  private final List<WaitLayout> layouts = new ArrayList<>();
+  private final Code prologue = new Code();
+
+  /** These hold a site's argument and its result, and the object with the variables. */
+  private final int argumentSlot;
+
+  private final int resultSlot;
+  private final int storedSlot;
+
+  private RunWriter(WaitingMethod root, Hierarchy hierarchy) {
+    run = root.method();
+    runCalls = new RunCalls(hierarchy);
+    argumentSlot = placeSlots(root, 0) + 1;
+    storedSlot = argumentSlot + 1;
+    resultSlot = argumentSlot + 2;
+  }
+
+  /** Moves a method's slots past those of its callers. Returns the last slot that is then used. */
+  private int placeSlots(WaitingMethod method, int shift) {
+    shifts.put(method, shift);
+    shiftSlots(method.method().node(), shift);
+    int last = shift + method.method().node().maxLocals - 1;
+    return method.calls().stream()
+        .mapToInt(call -> placeSlots(call.callee(), last))
+        .max()
+        .orElse(last);
+  }
+
+  /** Returns what each wait stores, in the order of the numbers that the code gives them. */
+  static List<WaitLayout> write(WaitingMethod root, Hierarchy hierarchy) {
+    RunWriter writer = new RunWriter(root, hierarchy);
+    writer.runCalls.add(writer.prologue.self(), "batonResumedWait");
+    writer.prologue.store(Code.OBJECT, writer.storedSlot);
+    writer.rewrite(root, List.of());
+    root.method().node().instructions.insert(writer.prologue.instructions());
+    var _ = new MethodFlow(root.method(), hierarchy); // This counts the locals and the stack again.
+    return writer.layouts;
+  }
+
+  /** Every method has the run in slot 0, so that one stays. */
+  private static void shiftSlots(MethodNode method, int shift) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof VarInsnNode use && use.var > 0) {
+        use.var += shift;
+      } else if (instruction instanceof IincInsnNode use) {
+        use.var += shift;
+      }
+    }
+    method.localVariables =
+        method.localVariables == null ? new ArrayList<>() : method.localVariables;
+    method.localVariables.stream().filter(v -> v.index > 0).forEach(v -> v.index += shift);
+  }
+
+  private void rewrite(WaitingMethod method, List<Level> callers) {
+    MethodNode node = method.method().node();
+    int shift = shifts.get(method);
+    for (Wait wait : method.waits()) {
+      Code code = waitAt(wait, with(callers, new Level(wait.site(), shift)), node);
+      Instructions.replace(node, wait.site().call(), code);
+    }
+    for (Call call : method.calls()) {
+      rewrite(call.callee(), with(callers, new Level(call.site(), shift)));
+      inline(call, node);
+    }
+  }
+
+  private static List<Level> with(List<Level> callers, Level level) {
+    return Stream.concat(callers.stream(), Stream.of(level)).toList();
+  }
+
+  private Code waitAt(Wait wait, List<Level> levels, MethodNode method) {
+    Site site = wait.site();
+    WaitLayout layout =
+        new WaitLayout(run, wait, Instructions.lineOf(site.call()), variablesOf(wait, levels));
+    LabelNode poll = new LabelNode();
+    resumeAt(poll, layout, levels);
+
+    Code code = new Code();
+    int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;
+    for (int index = site.stack().size() - 1; index >= 0; index--) {
+      if (index == argumentIndex) {
+        code.store(Code.OBJECT, argumentSlot);
+      } else {
+        code.pop(site.stack().get(index));
+      }
+    }
+    if (wait.kind() == WaitKind.SLEEP || wait.kind() == WaitKind.DEADLINE) {
+      code.self().load(Code.OBJECT, argumentSlot);
+      runCalls.add(code, wait.kind() == WaitKind.SLEEP ? "batonBeginSleep" : "batonBeginWait");
+    }
+    code.add(poll).self();
+    if (wait.kind().hasCondition()) {
+      wait.captures().forEach(capture -> capture.push(code));
+      method.instructions.remove(wait.condition());
+      runCalls.add(code.add(wait.condition()), "batonPollCondition");
+    } else if (wait.kind() == WaitKind.ANSWER) {
+      runCalls.add(code.load(ANSWER, argumentSlot), "batonPollAnswer");
+    } else {
+      runCalls.add(code, "batonPollSleep");
+    }
+    Type result = Type.getReturnType(site.call().desc);
+    if (wait.kind() == WaitKind.CONDITION) {
+      code.op(POP);
+    }
+    keep(code, result);
+    returnIfWaiting(code, layout);
+    layouts.add(layout);
+    return goOn(code, site, result);
+  }
+
+  /** Overloads share a name, so a variable of the inner one may need a mark to be told apart. */
+  private List<Variable> variablesOf(Wait wait, List<Level> levels) {
+    List<Variable> variables = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (Level level : levels) {
+      for (Variable variable : level.site().variables()) {
+        String name = variable.fieldName();
+        while (!names.add(name)) {
+          name += "'";
+        }
+        variables.add(new Variable(name, variable.node()));
+      }
+    }
+    if (wait.kind() == WaitKind.ANSWER) {
+      String name = CompiledWait.ANSWER_FIELD;
+      variables.add(
+          new Variable(
+              name,
+              new LocalVariableNode(
+                  name, ANSWER.getDescriptor(), wait.answerSignature(), null, null, argumentSlot)));
+    }
+    return variables;
+  }
+
+  private void resumeAt(LabelNode poll, WaitLayout layout, List<Level> levels) {
+    LabelNode elsewhere = new LabelNode();
+    prologue.load(Code.OBJECT, storedSlot).add(new TypeInsnNode(INSTANCEOF, layout.className()));
+    prologue.jump(IFEQ, elsewhere);
+    for (Variable variable : layout.variables()) {
+      Type type = Type.getType(variable.node().desc);
+      prologue.load(Code.OBJECT, storedSlot).cast(Type.getObjectType(layout.className()));
+      prologue.field(GETFIELD, layout.className(), variable.fieldName(), type);
+      prologue.store(type, variable.node().index);
+    }
+    for (Level level : levels) {
+      for (Temporary temporary : level.site().temporaries()) {
+        temporary.recipe().push(prologue);
+        prologue.add(new VarInsnNode(temporary.storeOpcode(), temporary.slot() + level.shift()));
+      }
+    }
+    prologue.jump(GOTO, poll).add(elsewhere);
+  }
+
+  private void returnIfWaiting(Code code, WaitLayout layout) {
+    LabelNode stored = new LabelNode();
+    LabelNode over = new LabelNode();
+    runCalls.add(code.self(), "batonMustWait").jump(IFEQ, over);
+    runCalls.add(code.self().push(layouts.size()), "batonStoreWait").op(DUP).jump(IFNULL, stored);
+    code.cast(Type.getObjectType(layout.className()));
+    for (Variable variable : layout.variables()) {
+      Type type = Type.getType(variable.node().desc);
+      code.op(DUP).load(type, variable.node().index);
+      code.field(PUTFIELD, layout.className(), variable.fieldName(), type);
+    }
+    Type returned = Type.getReturnType(run.node().desc);
+    code.add(stored).op(POP).zero(returned).returnValue(returned).add(over);
+  }
+
+  /** The callee has only this caller, so its instructions move, and it is removed. */
+  private void inline(Call call, MethodNode caller) {
+    Site site = call.site();
+    MethodNode callee = call.callee().method().node();
+    Type result = Type.getReturnType(callee.desc);
+    LabelNode end = new LabelNode();
+    call.callee()
+        .returns()
+        .forEach(
+            (instruction, stack) -> {
+              Code exit = keep(new Code(), result);
+              int left = stack.size() - (result.equals(Type.VOID_TYPE) ? 0 : 1);
+              stack.subList(0, left).reversed().forEach(exit::pop);
+              Instructions.replace(callee, instruction, exit.jump(GOTO, end));
+            });
+
+    Code code =
+        new Code().storeAll(Type.getArgumentTypes(callee.desc), shifts.get(call.callee()) + 1);
+    site.stack().subList(0, site.pending().size() + 1).reversed().forEach(code::pop);
+    code.instructions().add(callee.instructions);
+    code.add(end).line(Instructions.lineOf(site.call()));
+    Instructions.replace(caller, site.call(), goOn(code, site, result));
+    caller.tryCatchBlocks.addAll(0, callee.tryCatchBlocks); // An inner handler must come first.
+    callee.localVariables.stream().filter(v -> v.index > 0).forEach(caller.localVariables::add);
+    run.owner().methods.remove(callee);
+  }
+
+  private Code keep(Code code, Type result) {
+    return result.equals(Type.VOID_TYPE) ? code : code.store(result, resultSlot);
+  }
+
+  /** Leaves the stack as the call would have. */
+  private Code goOn(Code code, Site site, Type result) {
+    site.pending().forEach(operand -> operand.push(code));
+    return result.equals(Type.VOID_TYPE) ? code : code.load(result, resultSlot);
+  }
+}
