@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -27,17 +28,17 @@ import java.util.Set;
  * their numbers, so they have the same names in the original and in every copy.
  */
 public final class BorrowNotes {
-  /** The notes go in every message, so their count times that of the calls may be at most this. */
-  private static final long MOST_CARRIED = 100_000_000;
+  /** What a note counts as allocated. The notes go in every message, and this bounds their size. */
+  static final int NOTE_BYTES = 64;
 
   /**
    * @param number that of the borrowed object
    * @param firstPart the first of the consecutive numbers of what is borrowed along with it
    */
-  private record Note(long number, Subject subject, long firstPart, int partCount) {}
+  record Note(long number, Subject subject, long firstPart, int partCount) {}
 
   /** The index of an entry in its map, or else the number of a {@link baton.abi.FillsCache}. */
-  private record Subject(boolean isEntry, int id) {}
+  record Subject(boolean isEntry, int id) {}
 
   /** A frozen map's entries in order, and the index of each. */
   record EntryOrder(List<MapEntry> entries, Map<MapEntry, Integer> indices) {}
@@ -93,14 +94,6 @@ public final class BorrowNotes {
     }
   }
 
-  /** Aborts if the transaction has made too many calls to carry its notes and that many more. */
-  void requireAffordable(int more) {
-    if ((long) (notes.size() + more) * context.possibleHops() > MOST_CARRIED) {
-      throw context.meter.limitExceeded(
-          "too many calls for the caches filled, and the entries passed on, through copies");
-    }
-  }
-
   /**
    * Notes that a borrowed object is about to cache that value, and lets the next write to the
    * object through, until {@link #endFill}. It does neither if the entity has changed a part of its
@@ -148,7 +141,7 @@ public final class BorrowNotes {
       note = new Note(number, subject, borrows.reserve(parts.size()), parts.size());
       add(note);
       if (isOriginal) {
-        borrows.here().notesApplied.put(context.cell(), notes.size());
+        unapplied(context.cell()).remove(note);
       } else {
         applyToOriginals(context.cell()); // The copy may have come back to its owner.
       }
@@ -179,22 +172,19 @@ public final class BorrowNotes {
     notes.add(note);
     index(note);
     borrows.pins.doubt(); // Only a search finds the stored copies that lack this note.
-    requireAffordable(0);
+    context.meter.allocate(NOTE_BYTES);
   }
 
   /** Whether that entity has lent an object whose note it has not yet been given. */
   boolean hasAnyFor(Cell cell) {
-    Map<Long, Object> lent = borrows.lentBy(cell);
-    return unapplied(cell).stream().anyMatch(note -> lent.containsKey(note.number));
+    return !unapplied(cell).isEmpty();
   }
 
   /** Applies the new notes to the originals of the current entity, whose cell that is. */
   void applyToOriginals(Cell cell) {
     Map<Long, Object> lent = borrows.lentBy(cell);
     if (!lent.isEmpty() && !isRefilling) {
-      List<Note> unapplied = List.copyOf(unapplied(cell));
-      borrows.here().notesApplied.put(cell, notes.size());
-      for (Note note : unapplied) {
+      for (Queue<Note> queue = unapplied(cell); queue.poll() instanceof Note note; ) {
         if (lent.get(note.number) instanceof Object original) {
           apply(note, original);
         }
@@ -202,10 +192,8 @@ public final class BorrowNotes {
     }
   }
 
-  private List<Note> unapplied(Cell cell) {
-    // A speculative run may meet what another run of its request has left here.
-    int applied = Math.min(borrows.here().notesApplied.getOrDefault(cell, 0), notes.size());
-    return notes.subList(applied, notes.size());
+  private Queue<Note> unapplied(Cell cell) {
+    return borrows.here().noteQueues().of(cell, notes);
   }
 
   /** Applies the notes to the copies in the current entity's state, since those may thaw. */

@@ -37,13 +37,27 @@ public final class BorrowedOriginals {
   /** When that list last led here. A message of another run may have made it a circle. */
   Pins.Phase lastPhase;
 
-  /** How many of the {@link BorrowNotes} each entity has been given. */
-  final Map<Cell, Integer> notesApplied = new HashMap<>();
+  /** These are null until they are needed, which in most transactions is never. */
+  private NoteQueues noteQueues;
 
   private Map<Object, BorrowNotes.EntryOrder> entryOrders;
   private Set<Object> revoked;
 
   BorrowedOriginals() {}
+
+  void add(Cell cell, long number, Object original) {
+    of(cell).put(number, original);
+    if (noteQueues != null) {
+      noteQueues.lent(cell, number);
+    }
+  }
+
+  NoteQueues noteQueues() {
+    if (noteQueues == null) {
+      noteQueues = new NoteQueues(byCell);
+    }
+    return noteQueues;
+  }
 
   /** For the borrowed maps on this worker whose entries have notes, originals and copies alike. */
   Map<Object, BorrowNotes.EntryOrder> entryOrders() {

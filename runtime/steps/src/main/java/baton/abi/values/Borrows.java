@@ -194,7 +194,7 @@ public final class Borrows {
   /** Freezes the value, and records it as the current entity's original with that number. */
   void keepOriginal(long number, Object value) {
     Cell cell = context.cell();
-    here().of(cell).put(number, value);
+    here().add(cell, number, value);
     if (cell != null) {
       noteWhetherHeld(number, value);
     }

@@ -174,6 +174,7 @@ public final class Pins {
       legacyEntries.borrowed(entry);
     } else if (MarkWord.isFrozen(markOfMap) && !borrows.isBorrowed(markOfMap)) {
       ofFrozenMaps.add(number);
+      context.meter.allocate(BorrowNotes.NOTE_BYTES);
     }
   }
 
@@ -185,9 +186,6 @@ public final class Pins {
 
   /** Called whenever control leaves an entity, which may have let go of a copy again. */
   void leave() {
-    if (isInDoubt) {
-      borrows.notes.requireAffordable(ofFrozenMaps.runCount());
-    }
     if (newestHolder != NOBODY
         && context.cell() instanceof Cell cell
         && borrows.mayHoldCopies(cell)

@@ -18,8 +18,31 @@ class MovedObjectsTest {
   private static final List<String> WORKFLOWS =
       List.of("fetchParcel", "fetchCrate", "consult", "scan");
 
+  private static final PlainAndCompiled COPIES = PlainAndCompiled.resource("schedule/Quotes.java");
+
   static LongStream seeds() {
     return LongStream.range(0, 30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoThoseOfRequestsThatFillCachesAndPassEntriesThroughCopies(long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    int shops = 2 + random.nextInt(6);
+    List<String> workflows = List.of("read", "readThenRaise", "take", "relay", "raise", "clear");
+    List<Request> requests = new ArrayList<>();
+    requests.add(new Request("open", Call.of("Quotes", "open", shops)));
+    for (int number = 0; number < 60; number++) {
+      String shop = "s" + random.nextInt(shops);
+      int first = random.nextInt(workflows.size());
+      for (int attempt = random.nextInt(2); attempt >= 0; attempt--) {
+        String workflow = workflows.get((first + attempt) % workflows.size());
+        requests.add(
+            new Request(
+                "r" + number, Call.on("Shop", shop, workflow, "s" + random.nextInt(shops))));
+      }
+    }
+    var _ = SeededRun.runSteadily(new Scenario("quotes", COPIES, requests), seed, null);
   }
 
   @ParameterizedTest
