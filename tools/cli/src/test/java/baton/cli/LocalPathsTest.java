@@ -20,6 +20,7 @@ class LocalPathsTest {
         "restore s3://backups/market --log data",
         "compile app -o file:///tmp/app.jar",
         "dev app --dir s3:/data",
+        "deploy https://example.com/app.jar",
         "cluster up app --dir https://example.com/data",
         "log --address a:1 --log a:1 --dir nfs://data",
         "new s3://projects"
@@ -35,5 +36,18 @@ class LocalPathsTest {
   @ValueSource(strings = {"./s3://b", "/mnt/a:b", "backup-2031-05-06T09:30:00+02:00/a", "a~", "a-"})
   void aLocalPathMayHaveAColon(String text) {
     assertThat(Flags.path(text)).isEqualTo(Path.of(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"compile -o o", "explain", "dev", "deploy", "init --log l", "cluster up --dir d"})
+  void anApplicationMayBeAClassPath(String command) {
+    String classPath = "src:/lib/a.jar:b.jar";
+    var parsed = Main.commandLine().parseArgs((command + " " + classPath).split(" "));
+
+    while (parsed.hasSubcommand()) {
+      parsed = parsed.subcommand();
+    }
+    assertThat(parsed.<Path>matchedPositionalValue(0, null)).isEqualTo(Path.of(classPath));
   }
 }

@@ -55,6 +55,14 @@ public final class Flags {
     }
   }
 
+  /** Reads an application, whose colons may join the entries of a class path. */
+  public static final class ClassPathConverter implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String text) {
+      return text.isEmpty() || text.contains("://") ? convertPath(text) : Path.of(text);
+    }
+  }
+
   /** Reads a port number. */
   public static final class PortConverter implements ITypeConverter<Integer> {
     @Override

@@ -39,7 +39,11 @@ final class UpCommand implements Callable<Integer> {
   private static final int MAX_WORKERS = 4_096;
   private static final Duration USUAL_START = Duration.ofSeconds(10);
 
-  @Parameters(index = "0", paramLabel = "APP", description = "Sources, classes or a jar.")
+  @Parameters(
+      index = "0",
+      paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
+      description = "Sources, classes or a jar.")
   Path application;
 
   @Parameters(

@@ -1,5 +1,6 @@
 package baton.cli.compile;
 
+import baton.command.Flags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Parameters;
 public final class CompileCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
       description =
           "Sources, classes, a jar, a Maven project, or a class path that starts with one of the first three.")
   private Path application;

@@ -1,5 +1,6 @@
 package baton.cli.compile;
 
+import baton.command.Flags;
 import baton.command.UsageException;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
@@ -28,6 +29,7 @@ public final class ExplainCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
       description = "A folder of sources or classes, or a jar.")
   private Path application;
 

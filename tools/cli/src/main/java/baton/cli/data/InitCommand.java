@@ -1,6 +1,7 @@
 package baton.cli.data;
 
 import baton.cli.compile.CompiledApplication;
+import baton.command.Flags;
 import baton.command.UsageException;
 import baton.server.worker.Founder;
 import java.io.IOException;
@@ -18,7 +19,10 @@ import picocli.CommandLine.Spec;
     description =
         "Begins a new cluster in an empty log, for which it waits up to two minutes. Run it once, by hand.")
 public final class InitCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
+  @Parameters(
+      paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
+      description = "Sources, classes or a jar.")
   Path application;
 
   @Mixin LogOptions log = new LogOptions();

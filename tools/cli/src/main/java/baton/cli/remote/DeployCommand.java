@@ -3,6 +3,7 @@ package baton.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.cli.compile.CompiledApplication;
+import baton.command.Flags;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
@@ -26,7 +27,10 @@ import picocli.CommandLine.Spec;
     description =
         "Switches a running cluster to new code between two batches, and prints what changes. It refuses to lose stored data unless told to.")
 public final class DeployCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
+  @Parameters(
+      paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
+      description = "Sources, classes or a jar.")
   Path application;
 
   @Option(names = "--dry-run", description = "Only say what would change, and whether it may.")

@@ -47,7 +47,10 @@ public final class DevCommand implements Callable<Integer> {
   private static final String WAYS_ON =
       "`baton dev` takes the flags of a deploy as it starts. Another --dir starts with no data.";
 
-  @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
+  @Parameters(
+      paramLabel = "APP",
+      converter = Flags.ClassPathConverter.class,
+      description = "Sources, classes or a jar.")
   Path application;
 
   @Option(names = "--dir", paramLabel = "DIR", description = "The data. Default: baton-data.")
