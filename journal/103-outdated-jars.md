@@ -28,7 +28,7 @@ further classes of a dependency needs the class path again. The jar of `examples
 
 ## Wrong guesses
 
-- We first meant to have no way round the rule. But the same release makes `==` on strings a compile error, so some applications cannot be compiled from the
-  same class files, and their data would have been locked in. `--edited` sends them through the ordinary review, where missing digests count as changes.
+- We first meant to have no way round the rule. But class files get lost, a dependency's new version changes their digest, and a
+  later compiler may refuse them. The data would then have been locked in. `--edited` sends them through the ordinary review, where missing digests count as changes.
 - `/readyz` was going to give 503. A load balancer would then hide every worker from the deploy that mends it, so it gives 200 and says what it waits for.
 - The test on a real cluster first restored the whole kept backup, and its replay differed. `baton dev` made that backup, and its aborts hold a stack trace that a worker does not add.

@@ -13,11 +13,8 @@ import baton.steps.Limits;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.time.DayOfWeek;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
-import java.time.temporal.TemporalAdjuster;
 import java.time.zone.ZoneRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,9 +32,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Checks that a deploy leaves alone the constants that stored state refers to. A constant is stored
@@ -45,8 +40,6 @@ import java.util.stream.Stream;
  * give that name or place to another value, and only the contents can show it.
  */
 final class ConstantChanges {
-  private static final int MAX_WINDOW = 1 << 24;
-
   /** It shows an encoder's alphabet, its padding and its lines. */
   private static final byte[] BASE64_SAMPLE = "???".repeat(1_000).concat("?").getBytes(US_ASCII);
 
@@ -226,55 +219,15 @@ final class ConstantChanges {
       // One of the JDK's functions. Each place that makes one has a class of its own.
       return type == now.getClass()
           && textOf(was).equals(textOf(now))
-          && pairCaptures(captures, mapping.next().capturesOf(now))
-          && adjustedDates(was).equals(adjustedDates(now))
-          && (!mayHideAWindow(was, captures, mapping.next().capturesOf(now))
-              || windowOf(was) == windowOf(now));
+          && pairCaptures(captures, mapping.next().capturesOf(now));
     }
     // A stand-in equals the constant that has its name, whatever they hold.
     return (!(was instanceof Tracked) && was.equals(now)) || textOf(was).equals(textOf(now));
   }
 
-  /** The jars of 0.2.0 do not note the numbers that a function was made from. */
+  /** An earlier compiler may have noted fewer. Then only the same class files show no change. */
   private boolean pairCaptures(List<?> was, List<?> now) {
-    return now == null || was.size() == now.size()
-        ? pairAll(was, now)
-        : pairAll(withoutNumbers(was), withoutNumbers(now));
-  }
-
-  private static List<?> withoutNumbers(List<?> captures) {
-    return captures.stream().filter(each -> !(each instanceof Integer)).toList();
-  }
-
-  /** A gatherer that was made from nothing that its jar has noted is one of the JDK's windows. */
-  private static boolean mayHideAWindow(Object function, List<?> was, List<?> now) {
-    return function instanceof Gatherer
-        && now != null
-        && Stream.of(was, now).anyMatch(parts -> parts.size() == 1);
-  }
-
-  /** This shows its size, even in a jar of 0.2.0. */
-  @SuppressWarnings("unchecked") // A window takes anything.
-  private static int windowOf(Object gatherer) {
-    Object first =
-        Stream.<Object>generate(() -> "")
-            .limit(MAX_WINDOW)
-            .gather((Gatherer<Object, ?, ?>) gatherer)
-            .findFirst()
-            .orElseThrow();
-    return first instanceof List<?> window ? window.size() : 0;
-  }
-
-  /** These show the number in "the second Monday", even in a jar of 0.2.0. */
-  private List<LocalDate> adjustedDates(Object function) {
-    return function instanceof TemporalAdjuster adjuster
-            && Stream.of(mapping.old(), mapping.next())
-                .map(codecs -> codecs.capturesOf(function))
-                .anyMatch(parts -> parts != null && parts.getLast() instanceof DayOfWeek)
-        ? IntStream.rangeClosed(1, 12)
-            .mapToObj(m -> LocalDate.of(2000, m, 1).with(adjuster))
-            .toList()
-        : List.of();
+    return now == null || was.size() == now.size() ? pairAll(was, now) : code.isSameBuild();
   }
 
   /** A new field takes nothing away. One that is gone does, unless the deploy says it drops it. */

@@ -630,7 +630,7 @@ class StoredValuesTest {
     deploys.forgetCapturedNumbers();
 
     assertRefused(deploys.deploy(edited(source, "(2) => (3)")), "PAGES has changed");
-    assertAccepted(deploys, source + "class Added {}");
+    assertAccepted(deploys, source);
   }
 
   @Test
