@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The codec of 0.2.1 wrote {@code format-14.txt}: one record of every kind that it stored, with a
- * different value in each field, and then its {@link Leaves}. Never change the bytes.
+ * different value in each field, and then its {@link PlainValues}. Never change the bytes.
  */
 class Format14Test {
   private static final Map<String, StoredCodec<?>> CODECS =
@@ -55,9 +55,9 @@ class Format14Test {
 
     Object read = readAndRewritten.getFirst();
     assertThat(read.getClass().getSimpleName()).isEqualTo(header[1]);
-    assertThat(Leaves.of(read))
+    assertThat(PlainValues.of(read))
         .containsAll(lines.subList(1, lines.size()))
-        .isEqualTo(Leaves.of(readAndRewritten.getLast()));
+        .isEqualTo(PlainValues.of(readAndRewritten.getLast()));
   }
 
   private static List<ControlRecord> controlRecords(byte[] bytes) {

@@ -6,8 +6,8 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** Every plain value within a record, as {@code path=value}. */
-final class Leaves {
-  private Leaves() {}
+final class PlainValues {
+  private PlainValues() {}
 
   static List<String> of(Object value) throws ReflectiveOperationException {
     List<String> lines = new ArrayList<>();
