@@ -29,6 +29,7 @@ Of 57 files that were saved again in ordinary ways, one was wrongly refused: Net
 ## Paths
 
 One converter serves every flag that takes a path. It follows `scp` and `git`: a colon before the first slash means another place. A time of day, as in `backup-09:30`, is let through.
+At first that also refused `src:lib.jar`, which no test gave to a command. An application is a class path, and is only read, so there only `://` is refused.
 
 ## UUIDs and times
 

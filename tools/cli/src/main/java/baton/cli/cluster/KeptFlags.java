@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  * up} itself begin with {@code up}, since some of them are also a worker's.
  */
 final class KeptFlags {
+  static final String HAD_NO_TOKEN = "--had-no-token";
   static final String LOG = "--log";
   static final String TOPIC = "--topic";
   static final String EFFECT = "--effect";
@@ -45,7 +46,7 @@ final class KeptFlags {
           "--zone");
 
   /** A worker's flags that apply to one start. */
-  static final Set<String> ONCE = Set.of("--had-no-token");
+  static final Set<String> ONCE = Set.of(HAD_NO_TOKEN);
 
   /** It takes no value, so it is kept as {@code true} or {@code false}. */
   static final String OPEN = "--open";

@@ -52,6 +52,9 @@ final class KeptSettings {
   /** A file within the folder has a relative path here, so that a copy uses its own. */
   private final SortedMap<String, String> values = new TreeMap<>();
 
+  /** That version kept every token here, though a young worker's folder looks like one of 0.2.0. */
+  private boolean wasLastServedBy021;
+
   private KeptSettings(ClusterFolder folder) {
     this.folder = folder;
   }
@@ -70,7 +73,7 @@ final class KeptSettings {
   private boolean readIsWhole(Path file) throws IOException {
     String advice = "A comma must follow each flag but the last.";
     values.putAll(FolderJson.read(file, new TypeReference<Map<String, String>>() {}, advice));
-    values.remove("served"); // Only 0.2.1 had a use for it.
+    wasLastServedBy021 = values.remove("served") != null;
     boolean isWhole = values.remove(FORMAT) != null;
     values.forEach(
         (key, value) -> {
@@ -208,6 +211,11 @@ final class KeptSettings {
     values.putAll(given);
     if (log != null) {
       values.put(LOG, log);
+    }
+    if (wasLastServedBy021
+        && values.keySet().stream().noneMatch(flag -> flag.endsWith("-token-file"))
+        && !others.contains(KeptFlags.HAD_NO_TOKEN)) {
+      others.add(KeptFlags.HAD_NO_TOKEN);
     }
     return others;
   }

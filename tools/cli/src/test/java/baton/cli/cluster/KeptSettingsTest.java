@@ -129,6 +129,16 @@ class KeptSettingsTest {
   }
 
   @Test
+  void onlyAFolderOfVersion021IsKnownToHaveHadNoToken() throws IOException {
+    folder.list(List.of(worker("worker", "--log", "a:1")));
+    assertThat(KeptSettings.of(folder).take(null, List.of(), Map.of())).isEmpty();
+
+    writeSettings("{\"served\": \"true\"}");
+    assertThat(KeptSettings.of(folder).take(null, List.of(), Map.of()))
+        .containsExactly("--had-no-token");
+  }
+
+  @Test
   void theFileIsReadAsEditorsSaveIt() throws IOException {
     writeSettings("\uFEFF{\r\n\t\"--topic\": \"shop\"\r\n}\r\n");
 
