@@ -1,6 +1,6 @@
 # What leaves a worker unasked
 
-    mvn -pl tools/cli -am test -Dtest='ExportedFieldsTest,ExposureTest'
+    mvn -pl tools/cli -am test -Dtest='TransientFieldsTest,ExposureTest'
 
 ## Transient fields
 

@@ -31,7 +31,7 @@ import java.util.function.Function;
  * other values and refuses some usual ones, and its {@code toString} leaves out seconds that RFC
  * 3339 requires. The log keeps the JDK's forms, so that a retry has the bytes of its first try.
  */
-final class TextForms {
+public final class TextForms {
   private record Form(Function<String, Object> parser, String example) {}
 
   /** RFC 3339 allows a space for the T. */
@@ -71,19 +71,19 @@ final class TextForms {
   private TextForms() {}
 
   /** Null unless the text says just one value of that class. */
-  static Object read(String text, Class<?> type) {
+  public static Object read(String text, Class<?> type) {
     return FORMS.get(type) instanceof Form form
         ? ScalarConversions.parse(text, form.parser())
         : null;
   }
 
   /** Ends a sentence about what was expected. Empty for a class that has no such text. */
-  static String hintFor(Class<?> type) {
+  public static String hintFor(Class<?> type) {
     return FORMS.get(type) instanceof Form form ? ", such as \"" + form.example() + "\"" : "";
   }
 
   /** As {@code toString}, except that a time always has its seconds, and a date is an instant. */
-  static String write(Object value) {
+  public static String write(Object value) {
     return switch (value) {
       case LocalTime time when time.getSecond() == 0 && time.getNano() == 0 -> time + ":00";
       case LocalDateTime time -> time.toLocalDate() + "T" + write(time.toLocalTime());
@@ -93,7 +93,7 @@ final class TextForms {
           write(time.toOffsetDateTime())
               + (time.getZone() instanceof ZoneOffset ? "" : "[" + time.getZone() + "]");
       case Date date -> Instant.ofEpochMilli(date.getTime()).toString();
-      default -> value.toString();
+      case null, default -> String.valueOf(value);
     };
   }
 

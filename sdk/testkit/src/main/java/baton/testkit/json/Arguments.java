@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -32,6 +33,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -200,10 +202,14 @@ public final class Arguments {
         type.hasRawClass(EnumMap.class)
             ? new EnumMap(keyClass)
             : sorted ? new TreeMap<>() : new LinkedHashMap<>();
+    Set<Object> keys = new HashSet<>();
     for (Map.Entry<String, JsonNode> member : node.properties()) {
-      map.put(
-          keyClass == Object.class ? member.getKey() : ScalarReader.read(member.getKey(), keyClass),
-          value(member.getValue(), types.argument(type, Map.class, 1)));
+      Object key =
+          keyClass == Object.class ? member.getKey() : ScalarReader.read(member.getKey(), keyClass);
+      if (!keys.add(key)) {
+        throw new IllegalArgumentException(member.getKey() + " is given twice, in two spellings");
+      }
+      map.put(key, value(member.getValue(), types.argument(type, Map.class, 1)));
     }
     return map;
   }

@@ -8,6 +8,7 @@ import baton.Run;
 import baton.RunStatus;
 import baton.World;
 import baton.steps.calls.KeyOrders;
+import baton.steps.calls.TextForms;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -130,7 +131,7 @@ public final class Results {
           array(
               Fields.elements(array),
               declared.isArrayType() ? declared.getContentType() : types.of(Object.class));
-      case Object text when Fields.isJdk(text) -> NODES.textNode(text.toString());
+      case Object text when Fields.isJdk(text) -> NODES.textNode(TextForms.write(text));
       default -> object(value, declared);
     };
   }
@@ -172,7 +173,7 @@ public final class Results {
     ObjectNode object = NODES.objectNode();
     map.forEach(
         (key, value) -> {
-          String name = key instanceof Enum<?> constant ? constant.name() : String.valueOf(key);
+          String name = key instanceof Enum<?> constant ? constant.name() : TextForms.write(key);
           if (key instanceof Entity && isConcreteEntity(keyType)) {
             name = ((Entity) key).key();
             if (isOfSubclass(key, keyType)) {

@@ -1,11 +1,10 @@
 package baton.testkit.json;
 
+import baton.steps.calls.TextForms;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
@@ -25,10 +24,7 @@ final class ScalarReader {
           Map.entry(Float.class, Float::valueOf),
           Map.entry(Double.class, Double::valueOf),
           Map.entry(BigInteger.class, text -> new BigDecimal(text).toBigIntegerExact()),
-          Map.entry(BigDecimal.class, BigDecimal::new),
-          Map.entry(UUID.class, UUID::fromString),
-          Map.entry(ZoneId.class, ZoneId::of),
-          Map.entry(ZoneOffset.class, ZoneOffset::of));
+          Map.entry(BigDecimal.class, BigDecimal::new));
 
   private ScalarReader() {}
 
@@ -36,6 +32,7 @@ final class ScalarReader {
     return type.isPrimitive()
         || type.isEnum()
         || PARSERS.containsKey(type)
+        || type == UUID.class
         || type.getPackageName().equals("java.time") && !type.isArray();
   }
 
@@ -57,10 +54,10 @@ final class ScalarReader {
     if (parser != null) {
       return parser.apply(text);
     }
-    try {
-      return type.getMethod("parse", CharSequence.class).invoke(null, text);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(text + " is no " + type.getSimpleName(), e);
+    if (TextForms.read(text, type) instanceof Object value) {
+      return value;
     }
+    throw new IllegalArgumentException(
+        text + " is no " + type.getSimpleName() + TextForms.hintFor(type));
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a feed and an export show of an entity. */
-class ExportedFieldsTest {
+class TransientFieldsTest {
   /** The bag is like Guava's multimaps, whose superclass has the field. */
   private static final String LIBRARY =
       """
