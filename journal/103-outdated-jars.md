@@ -32,3 +32,5 @@ further classes of a dependency needs the class path again. The jar of `examples
   later compiler may refuse them. The data would then have been locked in. `--edited` sends them through the ordinary review, where missing digests count as changes.
 - `/readyz` was going to give 503. A load balancer would then hide every worker from the deploy that mends it, so it gives 200 and says what it waits for.
 - The test on a real cluster first restored the whole kept backup, and its replay differed. `baton dev` made that backup, and its aborts hold a stack trace that a worker does not add.
+  The digests counted it, so no backup with an abort in its last input could move between `dev` and a cluster. They now leave it out. An old backup does not say who made it,
+  so there the message gives the setting that replays it.

@@ -28,12 +28,17 @@ final class DevProcess implements AutoCloseable {
   }
 
   DevProcess(int port, Path application, Path data, String... flags) throws Exception {
+    this(port, List.of(), application, data, flags);
+  }
+
+  DevProcess(int port, List<String> javaOptions, Path application, Path data, String... flags)
+      throws Exception {
     this.port = port;
     Path output = Files.createTempFile(data.getParent(), "output", null);
     List<Object> arguments =
         new ArrayList<>(List.of("dev", application, "--dir", data, "--port", port));
     arguments.addAll(List.of(flags));
-    process = Commands.start(output, arguments);
+    process = Commands.start(output, javaOptions, arguments);
     try {
       Await.until(() -> !process.isAlive() || Files.readString(output).contains("Serving"));
       assertThat(process.isAlive()).as("%s", Files.readString(output)).isTrue();

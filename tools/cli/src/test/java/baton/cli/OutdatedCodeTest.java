@@ -39,7 +39,10 @@ class OutdatedCodeTest {
       assertThat(run(call)).contains("baton deploy APP");
       assertThat(run("inspect Member/ada" + cluster)).isEmpty();
       assertThat(run("deploy " + edited + cluster)).contains("the same class files");
-      assertThat(run("deploy " + edited + " --edited --dry-run" + cluster)).isEmpty();
+      String anyway = "deploy " + edited + " --edited --dry-run" + cluster;
+      assertThat(run(anyway)).contains("--drop Library.Loan.hashCode");
+      assertThat(run(anyway + " --drop Library.Loan.hashCode,Library.Reminder.Letter.hashCode"))
+          .isEmpty();
 
       assertThat(run(up.formatted(SOURCE))).isEmpty();
       assertThat(run(call)).isEmpty();

@@ -2,6 +2,7 @@ package baton.engine.batch;
 
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
+import baton.steps.calls.Errors;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -23,8 +24,12 @@ public final class OutcomeDigest {
     return of(position, outcome instanceof Outcome.Committed, bodyOf(outcome));
   }
 
+  /**
+   * An abort's trace does not count, so a cluster and {@code baton dev} replay each other's logs.
+   */
   public static long of(long position, boolean hasCommitted, byte[] body) {
-    return hash(position << 1 | (hasCommitted ? 1 : 0), body);
+    return hash(
+        position << 1 | (hasCommitted ? 1 : 0), hasCommitted ? body : Errors.withoutTrace(body));
   }
 
   private static long hash(long seed, byte[] bytes) {

@@ -76,7 +76,7 @@ public final class Compatibility {
           newJar);
     } else if (present.isOutdated() && !consent.isEdited() && isEdited(present, compiled)) {
       return refusal(
-          "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Deploy the running code's sources or classes unedited, and then your edits. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
+          "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Run `baton deploy APP`, or `baton dev APP`, with the running code's sources or classes unedited, and deploy your edits afterwards. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
           newJar);
     }
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());

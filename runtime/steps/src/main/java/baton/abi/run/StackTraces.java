@@ -5,8 +5,8 @@ import baton.abi.jar.ProgramIndex;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.Errors;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,13 +68,15 @@ final class StackTraces {
 
   /** Adds a "trace" to the JSON object of an error. */
   static byte[] addTo(byte[] errorJson, Throwable thrown) {
-    String error = new String(errorJson, 0, errorJson.length - 1, StandardCharsets.UTF_8);
-    return Arrays.stream(linesOf(thrown, null))
-        .map(
-            line ->
-                '"' + new String(JsonStringEncoder.getInstance().quoteAsString(show(line))) + '"')
-        .collect(Collectors.joining(",", error + ",\"trace\":[", "]}"))
-        .getBytes(StandardCharsets.UTF_8);
+    String lines =
+        Arrays.stream(linesOf(thrown, null))
+            .map(
+                line ->
+                    '"'
+                        + new String(JsonStringEncoder.getInstance().quoteAsString(show(line)))
+                        + '"')
+            .collect(Collectors.joining(","));
+    return Errors.withTrace(errorJson, lines, Execution.current().isLegacy());
   }
 
   private static String show(StackTraceElement line) {

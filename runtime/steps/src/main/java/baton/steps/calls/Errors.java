@@ -1,8 +1,36 @@
 package baton.steps.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The JSON of an abort: an object with its "type" and "message". */
 public final class Errors {
+  private static final String TRACE_START = ",\"trace\":[";
+
+  /** The space tells such a trace from one of 0.2, which counted in the log's digests. */
+  private static final String TRACE_END = "] }";
+
   private Errors() {}
+
+  /**
+   * Adds a "trace" to the JSON of an abort.
+   *
+   * @param lines JSON strings, joined by commas
+   * @param isLegacy whether to write it as 0.2 did, so that {@link #withoutTrace} leaves it in
+   */
+  public static byte[] withTrace(byte[] json, String lines, boolean isLegacy) {
+    String error = new String(json, 0, json.length - 1, UTF_8);
+    return (error + TRACE_START + lines + (isLegacy ? "]}" : TRACE_END)).getBytes(UTF_8);
+  }
+
+  /** The JSON of an abort as a program that does not trace gives it. */
+  public static byte[] withoutTrace(byte[] json) {
+    // No other error has a space before its last brace.
+    if (json.length < 2 || json[json.length - 2] != ' ') {
+      return json;
+    }
+    String error = new String(json, UTF_8);
+    return (error.substring(0, error.lastIndexOf(TRACE_START)) + "}").getBytes(UTF_8);
+  }
 
   /** Calls {@code getMessage}, which an application may have overridden. */
   public static byte[] json(Throwable error) {

@@ -20,9 +20,9 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     }
     Body was = oldCode.bodies().get(type.getName());
     Body now = nextCode.bodies().get(candidate.getName());
-    return was != null && now != null
-        ? was.isSameAs(now)
-        : isSameBuild() && type.getName().equals(candidate.getName());
+    // Another compiler may have no digests of the same class files, or other ones.
+    return (isSameBuild() && type.getName().equals(candidate.getName()))
+        || (was != null && now != null && was.isSameAs(now));
   }
 
   /**

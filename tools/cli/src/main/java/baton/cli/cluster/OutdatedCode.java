@@ -17,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -29,11 +30,32 @@ import javax.net.ssl.TrustManagerFactory;
  * @param workerFlags those that the worker was started with, which name its token and certificate
  */
 record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout) {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
   /** Returns whether it had to. */
-  boolean replaceBy(Path jar) throws IOException {
-    if (!isRunning()) {
+  boolean replaceBy(Path jar) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
+    if (!isRunning(deadline)) {
       return false;
     }
+    HttpURLConnection deploy = deploy(jar);
+    while (deploy.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
+        && Instant.now().isBefore(deadline)) {
+      deploy.disconnect();
+      Thread.sleep(PAUSE);
+      deploy = deploy(jar);
+    }
+    String answer = bodyOf(deploy);
+    // Another host's `cluster up` may have come first.
+    if (deploy.getResponseCode() != HttpURLConnection.HTTP_OK && isRunning(deadline)) {
+      throw new UsageException(
+          "The nodes run, but take no calls until `baton deploy` succeeds. "
+              + new ObjectMapper().readTree(answer).at("/error/message").asText());
+    }
+    return true;
+  }
+
+  private HttpURLConnection deploy(Path jar) throws IOException {
     HttpURLConnection deploy = open("/v1/admin/deploy");
     if (deploy instanceof HttpsURLConnection secure) {
       trustOnly(fileOf("--tls-cert"), secure);
@@ -46,20 +68,21 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
     try (OutputStream body = deploy.getOutputStream()) {
       Files.copy(jar, body);
     }
-    String answer = bodyOf(deploy);
-    // Another host's `cluster up` may have come first.
-    if (deploy.getResponseCode() != HttpURLConnection.HTTP_OK && isRunning()) {
-      throw new UsageException(
-          "The nodes run, but take no calls until `baton deploy` succeeds. "
-              + new ObjectMapper().readTree(answer).at("/error/message").asText());
-    }
-    return true;
+    return deploy;
   }
 
-  private boolean isRunning() throws IOException {
-    HttpURLConnection probe = open("/readyz");
-    AnyCertificate.accept(probe);
-    return bodyOf(probe).equals(Backend.READY_FOR_A_DEPLOY);
+  /** Only a worker that serves can tell, and it stops serving briefly whenever another joins. */
+  private boolean isRunning(Instant deadline) throws IOException, InterruptedException {
+    do {
+      HttpURLConnection probe = open("/readyz");
+      AnyCertificate.accept(probe);
+      String answer = bodyOf(probe);
+      if (probe.getResponseCode() == HttpURLConnection.HTTP_OK) {
+        return answer.equals(Backend.READY_FOR_A_DEPLOY);
+      }
+      Thread.sleep(PAUSE);
+    } while (Instant.now().isBefore(deadline));
+    throw new UsageException("The nodes run, but " + worker.name() + " has stopped serving.");
   }
 
   private HttpURLConnection open(String path) throws IOException {

@@ -14,6 +14,7 @@ import baton.compiler.application.CarriedInput;
 import baton.compiler.application.ClassPath;
 import baton.steps.run.Programs;
 import baton.steps.upgrade.AcceptedLosses;
+import baton.steps.upgrade.StoredCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,6 +78,19 @@ class OutdatedJarsTest {
 
     assertThat(deploys.deploy(new String(kept(name + ".txt"), UTF_8))).isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo(shown);
+  }
+
+  @Test
+  void theSameClassFilesOutweighAnotherCompilersDigests() throws IOException {
+    String source = new String(kept("Lambdas.txt"), UTF_8);
+    byte[] otherDigests =
+        new JarLoader(OneWorker.jarOf(source.replace("a - b", "b - a"))).entry(StoredCode.RESOURCE);
+    byte[] old =
+        new JarLoader(OneWorker.jarOf(source)).with(Map.of(StoredCode.RESOURCE, otherDigests));
+    Deploys deploys = new Deploys(stamped(old, 0));
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(source)).isEmpty();
   }
 
   @ParameterizedTest
