@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.abi.MethodTest;
 import baton.abi.codec.StoredClasses;
 import baton.abi.util.HashMap;
 import baton.abi.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -42,15 +44,20 @@ final class CollectionProbe {
    *
    * @param ranks how each comparator that it holds would sort its elements. Only a collection of
    *     the application's or a library's own has them, since we do not know its layout.
+   * @param distinctCounts how many different elements it has, if it is a multiset
    */
-  record Findings(Set<Fault> faults, List<Integer> ranks) {
-    static final Findings NONE = new Findings(Set.of(), List.of());
+  record Findings(Set<Fault> faults, List<Integer> ranks, List<Integer> distinctCounts) {
+    static final Findings NONE = new Findings(Set.of(), List.of(), List.of());
   }
+
+  private static final MethodTest HAS_DEFAULT_EQUALS =
+      new MethodTest("equals", MethodTest::isDefault, Object.class);
 
   private final Sandbox sandbox;
   private final int maxKeys;
   private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
   private final List<Integer> ranks = new ArrayList<>();
+  private final List<Integer> distinctCounts = new ArrayList<>();
 
   private CollectionProbe(Sandbox sandbox, int maxKeys) {
     this.sandbox = sandbox;
@@ -71,13 +78,17 @@ final class CollectionProbe {
         }
       }
     }
-    return new Findings(probe.faults, probe.ranks);
+    return new Findings(probe.faults, probe.ranks, probe.distinctCounts);
   }
 
   /** Whether equality decides where its keys are, and no order does. */
   static boolean isHashed(Object collection) {
-    return (collection instanceof Set || collection instanceof Map)
-        && !(collection instanceof SortedSet || collection instanceof SortedMap);
+    return switch (collection) {
+      case SortedSet<?> _, SortedMap<?, ?> _, List<?> _, Queue<?> _ -> false;
+      case Set<?> _, Map<?, ?> _ -> true;
+      // Any other collection that defines its own equality is a multiset.
+      default -> !HAS_DEFAULT_EQUALS.get(collection.getClass());
+    };
   }
 
   /** What holds the keys and the comparator, and as little else as we can tell apart. */
@@ -129,6 +140,9 @@ final class CollectionProbe {
     } else if (!comparatorsIn(collection, List.of()).isEmpty()) {
       List<Object> elements = elementsOf(() -> (Collection<?>) collection);
       comparatorsIn(collection, elements).forEach(order -> addRanks(elements, order));
+    } else if (isHashed(collection)) {
+      List<Object> elements = elementsOf(() -> (Collection<?>) collection);
+      attempt(() -> distinctCounts.add(new HashSet<>(elements).size()));
     }
   }
 

@@ -57,7 +57,8 @@ final class GraphChanges {
                 .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref))
                 .map(this::pairOf)
                 .toList());
-    changed = changesThrough(_ -> true);
+    // A class that is gone takes no part in the next version's hash codes.
+    changed = changesThrough(pair -> pair.now != null || pair.was.kind() == Kind.DISPATCH);
   }
 
   /**
@@ -74,7 +75,8 @@ final class GraphChanges {
           .toList();
     }
     Set<Pair> met =
-        changesThrough(ref -> !ref.needsAnObject() || classNames.contains(ref.className()));
+        changesThrough(
+            pair -> !pair.was.needsAnObject() || classNames.contains(pair.was.className()));
     return old.entrySet().stream()
         .filter(each -> each.getKey().kind() == Kind.CALLBACKS)
         .filter(each -> classNames.contains(each.getKey().className()))
@@ -171,11 +173,11 @@ final class GraphChanges {
   }
 
   /** The differences and all that depends on them, but only through what passes the test. */
-  private Set<Pair> changesThrough(Predicate<Ref> counts) {
+  private Set<Pair> changesThrough(Predicate<Pair> counts) {
     Set<Pair> found = new HashSet<>();
     Deque<Pair> open = new ArrayDeque<>(differences);
     for (Pair pair = open.poll(); pair != null; pair = open.poll()) {
-      if (counts.test(pair.was) && found.add(pair)) {
+      if (counts.test(pair) && found.add(pair)) {
         open.addAll(dependants.get(pair));
       }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -114,10 +115,11 @@ public final class KeyCheck {
   /** The end of a sentence, or null. */
   private String problemWith(Object oldCollection, Findings was, Findings now) {
     boolean fails = now.faults().contains(Fault.FAILS);
-    if (isNew(Fault.OUT_OF_ORDER, was, now)
-        || (!fails && !was.faults().contains(Fault.FAILS) && !was.ranks().equals(now.ranks()))) {
+    boolean areBothKnown = !fails && !was.faults().contains(Fault.FAILS);
+    if (isNew(Fault.OUT_OF_ORDER, was, now) || (areBothKnown && !was.ranks().equals(now.ranks()))) {
       return "they are no longer in order";
-    } else if (isNew(Fault.KEY_LOST, was, now)) {
+    } else if (isNew(Fault.KEY_LOST, was, now)
+        || (areBothKnown && !was.distinctCounts().equals(now.distinctCounts()))) {
       return "one is no longer found, or two have become equal";
     } else if (isNew(Fault.FAILS, was, now)) {
       return "comparing them now throws, or needs an entity or the request";
@@ -137,7 +139,14 @@ public final class KeyCheck {
    * null. This decides where neither version's code can be run.
    */
   private String changedCodeOf(Object collection) {
-    Predicate<Ref> matters = CollectionProbe.isHashed(collection) ? Ref::isEquality : Ref::maySort;
+    Predicate<Ref> matters =
+        ref ->
+            switch (collection) {
+              case Set<?> _, Map<?, ?> _ ->
+                  CollectionProbe.isHashed(collection) ? ref.isEquality() : ref.maySort();
+              case Queue<?> _, List<?> _ -> ref.maySort();
+              default -> ref.isEquality() || ref.maySort();
+            };
     return ObjectGraph.from(old.codecs(), CollectionProbe.comparedPartsOf(collection)).stream()
         .flatMap(
             part ->

@@ -262,6 +262,63 @@ class KeyChangesTest {
   }
 
   @Test
+  void soItMayInAMultiset() {
+    String bag =
+        """
+        record Email(String text) { public boolean equals(Object o) { return o instanceof Email e && e.text.equals(text); } public int hashCode() { return 1; } }
+        static class Bag extends AbstractCollection<Email> {
+          final List<Email> all = List.of(new Email("ann"), new Email("ann"), new Email("Ann"));
+          public Iterator<Email> iterator() { return all.iterator(); }
+          public int size() { return 3; }
+          public boolean equals(Object o) { return o instanceof Bag b && b.all.containsAll(all); }
+          public int hashCode() { return 3; }
+        }
+        """;
+    String source = holding(bag, "Bag", "new Bag()", "held.size()");
+    Deploys deploys = opened(source);
+
+    assertRefused(
+        deploys.deploy(edited(source, "text.equals => text.equalsIgnoreCase")), "become equal");
+    assertAccepted(deploys, edited(source, "text.equals => text.strip().equals"));
+  }
+
+  @Test
+  void aSharedKeyThatCachesItsHashCodeCanBeTried() {
+    String source =
+        holding(
+            """
+            static class K { final String s; transient int h; K(String s) { this.s = s; }
+              public boolean equals(Object o) { return o instanceof K k && k.s.equals(s); }
+              public int hashCode() { if (h == 0) h = s.length(); return h; } }
+            static class Keeper extends Entity { final Object kept; Keeper(String key, Object kept) { super(key); this.kept = kept; } }
+            """,
+            "List<K> keys = List.of(new K(\"a\"), new K(\"A\")); Set<K>",
+            "new HashSet<>(); new Keeper(\"k\", keys); held.addAll(keys)",
+            "held.contains(new K(\"a\"))");
+    Deploys deploys = opened(source);
+
+    assertRefused(deploys.deploy(edited(source, "s.equals => s.equalsIgnoreCase")), "become equal");
+    assertAccepted(deploys, edited(source, "s.equals => s.strip().equals"));
+  }
+
+  @Test
+  void aHashCodeStaysThoughAClassThatItCouldCallIsGone() {
+    String source =
+        holding(
+            """
+            interface Part { int sum(); } record One() implements Part { public int sum() { return 1; } }
+            record K(Part part) { public int hashCode() { return part.sum(); } }
+            @Workflow public static int other() { Part two = () -> 2; return two.sum(); }
+            """,
+            "int",
+            "new K(new One()).hashCode()",
+            "held");
+
+    assertAccepted(
+        opened(source), edited(source, "Part two = () -> 2; return two.sum(); => return 2;"));
+  }
+
+  @Test
   void aDroppedComponentMayNotMergeTwoKeys() {
     String source =
         holding(
