@@ -287,7 +287,7 @@ class KeyChangesTest {
     String source =
         holding(
             """
-            static class K { final String s; transient int h; K(String s) { this.s = s; }
+            static class K { final String s; private transient int h; K(String s) { this.s = s; }
               public boolean equals(Object o) { return o instanceof K k && k.s.equals(s); }
               public int hashCode() { if (h == 0) h = s.length(); return h; } }
             static class Keeper extends Entity { final Object kept; Keeper(String key, Object kept) { super(key); this.kept = kept; } }
