@@ -25,6 +25,10 @@ class OutdatedCodeTest {
     Path backup = folder.resolve("backup");
     CompatibilityData.copyFiles(CompatibilityData.FOLDER.resolve("0.2.1/backup"), backup);
     Path edited = editedSource();
+    Path comparing =
+        Files.writeString(
+            folder.resolve("Main.java"),
+            "public class Main { @baton.Workflow public static boolean is(String s) { return s == \"a\"; } }");
     String cluster = " --dir " + folder.resolve("cluster");
     int port = FreePorts.run(1_000);
     String up = "cluster up %s --workers 2 --worker-memory 700 --port " + port + cluster;
@@ -44,7 +48,11 @@ class OutdatedCodeTest {
       assertThat(run(anyway + " --drop Library.Loan.hashCode,Library.Reminder.Letter.hashCode"))
           .isEmpty();
 
+      // Only the cluster can tell whether these are the class files that it had.
+      assertThat(run("deploy " + comparing + cluster)).contains("the same class files");
+
       assertThat(run(up.formatted(SOURCE))).isEmpty();
+      assertThat(run("deploy " + comparing + cluster)).contains("error[B023]");
       assertThat(run(call)).isEmpty();
       assertThat(run("deploy " + edited + cluster)).isEmpty();
     } finally {

@@ -8,7 +8,7 @@ import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Rule;
-import baton.server.http.backend.Backend;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -61,11 +61,19 @@ public final class DeployCommand implements Callable<Integer> {
       if (consent.isEdited
           || failure.errors().isEmpty()
           || failure.errors().stream().anyMatch(error -> error.rule() != Rule.STRING_IDENTITY)
-          || !admin.get("/readyz").equals(Backend.READY_FOR_A_DEPLOY)) {
+          || !hasOutdatedCode(admin)) {
         throw failure;
       }
       return Compiler.recompileAloud(() -> ApplicationReader.read(application), System.err).jar();
     }
+  }
+
+  private static boolean hasOutdatedCode(AdminClient admin)
+      throws IOException, InterruptedException {
+    return new ObjectMapper()
+        .readTree(admin.get("/v1/admin/status"))
+        .path("hasOutdatedCode")
+        .asBoolean();
   }
 
   private String path() {
