@@ -12,7 +12,7 @@ public final class CompilerVersion {
   /** The jars of 0.2 lack this entry. */
   public static final String RESOURCE = "META-INF/baton/compiler";
 
-  /** A release raises this if its compiler gives other output than the one before. */
+  /** The first change to the compiler's output after a release raises this. */
   private static final int CURRENT = 1;
 
   private CompilerVersion() {}
