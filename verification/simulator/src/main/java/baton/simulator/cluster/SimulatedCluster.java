@@ -73,7 +73,7 @@ final class SimulatedCluster {
   /** The operator runs {@code baton init} once, before the first worker starts. */
   void foundOnce() {
     if (!wasFounded) {
-      found();
+      log.beforeAnyOutage(this::found);
     }
   }
 

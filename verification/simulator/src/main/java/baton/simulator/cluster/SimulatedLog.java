@@ -86,6 +86,14 @@ final class SimulatedLog {
     downUntil[stream] = Math.max(downUntil[stream], eventLoop.now() + micros);
   }
 
+  /** Runs that as if before every outage, which would never end while no time passes. */
+  void beforeAnyOutage(Runnable work) {
+    long[] outages = downUntil.clone();
+    Arrays.fill(downUntil, 0);
+    work.run();
+    System.arraycopy(outages, 0, downUntil, 0, outages.length);
+  }
+
   /** Returns what puts the log back as it is now, as old copies of all its folders would. */
   Runnable copy() {
     List<List<byte[]>> copies = streams.stream().map(List::copyOf).toList();

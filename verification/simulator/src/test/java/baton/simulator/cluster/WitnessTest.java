@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A worker keeps its disk while the log loses what it had acknowledged. */
 class WitnessTest {
@@ -97,6 +98,17 @@ class WitnessTest {
 
     assertThat(Founding.attempt(log, SimulatedReleases.codeOf(1), 7)).isFalse();
     assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFirstWorkerThatStartsDuringAnOutageServesOnceThatEnds() {
+    SimulatedCluster fresh = new SimulatedCluster(eventLoop, Settings.DEFAULT, cluster.releases);
+    fresh.log.takeDown(Streams.CONTROL, 5 * SECOND);
+    fresh.addMachine().start();
+
+    assertThat(eventLoop.runUntil(fresh::isWhole, 4 * SECOND)).isFalse();
+    assertThat(eventLoop.runUntil(fresh::isWhole, 20 * SECOND)).isTrue();
   }
 
   @Test
