@@ -75,6 +75,11 @@ public final class RunAhead<S extends ValueSlot> {
     return !key.isEmpty() && key.charAt(0) == UNKNOWN;
   }
 
+  /** Whether any part of the key did. */
+  public static boolean isDerivedFromUnknown(String key) {
+    return key.indexOf(UNKNOWN) >= 0;
+  }
+
   /**
    * With no sample, or after too many guesses, the object seems not to exist, which usually ends
    * the run. {@code realCount} is the number of real objects that the run has used so far.

@@ -9,6 +9,7 @@ import baton.steps.Host;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
+import baton.steps.UnreadableState;
 import baton.steps.bytes.ByteReader;
 import baton.steps.program.Program;
 import java.util.List;
@@ -127,6 +128,18 @@ public final class StepExecutor {
    */
   public byte[] encode(ValueSlot slot) {
     return slot.encode(runner);
+  }
+
+  /**
+   * Decodes the slot outside any run, so that another thread need not. A state that cannot be read
+   * is left as it is, for the run that enters it to abort on.
+   */
+  public void decodeAhead(ValueSlot slot) {
+    try {
+      var _ = slot.decode(runner);
+    } catch (UnreadableState _) {
+      // The slot still has its stored form.
+    }
   }
 
   /** See {@link Runner#sizeBoundOf}. */

@@ -1,0 +1,60 @@
+package baton.engine.async.common;
+
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.KeyTypes;
+import baton.engine.async.wire.Topology;
+import baton.engine.batch.Batch;
+import baton.engine.settings.Tuning;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.program.Program;
+
+/**
+ * What every actor of a generation is built from. It is immutable.
+ *
+ * @param budgets of these settings, the async scheduler uses only the budgets and the cache's size
+ * @param first the position, the earliest time, the seed and the limits of the generation
+ * @param fingerprintKey the secret key of the hash in request records
+ */
+public record AsyncContext(
+    Program program,
+    KeyTypes types,
+    Topology topology,
+    AsyncTuning tuning,
+    Tuning budgets,
+    Batch first,
+    long fingerprintKey) {
+  /** In place of a time to wake, for an actor that only waits for messages. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  public AsyncContext(
+      Program program,
+      Topology topology,
+      AsyncTuning tuning,
+      Tuning budgets,
+      Batch first,
+      long fingerprintKey) {
+    this(
+        program,
+        new KeyTypes(program.entityTypes()),
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey);
+  }
+
+  /** What a request may use anywhere but on a slow host. */
+  public Limits budget() {
+    return budgets.budgetWithin(first.limits());
+  }
+
+  public Batch batchOf(AsyncMessage.Placed placed) {
+    return first.movedTo(placed.firstPosition(), placed.timeMillis(), placed.idRules());
+  }
+
+  /** For a run that only finds keys. Its position merely differs from those of all other runs. */
+  public Facts provisionalFacts(long age, long timeMillis, Limits limits) {
+    return new Facts(-1 - age, timeMillis, first.seedHigh(), first.seedLow(), limits);
+  }
+}

@@ -1,0 +1,72 @@
+package baton.engine.async.common;
+
+import java.util.Locale;
+
+/**
+ * What the async scheduler counts. Each names a path, so that a campaign can show that it was met.
+ */
+public enum AsyncCounter {
+  // Origins.
+  SUBMISSIONS,
+  STANDING_BATCHES,
+  /** Requests whose run as a continuation was the real one. */
+  STANDS,
+  TRAVELS_WITHOUT_POSITION,
+  STRUCK_ON_THE_WAY,
+  STRUCK_AT_DEADLINE,
+  /** Runs among stand-ins and stale copies, which only find keys. */
+  TRIALS,
+  HINT_HITS,
+  JOINS,
+  /** Retries that were answered with the stored reply. */
+  STORED_REPLIES,
+  /** Answers that left while a batch at a lower position was not yet committed. */
+  ANSWERS_OUT_OF_ORDER,
+  // Owners.
+  HOPS,
+  HOPS_TO_PARKED_FRAMES,
+  /** Reads by a traveller that took nothing. */
+  PEEKS,
+  STOPS_AT_LATER_STAMPS,
+  LUGGAGE_LOANS,
+  BUSY_ANSWERS,
+  REROUTED_JOINS,
+  GRANTS,
+  READ_COPIES,
+  RECALLS,
+  COPY_RECALLS,
+  /** Versions that arrived for the snapshot after the one under way. */
+  VERSIONS_HELD_BACK,
+  SNAPSHOT_CUTS,
+  DELETIONS,
+  // Hosts.
+  HOST_BATCHES,
+  /** Requests that have finished on a host. */
+  HOSTED_REQUESTS,
+  STRUCK_FOR_MISSING_OBJECT,
+  STRUCK_FOR_LATER_STAMP,
+  STRUCK_AS_BARRED,
+  /** Requests that went on to a slow host. */
+  STRUCK_AS_HEAVY,
+  /** Writes to an object of which the host had only a copy. */
+  COPY_UPGRADES,
+  UNPACKED_LUGGAGE,
+  /** Recalls that had to wait for an older request. */
+  PINNED_RECALLS,
+  SAVES,
+  OVERDUE_ATTEMPTS,
+  /** Times that an overdue request kept its position while it fetched. */
+  POSITIONS_KEPT,
+  LEASES_ENDED,
+  IMPOSED_ABORTS,
+  // The sequencer.
+  RESERVATIONS,
+  /** Reservations that the other batches caught up with. */
+  RESERVATIONS_OVERTAKEN;
+
+  private final String metricName = name().toLowerCase(Locale.ROOT);
+
+  public String metricName() {
+    return metricName;
+  }
+}

@@ -1,0 +1,67 @@
+package baton.engine.async.common;
+
+import baton.engine.settings.SettingsTable;
+import baton.steps.Range;
+import java.util.Map;
+
+/**
+ * The async scheduler's constants. They affect speed, and never a result. No operator sets them,
+ * but the simulator does, so that a short run meets every path.
+ *
+ * @param sealMicros an actor seals a batch that is not full no sooner than this after its last
+ * @param maxBatchSize the most requests in one batch
+ * @param deadlineMicros a standing batch strikes the travellers that are not back after this
+ * @param maxHops a traveller stops after this many visits
+ * @param maxLuggageBytes or once it carries this much
+ * @param maxTrials how often a scout runs a request to find its keys
+ * @param hotUses an object is hot at this count of uses, which halves every second
+ * @param heatSlotBits an owner counts the uses of two to this power of objects
+ * @param largeBytes an object of this size is never luggage, and its requests go to it
+ * @param hintMillis how long an origin believes that an object is busy, and where
+ * @param idleMillis a host gives back an object that it has not used for between this and twice
+ *     this
+ * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
+ * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
+ * @param firstLead how far ahead that is at first. It doubles with each further strike
+ * @param leaseMillis how long an overdue request may keep a position at first, since that holds up
+ *     snapshots and effects. It doubles each time that it runs out
+ */
+public record AsyncTuning(
+    @Range(min = 0) int sealMicros,
+    @Range(min = 1) int maxBatchSize,
+    @Range(min = 1) int deadlineMicros,
+    @Range(min = 1) int maxHops,
+    @Range(min = 0) int maxLuggageBytes,
+    @Range(min = 0) int maxTrials,
+    @Range(min = 1) int hotUses,
+    @Range(min = 0, max = 24) int heatSlotBits,
+    @Range(min = 1) int largeBytes,
+    @Range(min = 0) int hintMillis,
+    @Range(min = 1) int idleMillis,
+    @Range(min = 1) int strikesBeforeOverdue,
+    @Range(min = 0) int strikesBeforeReserving,
+    @Range(min = 1) int firstLead,
+    @Range(min = 1) int leaseMillis) {
+  public static final AsyncTuning DEFAULT =
+      new AsyncTuning(
+          /* sealMicros= */ 1_000,
+          /* maxBatchSize= */ 500,
+          /* deadlineMicros= */ 30_000,
+          /* maxHops= */ 32,
+          /* maxLuggageBytes= */ 128 << 10,
+          /* maxTrials= */ 4,
+          /* hotUses= */ 12,
+          /* heatSlotBits= */ 16,
+          /* largeBytes= */ 32 << 10,
+          /* hintMillis= */ 1_000,
+          /* idleMillis= */ 1_500,
+          /* strikesBeforeOverdue= */ 6,
+          /* strikesBeforeReserving= */ 3,
+          /* firstLead= */ 1 << 16,
+          /* leaseMillis= */ 500);
+
+  /** A copy with another value for the constant of that name. */
+  public AsyncTuning with(String name, Object value) {
+    return SettingsTable.with(this, Map.of(name, value.toString()), Long.MAX_VALUE);
+  }
+}

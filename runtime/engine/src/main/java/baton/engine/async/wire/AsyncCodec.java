@@ -1,0 +1,397 @@
+package baton.engine.async.wire;
+
+import baton.abi.EntityType;
+import baton.engine.batch.IdRules;
+import baton.engine.batch.OutcomeDigest;
+import baton.engine.batch.RequestRecord;
+import baton.engine.batch.Submission;
+import baton.engine.run.ValueSlot;
+import baton.steps.Outcome;
+import baton.steps.RequestLog;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The bytes of each {@link AsyncMessage}: its kind, and then its fields in order. A sale takes
+ * about a dozen messages, so this uses no reflection. They never outlive a generation, so a new
+ * kind or field needs only a new cluster version.
+ */
+public final class AsyncCodec {
+  private static final int START = 0;
+  private static final int VISIT = 1;
+  private static final int KEEP = 2;
+  private static final int LEAVE = 3;
+  private static final int TAKE = 4;
+  private static final int ASK = 5;
+  private static final int MOVED = 6;
+  private static final int SAVED = 7;
+  private static final int RETURNED = 8;
+  private static final int MARK = 9;
+  private static final int ARRIVED = 10;
+  private static final int LENT = 11;
+  private static final int BUSY = 12;
+  private static final int RESULT = 13;
+  private static final int JOIN = 14;
+  private static final int GRANTED = 15;
+  private static final int RECALL = 16;
+  private static final int SEAL = 17;
+  private static final int PLACED = 18;
+  private static final int CUT = 19;
+  private static final int COMMITTED = 20;
+
+  // The kinds of submission.
+  private static final int CALL = 0;
+  private static final int LOOKUP = 1;
+  private static final int INSPECT = 2;
+
+  private final KeyTypes types;
+
+  public AsyncCodec(KeyTypes types) {
+    this.types = types;
+  }
+
+  public static void write(ByteWriter out, AsyncMessage message) {
+    switch (message) {
+      case AsyncMessage.Start m -> {
+        out.writeByte(START);
+        writeTicket(out, m.ticket());
+        writeSubmission(out, m.submission());
+        out.writeBoolean(m.mayRun());
+      }
+      case AsyncMessage.Visit m -> {
+        out.writeByte(VISIT);
+        writeTicket(out, m.ticket());
+        writeOptional(out, m.type(), AsyncCodec::writeType);
+        writeOptional(out, m.key(), ByteWriter::writeString);
+        out.writeBytes(m.continuation());
+      }
+      case AsyncMessage.Keep m ->
+          out.writeByte(KEEP)
+              .writeUnsigned(m.age())
+              .writeBoolean(m.keepsWrites())
+              .writeUnsigned(m.epoch());
+      case AsyncMessage.Leave m -> out.writeByte(LEAVE).writeUnsigned(m.age());
+      case AsyncMessage.Take m ->
+          out.writeByte(TAKE)
+              .writeUnsigned(m.age())
+              .writeUnsigned(m.type().number())
+              .writeString(m.key())
+              .writeUnsigned(m.uses())
+              .writeUnsigned(m.writes());
+      case AsyncMessage.Ask m ->
+          out.writeByte(ASK)
+              .writeUnsigned(m.age())
+              .writeUnsigned(m.type().number())
+              .writeString(m.key())
+              .writeBoolean(m.writes());
+      case AsyncMessage.Moved m -> out.writeByte(MOVED).writeUnsigned(m.handle());
+      case AsyncMessage.Saved m -> {
+        out.writeByte(SAVED).writeUnsigned(m.handle());
+        writeVersion(out, m.version());
+      }
+      case AsyncMessage.Returned m -> {
+        out.writeByte(RETURNED)
+            .writeUnsigned(m.handle())
+            .writeBoolean(m.isCopy())
+            .writeSigned(m.used());
+        writeOptional(out, m.version(), AsyncCodec::writeVersion);
+      }
+      case AsyncMessage.Mark m -> out.writeByte(MARK).writeUnsigned(m.epoch());
+      case AsyncMessage.Arrived m -> {
+        out.writeByte(ARRIVED);
+        writeTicket(out, m.ticket());
+        out.writeBoolean(m.hasEnded());
+        writeOptional(out, m.outcome(), AsyncCodec::writeOutcome);
+      }
+      case AsyncMessage.Lent m -> {
+        out.writeByte(LENT).writeUnsigned(m.age());
+        writeLoan(out, m.loan());
+      }
+      case AsyncMessage.Busy m -> {
+        out.writeByte(BUSY)
+            .writeUnsigned(m.age())
+            .writeUnsigned(m.type().number())
+            .writeString(m.key())
+            .writeUnsigned(m.host())
+            .writeUnsigned(m.heat())
+            .writeBoolean(m.isShared())
+            .writeBoolean(m.isLasting());
+        writeOptional(out, m.stale(), ValueSlot::writeStored);
+      }
+      case AsyncMessage.Result m -> {
+        out.writeByte(RESULT).writeUnsigned(m.age()).writeUnsigned(m.batchPosition());
+        writeOptional(out, m.reply(), RequestRecord::writeReply);
+        m.log().writeTo(out);
+      }
+      case AsyncMessage.Join m -> {
+        out.writeByte(JOIN).writeUnsigned(m.age());
+        writeSubmission(out, m.submission());
+        out.writeLong(m.fingerprint()).writeBoolean(m.isRouted());
+        writeList(out, m.luggage(), AsyncCodec::writeLoan);
+        writeList(out, m.needs(), AsyncCodec::writeNeed);
+      }
+      case AsyncMessage.Granted m -> {
+        out.writeByte(GRANTED);
+        writeLoan(out, m.loan());
+        out.writeBoolean(m.isCopy()).writeBoolean(m.isBusy());
+      }
+      case AsyncMessage.Recall m ->
+          out.writeByte(RECALL)
+              .writeUnsigned(m.age())
+              .writeUnsigned(m.type().number())
+              .writeString(m.key());
+      case AsyncMessage.Seal m ->
+          out.writeByte(SEAL)
+              .writeUnsigned(m.number())
+              .writeUnsigned(m.count())
+              .writeUnsigned(m.lead());
+      case AsyncMessage.Placed m ->
+          out.writeByte(PLACED)
+              .writeUnsigned(m.number())
+              .writeUnsigned(m.firstPosition())
+              .writeSigned(m.timeMillis())
+              .writeSigned(m.idRules().horizonMillis())
+              .writeBoolean(m.idRules().requiresDates())
+              .writeUnsigned(m.epoch());
+      case AsyncMessage.Cut m -> out.writeByte(CUT).writeUnsigned(m.epoch());
+      case AsyncMessage.Committed m -> {
+        out.writeByte(COMMITTED).writeUnsigned(m.settledPosition()).writeSigned(m.timeMillis());
+        writePositions(out, m.batchPositions());
+      }
+    }
+  }
+
+  public List<AsyncMessage> decode(Envelope envelope) {
+    return readToTheEnd(envelope.bytes(), this::read);
+  }
+
+  public List<Loan> luggageOf(Ticket ticket) {
+    return readToTheEnd(ticket.luggage(), this::readLoan);
+  }
+
+  public static void writeLoan(ByteWriter out, Loan loan) {
+    out.writeUnsigned(loan.type().number()).writeString(loan.key()).writeSigned(loan.handle());
+    out.writeSigned(loan.written()).writeSigned(loan.used());
+    ValueSlot.writeStored(out, loan.stored());
+  }
+
+  private AsyncMessage read(ByteReader in) {
+    return switch (in.readByte()) {
+      case START -> new AsyncMessage.Start(readTicket(in), readSubmission(in), in.readBoolean());
+      case VISIT ->
+          new AsyncMessage.Visit(
+              readTicket(in),
+              in.readBoolean() ? readType(in) : null,
+              in.readBoolean() ? in.readString() : null,
+              in.readBytes());
+      case KEEP -> new AsyncMessage.Keep(in.readUnsigned(), in.readBoolean(), readInt(in));
+      case LEAVE -> new AsyncMessage.Leave(in.readUnsigned());
+      case TAKE ->
+          new AsyncMessage.Take(
+              in.readUnsigned(), readType(in), in.readString(), readInt(in), readInt(in));
+      case ASK ->
+          new AsyncMessage.Ask(in.readUnsigned(), readType(in), in.readString(), in.readBoolean());
+      case MOVED -> new AsyncMessage.Moved(readInt(in));
+      case SAVED -> new AsyncMessage.Saved(readInt(in), readVersion(in));
+      case RETURNED ->
+          new AsyncMessage.Returned(
+              readInt(in),
+              in.readBoolean(),
+              in.readSigned(),
+              in.readBoolean() ? readVersion(in) : null);
+      case MARK -> new AsyncMessage.Mark(readInt(in));
+      case ARRIVED ->
+          new AsyncMessage.Arrived(
+              readTicket(in), in.readBoolean(), in.readBoolean() ? readOutcome(in) : null);
+      case LENT -> new AsyncMessage.Lent(in.readUnsigned(), readLoan(in));
+      case BUSY ->
+          new AsyncMessage.Busy(
+              in.readUnsigned(),
+              readType(in),
+              in.readString(),
+              readInt(in),
+              readInt(in),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean() ? ValueSlot.readStored(in) : null);
+      case RESULT ->
+          new AsyncMessage.Result(
+              in.readUnsigned(),
+              in.readUnsigned(),
+              in.readBoolean() ? RequestRecord.readReply(in) : null,
+              RequestLog.readFrom(in));
+      case JOIN ->
+          new AsyncMessage.Join(
+              in.readUnsigned(),
+              readSubmission(in),
+              in.readLong(),
+              in.readBoolean(),
+              readList(in, this::readLoan),
+              readList(in, this::readNeed));
+      case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
+      case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());
+      case SEAL -> new AsyncMessage.Seal(in.readUnsigned(), readInt(in), in.readUnsigned());
+      case PLACED ->
+          new AsyncMessage.Placed(
+              in.readUnsigned(),
+              in.readUnsigned(),
+              in.readSigned(),
+              new IdRules(in.readSigned(), in.readBoolean()),
+              readInt(in));
+      case CUT -> new AsyncMessage.Cut(readInt(in));
+      case COMMITTED ->
+          new AsyncMessage.Committed(in.readUnsigned(), in.readSigned(), readPositions(in));
+      default -> throw new MalformedBytes("an unknown kind of message");
+    };
+  }
+
+  private Loan readLoan(ByteReader in) {
+    return new Loan(
+        readType(in),
+        in.readString(),
+        (int) in.readSigned(),
+        in.readSigned(),
+        in.readSigned(),
+        ValueSlot.readStored(in));
+  }
+
+  private static void writeNeed(ByteWriter out, Need need) {
+    out.writeUnsigned(need.type().number()).writeString(need.key()).writeBoolean(need.writes());
+  }
+
+  private Need readNeed(ByteReader in) {
+    return new Need(readType(in), in.readString(), in.readBoolean());
+  }
+
+  private static void writeType(ByteWriter out, EntityType type) {
+    out.writeUnsigned(type.number());
+  }
+
+  private EntityType readType(ByteReader in) {
+    return types.get(in.readBelow(types.count()));
+  }
+
+  private static void writeVersion(ByteWriter out, WrittenVersion version) {
+    out.writeUnsigned(version.position()).writeUnsigned(version.epoch());
+    ValueSlot.writeStored(out, version.stored());
+  }
+
+  private static WrittenVersion readVersion(ByteReader in) {
+    return new WrittenVersion(in.readUnsigned(), readInt(in), ValueSlot.readStored(in));
+  }
+
+  private static void writeTicket(ByteWriter out, Ticket ticket) {
+    out.writeUnsigned(ticket.stays().length);
+    for (int shard : ticket.stays()) {
+      out.writeUnsigned(shard);
+    }
+    out.writeUnsigned(ticket.age()).writeSigned(ticket.position()).writeSigned(ticket.timeMillis());
+    out.writeBoolean(ticket.isRead()).writeUnsigned(ticket.hops()).writeBytes(ticket.luggage());
+  }
+
+  private static Ticket readTicket(ByteReader in) {
+    int[] stays = new int[in.readCount()];
+    for (int i = 0; i < stays.length; i++) {
+      stays[i] = readInt(in);
+    }
+    return new Ticket(
+        in.readUnsigned(),
+        in.readSigned(),
+        in.readSigned(),
+        in.readBoolean(),
+        readInt(in),
+        stays,
+        in.readBytes());
+  }
+
+  private static void writeSubmission(ByteWriter out, Submission submission) {
+    switch (submission) {
+      case Submission.Call(String id, byte[] call) ->
+          out.writeByte(CALL).writeString(id).writeBytes(call);
+      case Submission.Lookup(String id) -> out.writeByte(LOOKUP).writeString(id);
+      case Submission.Inspect(String typeName, String key) ->
+          out.writeByte(INSPECT).writeString(typeName).writeString(key);
+    }
+  }
+
+  private static Submission readSubmission(ByteReader in) {
+    return switch (in.readByte()) {
+      case CALL -> new Submission.Call(in.readString(), in.readBytes());
+      case LOOKUP -> new Submission.Lookup(in.readString());
+      case INSPECT -> new Submission.Inspect(in.readString(), in.readString());
+      default -> throw new MalformedBytes("an unknown kind of submission");
+    };
+  }
+
+  private static void writeOutcome(ByteWriter out, Outcome outcome) {
+    out.writeBoolean(outcome instanceof Outcome.Committed)
+        .writeBytes(OutcomeDigest.bodyOf(outcome));
+    outcome.log().writeTo(out);
+  }
+
+  private static Outcome readOutcome(ByteReader in) {
+    return in.readBoolean()
+        ? new Outcome.Committed(in.readBytes(), RequestLog.readFrom(in))
+        : new Outcome.Aborted(in.readBytes(), RequestLog.readFrom(in));
+  }
+
+  private static void writePositions(ByteWriter out, long[] positions) {
+    out.writeUnsigned(positions.length);
+    long last = 0;
+    for (long position : positions) {
+      out.writeSigned(position - last);
+      last = position;
+    }
+  }
+
+  private static long[] readPositions(ByteReader in) {
+    long[] positions = new long[in.readCount()];
+    long last = 0;
+    for (int i = 0; i < positions.length; i++) {
+      last += in.readSigned();
+      positions[i] = last;
+    }
+    return positions;
+  }
+
+  private static <T> void writeOptional(ByteWriter out, T value, BiConsumer<ByteWriter, T> writer) {
+    out.writeBoolean(value != null);
+    if (value != null) {
+      writer.accept(out, value);
+    }
+  }
+
+  private static <T> void writeList(
+      ByteWriter out, List<T> list, BiConsumer<ByteWriter, T> writer) {
+    out.writeUnsigned(list.size());
+    for (T element : list) {
+      writer.accept(out, element);
+    }
+  }
+
+  private static <T> List<T> readList(ByteReader in, Function<ByteReader, T> reader) {
+    int count = in.readCount();
+    List<T> list = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      list.add(reader.apply(in));
+    }
+    return list;
+  }
+
+  private static <T> List<T> readToTheEnd(byte[] bytes, Function<ByteReader, T> reader) {
+    List<T> list = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      list.add(reader.apply(in));
+    }
+    return list;
+  }
+
+  private static int readInt(ByteReader in) {
+    return (int) in.readUnsigned();
+  }
+}

@@ -1,0 +1,149 @@
+package baton.engine.async.wire;
+
+import baton.abi.EntityType;
+import baton.engine.batch.IdRules;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.steps.Outcome;
+import baton.steps.RequestLog;
+import java.util.List;
+
+/**
+ * What the actors say to each other. An <em>age</em> is a number that only one request has. The
+ * lower of two is the older, and goes first wherever two requests want one object.
+ */
+public sealed interface AsyncMessage {
+  /** For a shard's part as an owner. */
+  sealed interface ToOwner extends AsyncMessage {}
+
+  /** For a shard's part in running travellers. */
+  sealed interface ToVisits extends AsyncMessage {}
+
+  /** For a shard's part as an origin. */
+  sealed interface ToOrigin extends AsyncMessage {}
+
+  /** A request sets out, at the owner of its ID. Unless it may run, it only reads that record. */
+  record Start(Ticket ticket, Submission submission, boolean mayRun) implements ToVisits {}
+
+  /** A continuation. The type and the key are null if it returns to a frame that is parked here. */
+  record Visit(Ticket ticket, EntityType type, String key, byte[] continuation)
+      implements ToVisits {}
+
+  /** The traveller stands, so what it took here is free again. An abort keeps no writes. */
+  record Keep(long age, boolean keepsWrites, int epoch) implements ToVisits {}
+
+  /** The traveller does not stand. What it took here remains lent, as its luggage. */
+  record Leave(long age) implements ToVisits {}
+
+  /**
+   * A scout wants an object as luggage. It is answered at once, by {@link Lent} or {@link Busy}.
+   *
+   * @param uses and {@code writes} count the origin's requests since it last asked
+   */
+  record Take(long age, EntityType type, String key, int uses, int writes) implements ToOwner {}
+
+  /** A host wants an object, or a copy to read, and waits for {@link Granted}. */
+  record Ask(long age, EntityType type, String key, boolean writes) implements ToOwner {}
+
+  /** Luggage has been unpacked at the sender, from whom it can be recalled now. */
+  record Moved(int handle) implements ToOwner {}
+
+  /** The holder has written an object, and keeps it. */
+  record Saved(int handle, WrittenVersion version) implements ToOwner {}
+
+  /** The version is null if the owner has the latest. */
+  record Returned(int handle, boolean isCopy, long used, WrittenVersion version)
+      implements ToOwner {}
+
+  /** The sender has sent all that was written before that epoch. */
+  record Mark(int epoch) implements ToOwner {}
+
+  /**
+   * A traveller is back.
+   *
+   * @param hasEnded false if it stopped on the way
+   * @param outcome null unless it has run to its end
+   */
+  record Arrived(Ticket ticket, boolean hasEnded, Outcome outcome) implements ToOrigin {}
+
+  record Lent(long age, Loan loan) implements ToOrigin {}
+
+  /**
+   * The object cannot be taken, and that host has it or should get it.
+   *
+   * @param age {@link #UNASKED} if this only corrects what the origin remembers
+   * @param heat about how many requests have used it lately
+   * @param isShared whether it is seldom written, so that a reader should use a copy on any host
+   * @param isLasting whether it is hot or large, so that the origin may remember this
+   * @param stale an earlier value, or null if that is large
+   */
+  record Busy(
+      long age,
+      EntityType type,
+      String key,
+      int host,
+      int heat,
+      boolean isShared,
+      boolean isLasting,
+      byte[] stale)
+      implements ToOrigin {
+    public static final long UNASKED = 0;
+  }
+
+  /**
+   * The request has run in the batch that begins at that position, which is not yet committed.
+   *
+   * @param reply null if it cannot run on this cluster
+   */
+  record Result(long age, long batchPosition, SubmissionReply reply, RequestLog log)
+      implements ToOrigin {}
+
+  /**
+   * A request comes to a host, with its cold objects.
+   *
+   * @param isRouted false if the origin only remembers that the first need is there. A host that
+   *     lacks it then passes this to that object's owner, who knows
+   */
+  record Join(
+      long age,
+      Submission submission,
+      long fingerprint,
+      boolean isRouted,
+      List<Loan> luggage,
+      List<Need> needs)
+      implements ToOwner {
+    public Join routed() {
+      return new Join(age, submission, fingerprint, true, luggage, needs);
+    }
+  }
+
+  /** The answer to an {@link Ask}. A busy object is hot or large, and so worth keeping. */
+  record Granted(Loan loan, boolean isCopy, boolean isBusy) implements AsyncMessage {}
+
+  /** A request of that age waits for the object. */
+  record Recall(long age, EntityType type, String key) implements AsyncMessage {}
+
+  /**
+   * Asks for that many consecutive positions.
+   *
+   * @param number tells the sender's batches apart
+   * @param lead zero, or how far ahead of all others to reserve the batch's position
+   */
+  record Seal(long number, int count, long lead) implements AsyncMessage {}
+
+  record Placed(long number, long firstPosition, long timeMillis, IdRules idRules, int epoch)
+      implements ToOrigin {}
+
+  /** That epoch has begun. Each batch of an earlier one was placed before this was sent. */
+  record Cut(int epoch) implements ToOrigin {}
+
+  /**
+   * A manifest is committed.
+   *
+   * @param settledPosition every position before it is committed or void
+   * @param timeMillis the latest that has been given out
+   * @param batchPositions where each of its batches begins
+   */
+  record Committed(long settledPosition, long timeMillis, long[] batchPositions)
+      implements ToOrigin {}
+}

@@ -1,0 +1,67 @@
+package baton.engine.async.wire;
+
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gathers one actor's messages, so that each addressee gets one envelope for a whole run of events.
+ * An actor's messages to itself go this way too.
+ */
+public final class AsyncOutbox {
+  private static final int MAX_IDLE_BYTES = 256 << 10;
+
+  private final int self;
+  private final Topology topology;
+  private final ByteWriter[] buffers;
+  private final IntArrayList addressees = new IntArrayList();
+
+  public AsyncOutbox(Topology topology, int self) {
+    this.self = self;
+    this.topology = topology;
+    buffers = new ByteWriter[topology.sequencer() + 1];
+  }
+
+  public int self() {
+    return self;
+  }
+
+  public void send(int to, AsyncMessage message) {
+    if (buffers[to] == null) {
+      buffers[to] = new ByteWriter();
+    }
+    if (buffers[to].size() == 0) {
+      addressees.add(to);
+    }
+    AsyncCodec.write(buffers[to], message);
+  }
+
+  public void sendToOwner(String key, AsyncMessage message) {
+    send(topology.ownerOf(key), message);
+  }
+
+  public void sendToOrigin(long age, AsyncMessage message) {
+    send(topology.originOf(age), message);
+  }
+
+  public void sendToEachShard(AsyncMessage message) {
+    for (int shard = 0; shard < topology.shardCount(); shard++) {
+      send(shard, message);
+    }
+  }
+
+  /** Returns all that was sent since the last call. */
+  public List<Envelope> take() {
+    List<Envelope> envelopes = new ArrayList<>(addressees.size());
+    for (int i = 0; i < addressees.size(); i++) {
+      int to = addressees.getInt(i);
+      envelopes.add(new Envelope(self, to, buffers[to].toByteArray()));
+      if (buffers[to].clear().array().length > MAX_IDLE_BYTES) {
+        buffers[to] = null;
+      }
+    }
+    addressees.clear();
+    return envelopes;
+  }
+}
