@@ -18,9 +18,6 @@ public @interface CompiledWait {
   /** The field for the answer that is awaited, which need have no name in the source. */
   String ANSWER_FIELD = "answer";
 
-  /** The simple name of the run's class. */
-  String run();
-
   String name();
 
   /** Which of the four methods the wait calls, such as {@code sleep(name, time)}. */

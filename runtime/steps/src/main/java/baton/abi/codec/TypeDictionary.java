@@ -7,6 +7,9 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +64,32 @@ public final class TypeDictionary {
       }
     }
     return new TypeDictionary(all, inInitialValues);
+  }
+
+  /**
+   * Makes the objects of the classes with those names read as another, which drops their fields.
+   */
+  public TypeDictionary withLayoutsReadAs(String className, Predicate<String> isReplaced) {
+    List<Entry> all = new ArrayList<>(entries);
+    all.replaceAll(
+        entry -> {
+          TypeDescription was = entry.description;
+          return was.sort() == TypeDescription.Sort.OBJECT && isReplaced.test(was.name())
+              ? new Entry(
+                  new TypeDescription(was.sort(), className, was.baseTag(), was.members()),
+                  entry.initialValues)
+              : entry;
+        });
+    return new TypeDictionary(all, inInitialValues);
+  }
+
+  /** The names of the classes whose objects a later dictionary reads as that other class. */
+  public Set<String> namesReadAs(String className, TypeDictionary later) {
+    return IntStream.range(0, Math.min(size(), later.size()))
+        .filter(number -> later.entries.get(number).description.name().equals(className))
+        .mapToObj(number -> entries.get(number).description.name())
+        .filter(name -> !name.equals(className))
+        .collect(Collectors.toSet());
   }
 
   /**

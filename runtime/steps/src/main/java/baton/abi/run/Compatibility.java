@@ -20,6 +20,7 @@ import baton.steps.upgrade.SearchPlan;
 import baton.steps.upgrade.StoredCode;
 import baton.steps.upgrade.Upgrade;
 import baton.steps.upgrade.Version;
+import baton.steps.upgrade.WaitChanges;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.BitSet;
@@ -85,7 +86,9 @@ public final class Compatibility {
             new JarLoader(newJar)
                 .with(
                     inherited(
-                        retired, present.codecs().dictionary(), versionOf(present).history())),
+                        retired,
+                        WaitChanges.withoutDropped(present.codecs(), consent),
+                        versionOf(present).history())),
             false);
     DeployChanges changes =
         new DeployChanges(

@@ -259,6 +259,13 @@ public final class CompiledProgram implements Program {
   }
 
   @Override
+  public WaitReader newWaitReader() {
+    StepRunner reader = new StepRunner(this, null);
+    Map<String, EntityType> types = typesByName();
+    return (typeName, key, state) -> reader.waitOf(types.get(typeName), key, state);
+  }
+
+  @Override
   public KindReader newLiveKindReader() {
     StepRunner reader = new StepRunner(this, null);
     Map<String, EntityType> types = typesByName();

@@ -19,11 +19,13 @@ import baton.steps.PendingEffect;
 import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.UnreadableState;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -347,6 +349,11 @@ final class StepRunner implements Runner {
     execution.meter.begin(Limits.DEFAULT);
     Entity entity = decode(type, key, state, null);
     return asCurrent(() -> StateJson.of(entity, length, execution.program.isOutdated()));
+  }
+
+  Optional<String> waitOf(EntityType type, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    return HiddenRun.of(decode(type, key, state, null)).map(run -> run.status().at());
   }
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {

@@ -44,6 +44,15 @@ public final class HiddenRun {
     return value.getClass().getName().equals(ANSWER_CLASS);
   }
 
+  /**
+   * Whether the field is Baton's own place for answers. Its type would fit anything, but whatever
+   * can reach an answer names the answer's type.
+   */
+  public static boolean holdsAnswers(Field field) {
+    return field.getName().equals(HiddenMembers.RUN_FIELD_PREFIX + "Asked")
+        || field.getDeclaringClass().getName().equals(ANSWER_CLASS);
+  }
+
   public static boolean isReady(Object answer) {
     return (boolean) HiddenState.read(answer, "isReady");
   }

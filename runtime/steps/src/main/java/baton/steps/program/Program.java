@@ -78,6 +78,15 @@ public interface Program {
     return (_, _, _) -> false;
   }
 
+  /** For one thread. It gives the name of a stored run's wait, or nothing if it is not waiting. */
+  interface WaitReader {
+    Optional<String> waitOf(String typeName, String key, byte[] state);
+  }
+
+  default WaitReader newWaitReader() {
+    return (_, _, _) -> Optional.empty();
+  }
+
   /** For one thread. It throws if it cannot decode the state. */
   interface KindReader {
     BitSet kindsIn(String typeName, String key, byte[] state);

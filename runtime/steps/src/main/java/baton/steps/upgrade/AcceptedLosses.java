@@ -8,9 +8,15 @@ import java.util.Set;
  * @param dropped fields that are removed, and whose stored values may go with them
  * @param leftEmpty new fields that may be zero or null in stored objects despite their initialisers
  * @param isEdited whether other class files may replace a jar that an earlier compiler made
+ * @param droppedWaits waits, named like {@code Reservation.card}, whose runs are to be cancelled
  */
-public record AcceptedLosses(Set<String> dropped, Set<String> leftEmpty, boolean isEdited) {
+public record AcceptedLosses(
+    Set<String> dropped, Set<String> leftEmpty, boolean isEdited, Set<String> droppedWaits) {
   public static final AcceptedLosses NONE = new AcceptedLosses(Set.of(), Set.of(), false);
+
+  public AcceptedLosses(Set<String> dropped, Set<String> leftEmpty, boolean isEdited) {
+    this(dropped, leftEmpty, isEdited, Set.of());
+  }
 
   boolean allowsDropping(String field) {
     return dropped.contains(field);

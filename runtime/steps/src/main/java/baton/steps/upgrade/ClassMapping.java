@@ -4,6 +4,7 @@ import baton.Entity;
 import baton.abi.LoweredLambda;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
+import baton.steps.calls.HiddenRun;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.TypeVariable;
 import java.util.Arrays;
@@ -27,12 +28,19 @@ final class ClassMapping {
   private final CodecTable old;
   private final CodecTable next;
   private final Set<Class<?>> oldClasses;
+  private final Set<String> droppedWaits;
   private final Map<Class<?>, Optional<Class<?>>> successors = new HashMap<>();
 
   ClassMapping(CodecTable old, CodecTable next) {
     this.old = old;
     this.next = next;
     oldClasses = new HashSet<>(old.classes());
+    droppedWaits = old.dictionary().namesReadAs(HiddenRun.WAIT_CLASS, next.dictionary());
+  }
+
+  /** Whether a deploy since the old version has dropped the wait whose class has that name. */
+  boolean isDroppedWait(String className) {
+    return droppedWaits.contains(className);
   }
 
   CodecTable old() {
@@ -59,12 +67,13 @@ final class ClassMapping {
 
   private Optional<Class<?>> search(Class<?> type) {
     boolean isEntity = Entity.class.isAssignableFrom(type);
+    String name = isDroppedWait(type.getName()) ? HiddenRun.WAIT_CLASS : type.getName();
     return next.classes().stream()
         .filter(
             each ->
                 isEntity && Entity.class.isAssignableFrom(each)
                     ? each.getSimpleName().equals(type.getSimpleName())
-                    : StoredClasses.namesOf(each).contains(type.getName()))
+                    : StoredClasses.namesOf(each).contains(name))
         .findFirst();
   }
 

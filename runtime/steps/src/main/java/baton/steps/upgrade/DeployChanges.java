@@ -136,7 +136,8 @@ public final class DeployChanges {
         sentences.add("Removes the entity class %s.".formatted(type.getSimpleName()));
       } else if (successor != null
           && (isEntity(type) || stored.hasInstances(type))
-          && !ClassMapping.isNumbered(type)) {
+          && !ClassMapping.isNumbered(type)
+          && !WaitChanges.isWait(type)) {
         compare(type, successor);
       }
     }
@@ -287,6 +288,8 @@ public final class DeployChanges {
 
   /** With no dollar sign, so that it can be typed into a shell. */
   static String nameFor(Class<?> type, String field) {
-    return nameOf(type).replace('$', '.') + "." + field;
+    return WaitChanges.isWait(type)
+        ? WaitChanges.describe(type, field)
+        : nameOf(type).replace('$', '.') + "." + field;
   }
 }

@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.steps.calls.HiddenRun;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
@@ -131,7 +132,9 @@ final class DroppedValues {
     }
     for (Map.Entry<String, Field> field : StoredClasses.fieldsOf(type).entrySet()) {
       DeclaredType declared = DeclaredType.of(field.getValue(), type);
-      if (keptNames.contains(field.getKey())) {
+      if (HiddenRun.holdsAnswers(field.getValue())) {
+        continue;
+      } else if (keptNames.contains(field.getKey())) {
         declared.withArguments().forEach(each -> remaining.add(each.raw()));
       } else {
         dropped.add(declared);

@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.steps.calls.HiddenRun;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
@@ -109,7 +110,7 @@ public final class Reversibility {
           StoredClasses.fieldsOf(type)
               .forEach(
                   (name, field) -> {
-                    if (!HiddenMembers.isField(name)) {
+                    if (!name.equals(HiddenMembers.OUTBOX) && !HiddenRun.holdsAnswers(field)) {
                       open.add(DeclaredType.of(field, type));
                     }
                   });

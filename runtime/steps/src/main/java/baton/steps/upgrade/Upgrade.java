@@ -16,6 +16,7 @@ import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.OldEffectNames;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -49,6 +50,7 @@ public final class Upgrade {
   private final StoredTypes stored;
   private final Map<Class<?>, Class<?>> successors;
   private final DroppedValues dropped;
+  private final WaitChanges waits;
   private final Set<String> obstacles = new LinkedHashSet<>();
 
   /** Null until it is needed. */
@@ -64,6 +66,7 @@ public final class Upgrade {
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     successors = codeChanges.successorsOfValues(stored);
     dropped = new DroppedValues(old, mapping, stored);
+    waits = new WaitChanges(mapping, stored);
   }
 
   /**
@@ -79,8 +82,10 @@ public final class Upgrade {
 
   /** Checks the next version against the one that it replaces. */
   public List<String> obstacles() {
-    stored.classes().forEach(this::checkClass);
-    stored.classes().forEach(this::checkBoxing);
+    List<Class<?>> classes =
+        stored.classes().stream().filter(type -> !WaitChanges.isWait(type)).toList();
+    classes.forEach(this::checkClass);
+    classes.forEach(this::checkBoxing);
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, stored).obstacles(dropped));
     checkLayouts();
@@ -89,11 +94,13 @@ public final class Upgrade {
 
   /** A sentence for each change that is no obstacle, but may show in stored objects. */
   public List<String> remarks() {
-    return Stream.concat(
+    return Stream.of(
             new ConstantChanges(mapping, codeChanges, stored).removedEnumFields().stream(),
             stored.classes().stream()
                 .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
-                .map(this::describeNewOrdinals))
+                .map(this::describeNewOrdinals),
+            waits.remarks().stream())
+        .flatMap(sentences -> sentences)
         .toList();
   }
 
@@ -220,7 +227,9 @@ public final class Upgrade {
 
   private void checkOldName(String name, Class<?> type) {
     Class<?> successor = mapping.successor(type);
-    if (successor != null
+    if (WaitChanges.isWait(type)) {
+      waits.obstacleToName(name, type).ifPresent(obstacles::add);
+    } else if (successor != null
         && !Entity.class.isAssignableFrom(type)
         && next.classNamed(name) != successor) {
       obstacles.add(
@@ -232,7 +241,9 @@ public final class Upgrade {
   private void checkLayouts() {
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
-      if (successor == null) {
+      if (WaitChanges.isWait(type) && !waits.obstacles(type).isEmpty()) {
+        obstacles.addAll(waits.obstacles(type));
+      } else if (successor == null) {
         continue;
       } else if (!familyOf(type).equals(familyOf(successor))) {
         obstacles.add(
@@ -289,8 +300,15 @@ public final class Upgrade {
       }
       return;
     }
+    if (HiddenRun.isRun(type) && !HiddenRun.isRun(successor) && stored.hasInstances(type)) {
+      obstacles.add("%s no longer extends Run. Keep that.".formatted(nameOf(type)));
+    }
+    // A run cannot be Timed, and a class that has never been stored has no timer pending.
+    boolean mayLoseTimer = HiddenRun.isRun(successor) && !stored.hasInstances(type);
     for (Class<?> optIn : List.of(Timed.class, Sender.class, Deletable.class, Effect.class)) {
-      if (optIn.isAssignableFrom(type) && !optIn.isAssignableFrom(successor)) {
+      if (optIn.isAssignableFrom(type)
+          && !optIn.isAssignableFrom(successor)
+          && !(optIn == Timed.class && mayLoseTimer)) {
         obstacles.add(
             "%s no longer implements %s. Keep that."
                 .formatted(nameOf(type), optIn.getSimpleName()));
@@ -311,7 +329,10 @@ public final class Upgrade {
         .forEach(
             (name, field) -> {
               Field newField = newFields.get(name);
-              String holder = nameOf(type) + "." + name;
+              String holder =
+                  WaitChanges.isWait(type)
+                      ? WaitChanges.describe(type, name)
+                      : nameOf(type) + "." + name;
               if (redeclared(field, successor) instanceof Field same && !same.equals(newField)) {
                 obstacles.add(
                     "%s is stored under a name that depends on which fields hide which, and that has changed. Give a new field a name of its own, or rename this one with @Renamed(\"%s\")."
@@ -362,6 +383,10 @@ public final class Upgrade {
   private void checkType(DeclaredType was, DeclaredType now, String holder) {
     if (mapping.fits(was, now)) {
       checkContents(was, now, holder);
+    } else if (holder.endsWith(HiddenMembers.RUN_FIELD_PREFIX + "Result")) {
+      obstacles.add(
+          "The result of %s was %s and is now %s, but ended runs keep theirs. Keep it, or add a new class."
+              .formatted(holder.substring(0, holder.lastIndexOf('.')), was, now));
     } else {
       obstacles.add(
           "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."

@@ -23,12 +23,19 @@ public final class ConsentOptions {
   List<String> leftEmpty = new ArrayList<>();
 
   @Option(
+      names = "--drop-wait",
+      paramLabel = "CLASS.NAME",
+      description = "Cancel by force every run that is stored at this wait.")
+  List<String> droppedWaits = new ArrayList<>();
+
+  @Option(
       names = "--edited",
       description =
           "Replace code that an earlier Baton compiled, although APP has other class files.")
   boolean isEdited;
 
   public AcceptedLosses acceptedLosses() {
-    return new AcceptedLosses(Set.copyOf(dropped), Set.copyOf(leftEmpty), isEdited);
+    return new AcceptedLosses(
+        Set.copyOf(dropped), Set.copyOf(leftEmpty), isEdited, Set.copyOf(droppedWaits));
   }
 }

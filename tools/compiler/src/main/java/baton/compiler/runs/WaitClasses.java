@@ -20,6 +20,7 @@ import baton.compiler.code.Names;
 import baton.compiler.code.OldNames;
 import baton.compiler.code.Types;
 import baton.compiler.runs.WaitingMethod.Variable;
+import baton.steps.calls.WaitName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,6 @@ import org.objectweb.asm.tree.LabelNode;
  * the wait. So a deploy knows at which waits each class was stored, wherever its code has moved.
  */
 final class WaitClasses {
-  private static final String PACKAGE = "baton/waits/";
   private static final int STACK_AND_LOCALS = 2;
 
   private final Application application;
@@ -94,7 +94,6 @@ final class WaitClasses {
     String waitName = layout.point().name();
     ClassNode type = newClass(nameOf(run, waitName), layout.className(), ACC_FINAL, layout);
     AnnotationVisitor mark = type.visitAnnotation(Type.getDescriptor(CompiledWait.class), true);
-    mark.visit("run", Application.simpleName(run));
     mark.visit("name", waitName);
     mark.visit("method", layout.point().kind().display);
     if (!oldNames.isEmpty()) {
@@ -106,7 +105,7 @@ final class WaitClasses {
   }
 
   private static String nameOf(ClassNode run, String waitName) {
-    return PACKAGE + Application.simpleName(run) + "$" + WaitLayout.asClassName(waitName);
+    return new WaitName(Application.simpleName(run), waitName).className().replace('.', '/');
   }
 
   /** Its constructor has the line of the wait, which is where any error about it then points. */

@@ -122,9 +122,18 @@ final class Deploys {
   }
 
   List<String> deploy(Supplier<byte[]> compilation, String... dropped) {
+    return deploy(compilation, new AcceptedLosses(Set.of(dropped), Set.of(), false));
+  }
+
+  List<String> deployDroppingWaits(String source, String... waits) {
+    return deploy(
+        () -> OneWorker.jarOf(source),
+        new AcceptedLosses(Set.of(), Set.of(), false, Set.of(waits)));
+  }
+
+  private List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
     Review review;
     try {
-      AcceptedLosses consent = new AcceptedLosses(Set.of(dropped), Set.of(), false);
       review = Compatibility.review(jar, compilation.get(), storedKinds, consent);
     } catch (CompileFailed failure) {
       return List.of(failure.getMessage());
@@ -179,6 +188,18 @@ final class Deploys {
     return present
         .newRunner(new OneWorker(present, state))
         .pendingEffects(type, key, state.get(typeName + "/" + key));
+  }
+
+  void wake(String typeName, String key) {
+    OneWorker worker = new OneWorker(present, state);
+    worker.run(new InternalCall.Wake(typeName, key).toBytes());
+    state = worker.store();
+    storedKinds.or(present.storedKinds());
+  }
+
+  /** What the route of a run gives. */
+  String status(String typeName, String key) {
+    return new OneWorker(present, state).run(present.catalogue().encodeRunStatus(typeName, key));
   }
 
   /** Gives that answer to each of an entity's pending effects. */

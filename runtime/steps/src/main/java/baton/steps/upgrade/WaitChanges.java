@@ -1,0 +1,157 @@
+package baton.steps.upgrade;
+
+import baton.abi.CompiledWait;
+import baton.abi.codec.CodecTable;
+import baton.abi.codec.StoredClasses;
+import baton.abi.codec.StoredTypes;
+import baton.abi.codec.TypeDictionary;
+import baton.steps.calls.HiddenRun;
+import baton.steps.calls.WaitName;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether the runs that were stored at each wait can go on in the next version. They do so
+ * at the wait of the same name, with the variables of the same names, and no old code is kept.
+ */
+public final class WaitChanges {
+  private final ClassMapping mapping;
+  private final StoredTypes stored;
+
+  WaitChanges(ClassMapping mapping, StoredTypes stored) {
+    this.mapping = mapping;
+    this.stored = stored;
+  }
+
+  static boolean isWait(Class<?> type) {
+    return type.isAnnotationPresent(CompiledWait.class);
+  }
+
+  /**
+   * The dictionary for the next version to start from. In it, whatever was stored at a dropped wait
+   * reads as a wait without a name, which makes its run a cancelled one. So a deploy need not find
+   * those runs, and a later wait of that name starts afresh.
+   */
+  public static TypeDictionary withoutDropped(CodecTable present, AcceptedLosses consent) {
+    return present
+        .dictionary()
+        .withLayoutsReadAs(
+            HiddenRun.WAIT_CLASS,
+            storedName ->
+                WaitName.ofClass(storedName).isPresent()
+                    && Stream.of(storedName, present.classNamed(storedName).getName())
+                        .flatMap(name -> WaitName.ofClass(name).stream())
+                        .anyMatch(wait -> consent.droppedWaits().contains(wait.toString())));
+  }
+
+  /** Such as {@code the variable hold at Reservation.card}. */
+  static String describe(Class<?> wait, String fieldName) {
+    return fieldName.equals(CompiledWait.ANSWER_FIELD)
+        ? "the answer at " + nameOf(wait)
+        : "the variable %s at %s".formatted(HiddenRun.nameOfVariable(fieldName), nameOf(wait));
+  }
+
+  /** A sentence for each stored wait that is dropped or renamed. */
+  List<String> remarks() {
+    List<String> remarks = new ArrayList<>();
+    stored
+        .classNames()
+        .forEach(
+            (name, type) -> {
+              if (isWait(type) && mapping.isDroppedWait(name)) {
+                remarks.add(
+                    "Drops the wait %s, and cancels every run that is stored there."
+                        .formatted(WaitName.ofClass(name).orElseThrow()));
+              } else if (isWait(type)
+                  && name.equals(type.getName())
+                  && mapping.successor(type) instanceof Class<?> successor
+                  && !name.equals(successor.getName())) {
+                remarks.add(
+                    "Sends the runs at %s to %s.".formatted(nameOf(type), nameOf(successor)));
+              }
+            });
+    return remarks;
+  }
+
+  /** For runs that may still be stored under that name, which the wait has or once had. */
+  Optional<String> obstacleToName(String storedName, Class<?> wait) {
+    Class<?> next = mapping.next().classNamed(storedName);
+    WaitName name = WaitName.ofClass(storedName).orElseThrow();
+    if (mapping.isDroppedWait(storedName) || next == mapping.successor(wait)) {
+      return Optional.empty();
+    } else if (isWait(next) || mapping.successor(wait) != null) {
+      return Optional.of(
+          "Runs may still be stored at the wait %s, which is now %s. Keep its @RenamedWait, and give that name to no other wait.%s"
+              .formatted(name, nameOf(wait), orDrop(name)));
+    }
+    return Optional.empty(); // The wait itself is gone, which is an obstacle of its own.
+  }
+
+  /** Empty if the runs at this stored wait can go on, or are dropped. */
+  List<String> obstacles(Class<?> wait) {
+    Class<?> successor = mapping.successor(wait);
+    WaitName name = nameOf(wait);
+    if (successor == null) {
+      return List.of(
+          "The wait %s is gone, but runs may be stored there. Keep it, or put @RenamedWait(from = \"%s\", to = ...) on %s.%s"
+              .formatted(name, name.name(), name.run(), orDrop(name)));
+    } else if (!isWait(successor)) {
+      return List.of();
+    } else if (!methodOf(wait).equals(methodOf(successor))) {
+      return List.of(
+          "The runs at the wait %s were stored by %s, and would go on in %s. Keep that call, and give the new one another name.%s"
+              .formatted(name, methodOf(wait), methodOf(successor), orDrop(name)));
+    }
+    Map<String, Field> was = StoredClasses.fieldsOf(wait);
+    List<String> obstacles = new ArrayList<>();
+    StoredClasses.fieldsOf(successor)
+        .forEach(
+            (fieldName, now) ->
+                obstacleToVariable(
+                        wait, was.get(fieldName), DeclaredType.of(now, successor), fieldName)
+                    .ifPresent(obstacle -> obstacles.add(obstacle + orDrop(name))));
+    return obstacles;
+  }
+
+  /** {@code field} is null if the wait did not store it. */
+  private Optional<String> obstacleToVariable(
+      Class<?> wait, Field field, DeclaredType now, String fieldName) {
+    if (field == null) {
+      return Optional.of(
+          "The new code needs %s, which was not stored there. Make it a field with an initialiser."
+              .formatted(describe(wait, fieldName)));
+    }
+    DeclaredType was = DeclaredType.of(field, wait);
+    if (fieldName.equals(CompiledWait.ANSWER_FIELD)) {
+      DeclaredType answer = was.arguments().getFirst();
+      return mapping.unchanged(answer).equals(now.arguments().getFirst())
+          ? Optional.empty()
+          : Optional.of(
+              "The type of %s was %s and is now %s. Keep it, and give the new wait another name."
+                  .formatted(describe(wait, fieldName), answer, now.arguments().getFirst()));
+    }
+    boolean isBoxedAsNarrower =
+        was.raw().isPrimitive() && !now.raw().isPrimitive() && stored.mayBeNarrower(field, wait);
+    return mapping.fits(was, now) && !isBoxedAsNarrower
+        ? Optional.empty()
+        : Optional.of(
+            "The type of %s was %s and is now %s, which does not fit what is stored. Keep its type, or make it a field with an initialiser."
+                .formatted(describe(wait, fieldName), was, now));
+  }
+
+  private static WaitName nameOf(Class<?> wait) {
+    return WaitName.ofClass(wait.getName()).orElseThrow();
+  }
+
+  private static String methodOf(Class<?> wait) {
+    return wait.getAnnotation(CompiledWait.class).method();
+  }
+
+  private static String orDrop(WaitName name) {
+    return " To cancel those runs by force, deploy with --drop-wait %s.".formatted(name);
+  }
+}
