@@ -11,6 +11,7 @@ import baton.cli.data.RestoreCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
+import baton.cli.remote.CancelCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
@@ -19,6 +20,7 @@ import baton.cli.remote.ListCommand;
 import baton.cli.remote.PendingCommand;
 import baton.cli.remote.PurgeCommand;
 import baton.cli.remote.QuarantineCommand;
+import baton.cli.remote.RunsCommand;
 import baton.cli.remote.StatusCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
@@ -51,6 +53,8 @@ import picocli.CommandLine.ScopeType;
       InspectCommand.class,
       PendingCommand.class,
       AnswerCommand.class,
+      RunsCommand.class,
+      CancelCommand.class,
       ListCommand.class,
       FeedCommand.class,
       ExportCommand.class,

@@ -26,6 +26,16 @@ public final class Commands {
     return new Outcome(status, errors.toString());
   }
 
+  /** What a command prints when it is run against that worker, in this process. */
+  static String outputAt(String url, String... arguments) {
+    StringWriter out = new StringWriter();
+    Main.commandLine()
+        .setOut(new PrintWriter(out, true))
+        .execute(
+            Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
+    return out.toString();
+  }
+
   /** As a process that adds its output to a file. */
   public static Process start(Path output, List<?> arguments) throws IOException {
     return start(output, List.of(), arguments);

@@ -11,8 +11,6 @@ import com.standardwebhooks.Webhook;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpHeaders;
@@ -165,11 +163,6 @@ class TimersAndEffectsTest {
   }
 
   private String command(String... arguments) {
-    StringWriter out = new StringWriter();
-    Main.commandLine()
-        .setOut(new PrintWriter(out, true))
-        .execute(
-            Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
-    return out.toString();
+    return Commands.outputAt(url, arguments);
   }
 }

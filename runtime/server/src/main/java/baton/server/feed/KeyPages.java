@@ -8,11 +8,13 @@ import baton.server.archive.RetainedSnapshots;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Finds one page of a class's keys in the log. Keys are ordered by partition and then by
@@ -22,7 +24,11 @@ public final class KeyPages {
   /** A page of a class with few entities ends after about this much, however few it has found. */
   private static final long PAGE_READ_BYTES = 256 << 20;
 
-  private static final long MAX_HELD_CHARS = 8 << 20;
+  /** In characters of keys and bytes of states. */
+  private static final long MAX_HELD_SIZE = 8 << 20;
+
+  private static final int MAX_HELD_STATES = 100_000;
+  private static final byte[] NO_STATE = {};
 
   /** A place in the order. As a cursor, it is the first place that has not been listed. */
   public record Cursor(int partition, String key) implements Comparable<Cursor> {
@@ -59,24 +65,43 @@ public final class KeyPages {
   private final Cursor from;
   private final int limit;
 
-  /** Whether each key exists. A deleted one keeps its place, since the end can only come nearer. */
-  private final TreeMap<Cursor, Boolean> held = new TreeMap<>();
+  private final boolean keepsStates;
 
-  private long heldChars;
+  /**
+   * Each key's stored form, or none of it unless states are kept. A deleted key has null, and keeps
+   * its place, since the end can only come nearer.
+   */
+  private final TreeMap<Cursor, byte[]> held = new TreeMap<>();
+
+  private long heldSize;
   private Cursor end;
 
-  private KeyPages(RetainedSnapshots snapshots, String className, Cursor from, int limit) {
+  private KeyPages(
+      RetainedSnapshots snapshots, String className, Cursor from, int limit, boolean keepsStates) {
     this.snapshots = snapshots;
     this.className = className;
     this.from = from;
     this.limit = limit;
+    this.keepsStates = keepsStates;
   }
 
   public static Page read(RetainedSnapshots snapshots, String className, Cursor from, int limit) {
-    return new KeyPages(snapshots, className, from, limit).read();
+    List<String> keys = new ArrayList<>();
+    Optional<Cursor> next =
+        new KeyPages(snapshots, className, from, limit, false).read((key, _) -> keys.add(key));
+    return new Page(keys, next);
   }
 
-  private Page read() {
+  /** Visits the key and the stored form of every entity of the class. It holds one page of them. */
+  public static void forEachEntity(
+      RetainedSnapshots snapshots, String className, BiConsumer<String, byte[]> visitor) {
+    for (Optional<Cursor> next = Optional.of(Cursor.FIRST); next.isPresent(); ) {
+      next = new KeyPages(snapshots, className, next.get(), MAX_HELD_STATES, true).read(visitor);
+    }
+  }
+
+  /** Returns where the next page begins. */
+  private Optional<Cursor> read(BiConsumer<String, byte[]> visitor) {
     end = new Cursor(affordableEndPartition(), "");
     snapshots.forEachIndex(
         index -> {
@@ -87,12 +112,13 @@ public final class KeyPages {
             }
           }
         });
-    return new Page(
-        held.entrySet().stream()
-            .filter(Map.Entry::getValue)
-            .map(entry -> entry.getKey().key)
-            .toList(),
-        end.partition == Partitions.COUNT ? Optional.empty() : Optional.of(end));
+    held.forEach(
+        (place, state) -> {
+          if (state != null) {
+            visitor.accept(place.key, state);
+          }
+        });
+    return end.partition == Partitions.COUNT ? Optional.empty() : Optional.of(end);
   }
 
   /**
@@ -130,12 +156,17 @@ public final class KeyPages {
         || place.compareTo(end) >= 0) {
       return;
     }
-    if (held.put(place, !change.isDeletion()) == null) {
-      heldChars += place.key.length();
+    byte[] state = change.isDeletion() ? null : keepsStates ? change.value() : NO_STATE;
+    heldSize += (held.containsKey(place) ? 0 : place.key.length()) + sizeOf(state);
+    heldSize -= sizeOf(held.put(place, state));
+    while (held.size() > limit || (heldSize > MAX_HELD_SIZE && held.size() > 1)) {
+      Map.Entry<Cursor, byte[]> last = held.pollLastEntry();
+      end = last.getKey();
+      heldSize -= end.key.length() + sizeOf(last.getValue());
     }
-    while (held.size() > limit || (heldChars > MAX_HELD_CHARS && held.size() > 1)) {
-      end = held.pollLastEntry().getKey();
-      heldChars -= end.key.length();
-    }
+  }
+
+  private static int sizeOf(byte[] state) {
+    return state == null ? 0 : state.length;
   }
 }

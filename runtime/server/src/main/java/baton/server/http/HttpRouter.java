@@ -11,6 +11,7 @@ import baton.server.http.admin.AdminRoutes;
 import baton.server.http.admin.ConsoleFiles;
 import baton.server.http.admin.FeedRoutes;
 import baton.server.http.admin.PendingRoutes;
+import baton.server.http.admin.RunRoutes;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
@@ -55,6 +56,7 @@ final class HttpRouter {
   private final AbortRoutes aborts;
   private final PendingRoutes pending;
   private final FeedRoutes feed;
+  private final RunRoutes runs;
   private final List<Row> rows;
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
@@ -68,6 +70,7 @@ final class HttpRouter {
     admin = new AdminRoutes(backend, metrics, calls);
     aborts = new AbortRoutes(backend);
     feed = new FeedRoutes(backend, calls, metrics.registry());
+    runs = new RunRoutes(calls);
     rows = Stream.concat(postRoutes().stream(), getRoutes().stream()).toList();
   }
 
@@ -124,6 +127,11 @@ final class HttpRouter {
             OPERATORS,
             PendingRoutes.MAX_ANSWER_BYTES,
             (exchange, path) -> pending.answer(exchange, path.get(3), path.get(4), path.get(5))),
+        post(
+            "v1/admin/runs/*/*/cancel",
+            OPERATORS,
+            0,
+            (exchange, path) -> runs.cancel(exchange, path.get(3), path.get(4))),
         post("v1/admin/leave", OPERATORS, 0, (exchange, _) -> admin.leave(exchange)),
         post(
             "v1/admin/quarantine/*/release",
@@ -138,6 +146,10 @@ final class HttpRouter {
             "v1/requests/*",
             CALLERS_AND_OPERATORS,
             (exchange, path) -> calls.lookUp(exchange, path.get(2))),
+        get(
+            "v1/runs/*/*",
+            CALLERS_AND_OPERATORS,
+            (exchange, path) -> runs.read(exchange, path.get(2), path.get(3))),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
         page("readyz", ANYONE, this::readiness),
         page("metrics", MONITORS_AND_OPERATORS, () -> metrics.scrape(backend.admin())),
@@ -159,6 +171,10 @@ final class HttpRouter {
             OPERATORS,
             (exchange, path) -> admin.inspect(exchange, path.get(3), path.get(4))),
         get("v1/admin/entities/*", OPERATORS, (exchange, path) -> feed.list(exchange, path.get(3))),
+        get(
+            "v1/admin/runs/*",
+            OPERATORS,
+            (exchange, path) -> feed.countRuns(exchange, path.get(3))),
         get("v1/admin/feed", OPERATORS, (exchange, _) -> feed.feed(exchange)),
         page("v1/openapi.json", CALLERS_AND_OPERATORS, admin::openApi),
         page("", ANYONE, () -> ConsoleFiles.get("index.html")),

@@ -3,6 +3,7 @@ package baton.cli.remote;
 import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.engine.state.DatedIds;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +80,22 @@ final class AdminClient {
 
   String post(String path, byte[] body) throws InterruptedException {
     return send("POST", path, body, this::exchangeInTime);
+  }
+
+  /** For a route that runs a call. Every try has the same request ID, so it takes effect once. */
+  String postOnce(String path) throws InterruptedException {
+    String id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
+    return send(
+        "POST",
+        path,
+        new byte[0],
+        (http, worker, request) ->
+            exchangeInTime(http, worker, request.header("Idempotency-Key", id)));
+  }
+
+  /** It outwaits the timeout for as long as the worker shows that it is alive. */
+  String getHoweverLong(String path) throws InterruptedException {
+    return send("GET", path, new byte[0], this::exchangeWhileAlive);
   }
 
   String get(String path) throws InterruptedException {
@@ -181,6 +199,9 @@ final class AdminClient {
     return switch (status) {
       case 200 -> body;
       case 408, 503 -> throw new IOException(problem);
+      case 422 ->
+          throw new UsageException(
+              "Aborted with " + json.at("/error/type").asText() + ": " + problem + ".");
       default -> throw new UsageException("Refused: " + problem + ".");
     };
   }

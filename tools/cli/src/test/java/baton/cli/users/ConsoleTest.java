@@ -9,6 +9,7 @@ import baton.client.Call;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -129,6 +130,33 @@ class ConsoleTest {
     assertThat(textOf("#call-reply")).contains(id);
     type("key", "bob");
     await("#state", "\"cents\": 12\\b");
+  }
+
+  @Test
+  void countsRunsAndShowsTheirVariables() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Visit.java"),
+        """
+        public class Visit extends baton.Run<Integer> {
+          Visit(String key) { super(key); }
+          @baton.Workflow public static void begin(String key) { new Visit(key).start(); }
+          protected Integer run() { int letters = key().length(); await("<b>door", () -> false); return letters; }
+        }
+        """);
+    browser = newBrowser();
+    bank = new GuardedBank(folder);
+    bank.openAccounts();
+    client = new BatonClient(bank.asCaller());
+    client.call(call("open", HOSTILE_KEY, 1));
+    client.call(Call.named("Visit", null, "begin", JSON.valueToTree(List.of("ada"))));
+    signIn();
+    await("#runs", "Visit");
+
+    browser.executeScript("document.querySelector('#runs').requestSubmit()");
+    await("#waits", "<b>door 1");
+    browser.findElement(By.name("className")).sendKeys("Visit");
+    type("key", "ada");
+    await("#state", "\\$run.*\"at\": \"<b>door\".*\"letters\": 3");
   }
 
   private void callAgain() throws InterruptedException {

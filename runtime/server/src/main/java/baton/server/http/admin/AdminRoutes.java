@@ -37,6 +37,7 @@ public final class AdminRoutes {
   private static final String DRY_RUN = "dry-run";
   private static final String DROP = "drop";
   private static final String LEAVE_EMPTY = "leave-empty";
+  private static final String DROP_WAIT = "drop-wait";
   private static final String EDITED = "edited";
   private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
@@ -73,7 +74,10 @@ public final class AdminRoutes {
     Map<String, List<String>> query = deployQuery(exchange.head.uri());
     AcceptedLosses consent =
         new AcceptedLosses(
-            fieldsIn(query, DROP), fieldsIn(query, LEAVE_EMPTY), query.containsKey(EDITED));
+            fieldsIn(query, DROP),
+            fieldsIn(query, LEAVE_EMPTY),
+            query.containsKey(EDITED),
+            Set.copyOf(query.getOrDefault(DROP_WAIT, List.of())));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
     await(
         exchange,
@@ -90,11 +94,11 @@ public final class AdminRoutes {
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY, EDITED).containsAll(query.keySet())
+    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED).containsAll(query.keySet())
         || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(EDITED, List.of()))) {
       throw Refusal.malformed(
-          "a deploy takes only dry-run, edited, drop=FIELD and leave-empty=FIELD");
+          "a deploy takes only dry-run, edited, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
     }
     return query;
   }
@@ -164,6 +168,11 @@ public final class AdminRoutes {
                 program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
             "deployPositions", backend.deployPositions(),
             "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
+            "runClasses",
+                program.entityTypes().stream()
+                    .map(EntityType::name)
+                    .filter(program.catalogue()::isRun)
+                    .toList(),
             "steps",
                 new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
   }

@@ -17,6 +17,8 @@ import baton.server.http.exchange.BodyStream;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
+import baton.steps.calls.BadCall;
+import baton.steps.program.Program;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,6 +32,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -40,8 +44,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The feed, and pages of keys. Both read the log, on a thread for each request. Their number is
- * bounded by the heap, and they share nothing with calls.
+ * The feed, pages of keys, and counts of runs. All read the log, on a thread for each request.
+ * Their number is bounded by the heap, and they share nothing with calls.
  */
 public final class FeedRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
@@ -52,6 +56,8 @@ public final class FeedRoutes {
   private static final long BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   record KeyPage(List<String> keys, String cursor) {}
+
+  record RunCounts(SortedMap<String, Long> waiting, long asOf) {}
 
   private final Backend backend;
   private final CallRoutes calls;
@@ -130,11 +136,7 @@ public final class FeedRoutes {
         listThreads,
         log -> {
           // Later pages read later snapshots, so only the first must wait for what is acknowledged.
-          LogHead head =
-              cursor.isPresent()
-                  ? log.head()
-                  : log.awaitSnapshot()
-                      .orElseThrow(() -> unavailable("the cluster takes no snapshots"));
+          LogHead head = cursor.isPresent() ? log.head() : freshHead(log);
           if (given
               .filter(
                   parts ->
@@ -158,6 +160,36 @@ public final class FeedRoutes {
                       page.next().map(next -> next.text() + "." + history).orElse(null)));
           exchange.respondLater(() -> response);
         });
+  }
+
+  public void countRuns(HttpExchange exchange, String className) {
+    if (!calls.program().catalogue().isRun(className)) {
+      throw new Refusal(
+          Refusal.Kind.UNKNOWN, "there is no class of runs " + BadCall.quote(className));
+    }
+    start(
+        exchange,
+        listThreads,
+        log -> {
+          LogHead head = freshHead(log);
+          Program.WaitReader waits = log.program(head.code()).newWaitReader();
+          SortedMap<String, Long> counts = new TreeMap<>();
+          KeyPages.forEachEntity(
+              new RetainedSnapshots(log, head.snapshot()),
+              className,
+              (key, state) ->
+                  waits
+                      .waitOf(className, key, state)
+                      .ifPresent(at -> counts.merge(at, 1L, Long::sum)));
+          Response response =
+              AdminRoutes.json(new RunCounts(counts, head.snapshot().position() - 1));
+          exchange.respondLater(() -> response);
+        });
+  }
+
+  /** Its snapshot has all that was acknowledged before this call. */
+  private static LogHead freshHead(LogReader log) {
+    return log.awaitSnapshot().orElseThrow(() -> unavailable("the cluster takes no snapshots"));
   }
 
   private void start(HttpExchange exchange, Semaphore threads, Consumer<LogReader> work) {

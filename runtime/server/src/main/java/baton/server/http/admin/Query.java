@@ -29,6 +29,15 @@ final class Query {
     return values.getOrDefault(name, List.of()).stream().filter(text -> !text.isEmpty()).findAny();
   }
 
+  /** For a parameter that needs no value. */
+  boolean isSet(String name) {
+    String value = text(name).orElse("true");
+    if (!value.equals("true") && !value.equals("false")) {
+      throw Refusal.malformed(name + " takes no value, or true or false");
+    }
+    return values.containsKey(name) && value.equals("true");
+  }
+
   OptionalLong number(String name, long min, long max) {
     return text(name).stream().mapToLong(text -> number(name, text, min, max)).findAny();
   }

@@ -42,6 +42,14 @@ public final class CallRoutes {
   }
 
   public void call(HttpExchange exchange, String className, String key, String method) {
+    call(
+        exchange,
+        catalogue ->
+            catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength()));
+  }
+
+  /** The encoder may throw {@link BadCall}, and may be asked again with an earlier version's. */
+  public void call(HttpExchange exchange, Function<Catalogue, byte[]> encoder) {
     boolean isNamed = exchange.id != null;
     if (!isNamed) {
       // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
@@ -51,7 +59,7 @@ public final class CallRoutes {
     run(
         exchange,
         () -> {},
-        (catalogue, _) -> List.of(read(catalogue, exchange, className, key, method)),
+        (catalogue, _) -> List.of(read(catalogue, exchange, encoder)),
         (entries, replies) ->
             entries[0].call() == null
                 ? Response.refusing(exchange.id, entries[0].refusal())
@@ -84,10 +92,9 @@ public final class CallRoutes {
   }
 
   private static CallEntry read(
-      Catalogue catalogue, HttpExchange exchange, String className, String key, String method) {
+      Catalogue catalogue, HttpExchange exchange, Function<Catalogue, byte[]> encoder) {
     try {
-      byte[] call =
-          catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
+      byte[] call = encoder.apply(catalogue);
       exchange.hold(call.length);
       return CallEntry.of(exchange.id, call, catalogue);
     } catch (BadCall e) {

@@ -17,6 +17,10 @@ export function getWith(parameters, ...segments) {
   return send(pathOf(segments) + (query && `?${query}`), {headers: bearer(sessionStorage.getItem(TOKEN))});
 }
 
+/** Like get, for a route that reads all of the state. */
+export const getSlowly = (...segments) =>
+  send(pathOf(segments), {headers: bearer(sessionStorage.getItem(TOKEN)), signal: null});
+
 /** Calls need a token of their own, since an admin token cannot call. */
 export function post(token, requestId, body, ...segments) {
   const headers = {...bearer(token), ...(requestId && {'Idempotency-Key': requestId})};
@@ -28,7 +32,7 @@ const pathOf = segments => '/' + segments.map(encodeURIComponent).join('/');
 
 async function send(path, options) {
   try {
-    const response = await fetch(path, {...options, signal: AbortSignal.timeout(10_000)});
+    const response = await fetch(path, {signal: AbortSignal.timeout(10_000), ...options});
     const text = await response.text();
     return {status: response.status, body: JSON.parse(text), text};
   } catch {

@@ -7,6 +7,7 @@ import {showCluster, showVersions} from './cluster.js';
 import {byId} from './dom.js';
 import {showListableClasses} from './keys.js';
 import {showEntityClasses} from './lookups.js';
+import {showRunClasses} from './runs.js';
 import {showWorkflows} from './steps.js';
 import {showTraffic} from './traffic.js';
 
@@ -46,6 +47,7 @@ async function showApplication(codeHash) {
     showVersions(body.deployPositions, codeHash);
     showEntityClasses(body.entityClasses);
     showListableClasses(body.entityClasses);
+    showRunClasses(body.runClasses);
   }
 }
 

@@ -1,0 +1,106 @@
+package baton.server.http.admin;
+
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.server.http.calls.CallRoutes;
+import baton.server.http.exchange.HttpExchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.ReplyJson;
+import baton.server.http.exchange.Response;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.JsonWriter;
+import baton.steps.calls.ResultDetails;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Reads a run, waits for its end, and cancels it. */
+public final class RunRoutes {
+  /** It is under the time after which a connection gives up on any answer. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(25);
+
+  private static final Duration SHORTEST_PAUSE = Duration.ofMillis(10);
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+
+  /** A pause is this part of the time so far, so it adds little to any wait. */
+  private static final int PAUSES_TO_A_WAIT = 8;
+
+  private final CallRoutes calls;
+
+  public RunRoutes(CallRoutes calls) {
+    this.calls = calls;
+  }
+
+  public void read(HttpExchange exchange, String className, String key) {
+    Duration patience =
+        new Query(exchange.head.uri(), "wait")
+            .text("wait")
+            .map(RunRoutes::patience)
+            .orElse(Duration.ZERO);
+    poll(exchange, className, key, patience);
+  }
+
+  public void cancel(HttpExchange exchange, String className, String key) {
+    boolean force = new Query(exchange.head.uri(), "force").isSet("force");
+    calls.call(exchange, catalogue -> catalogue.encodeRunCancel(className, key, force));
+  }
+
+  private static Duration patience(String seconds) {
+    if (!seconds.matches("\\d{1,18}(\\.\\d{1,9})?")) {
+      throw Refusal.malformed("wait must be a number of seconds");
+    }
+    Duration wanted = Duration.parse("PT" + seconds + "S");
+    return wanted.compareTo(LONGEST_WAIT) < 0 ? wanted : LONGEST_WAIT;
+  }
+
+  private void poll(HttpExchange exchange, String className, String key, Duration patience) {
+    byte[] read = calls.runnableProgram().catalogue().encodeRunStatus(className, key);
+    calls.hand(
+        exchange,
+        List.of(Submission.Call.read(read)),
+        callGroup -> {
+          SubmissionReply reply = callGroup.reply(0);
+          long waitedNanos = System.nanoTime() - exchange.arrivedNanos();
+          long leftNanos = patience.toNanos() - waitedNanos;
+          if (leftNanos <= 0 || !isUnfinished(reply)) {
+            exchange.respond(describe(reply, className + "/" + key));
+            return;
+          }
+          long pauseNanos =
+              Math.clamp(
+                  waitedNanos / PAUSES_TO_A_WAIT,
+                  SHORTEST_PAUSE.toNanos(),
+                  LONGEST_PAUSE.toNanos());
+          CompletableFuture.delayedExecutor(
+                  Math.min(pauseNanos, leftNanos), TimeUnit.NANOSECONDS, exchange::continueLater)
+              .execute(() -> poll(exchange, className, key, patience));
+        });
+  }
+
+  private static boolean isUnfinished(SubmissionReply reply) {
+    return reply != null
+        && reply.status() == SubmissionReply.Status.READ
+        && (begins(reply, "{\"state\":\"waiting\"") || begins(reply, "{\"state\":\"new\""));
+  }
+
+  private static Response describe(SubmissionReply reply, String run) {
+    if (reply != null && reply.status() == SubmissionReply.Status.READ) {
+      String status = ResultDetails.resultIn(new String(reply.body(), StandardCharsets.UTF_8));
+      String json =
+          status.substring(0, status.length() - 1) + ",\"asOf\":" + reply.position() + "}";
+      return Response.json(json.getBytes(StandardCharsets.UTF_8));
+    } else if (reply != null && begins(reply, "{\"type\":\"baton.NotFound\"")) {
+      throw new Refusal(Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(run));
+    }
+    JsonWriter json = new JsonWriter();
+    return Response.json(ReplyJson.reply(null, reply, json), json);
+  }
+
+  /** Baton itself writes the first member of these bodies, so their beginning is enough. */
+  private static boolean begins(SubmissionReply reply, String ascii) {
+    return reply.body().length >= ascii.length()
+        && new String(reply.body(), 0, ascii.length(), StandardCharsets.US_ASCII).equals(ascii);
+  }
+}
