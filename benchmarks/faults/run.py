@@ -17,7 +17,7 @@ from pathlib import Path
 import tools
 from harness import host
 
-SCENARIOS = ["brief", "dev-power", "arcade", "town", "log-trouble", "holds", "requests", "probes", "hostile", "outages", "restarts",
+SCENARIOS = ["brief", "dev-power", "arcade", "town", "log-trouble", "holds", "runs", "requests", "probes", "hostile", "outages", "restarts",
              "replay", "pending-speed"]
 
 

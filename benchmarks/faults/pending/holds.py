@@ -8,6 +8,7 @@ import base64
 import json
 import os
 import random
+import shutil
 import subprocess
 import threading
 import time
@@ -100,9 +101,9 @@ class Recorder:
             self.lines.append(line)
             self.mark = line.get("through", self.mark)
 
-    def write(self, books, history):
+    def write(self, books, history, last_call):
         """Call it once nothing is pending."""
-        last = self.client.insist([call("Event.seatsLeft", key="e0")])[0]["position"]
+        last = self.client.insist([last_call])[0]["position"]
         while self.mark < last:
             assert self.feed.poll() is None, "the feed has ended"
             time.sleep(0.2)
@@ -116,11 +117,13 @@ class Holds(Application):
         self.flags, self.between_audits, self.history = flags, between_audits, flags.dir / "history.ndjson"
         self.secret, self.payments_port, self.objection = flags.dir / "secret", flags.port + 900, None
         self.payments = flags.payments or f"http://127.0.0.1:{self.payments_port}"
+        self.sources = shutil.copytree(KESTREL, flags.dir / "sources")
+        shutil.copy(HOME / "benchmarks/faults/pending/timed/Reservation.java", self.sources / "kestrel")
 
     def prepare(self):
         self.secret.write_bytes(b"whsec_" + base64.b64encode(os.urandom(32)))
         effects = [f"--effect={name}={self.payments}/{name.lower()}" for name in ("Charge", "Refund")]
-        return {"app": compiled(KESTREL, self.flags.dir), "worker_flags": [*effects, f"--effect-secret-file={self.secret}"]}
+        return {"app": compiled(self.sources, self.flags.dir), "worker_flags": [*effects, f"--effect-secret-file={self.secret}"]}
 
     def begin(self, cluster, cleanup):
         server = subprocess.Popen([HOME / "examples/kestrel/payments/server.py", f"--port={self.payments_port}",
@@ -148,8 +151,8 @@ class Holds(Application):
         except AssertionError as objection:  # The serial run may still say where it went wrong.
             self.objection = objection
             say(f"FAILED: {objection}")
-        self.recorder.write(get(f"{self.payments}/books"), self.history)
+        self.recorder.write(get(f"{self.payments}/books"), self.history, call("Event.seatsLeft", key="e0"))
 
     def passes(self):
-        is_serial = subprocess.run([BATON, "faults", "check", KESTREL, "--history", self.history]).returncode == 0
+        is_serial = subprocess.run([BATON, "faults", "check", self.sources, "--history", self.history]).returncode == 0
         return is_serial and not self.objection

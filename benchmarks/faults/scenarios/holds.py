@@ -1,6 +1,6 @@
 """Holds and pays for Kestrel's seats while nodes fail and the payment server misbehaves, and then audits timers and effects.
 
-With --urls it starts nothing and harms nothing. Start an empty cluster and the payment server, and cause the faults yourself.
+With --urls it starts nothing and harms nothing. Start an empty cluster of Kestrel with pending/timed/Reservation.java, and the payment server, and cause the faults yourself.
 Workers on other hosts need BATON_ADMIN_TOKEN, and so do this and the payment server.
 """
 import random

@@ -8,7 +8,7 @@ import baton.benchmarks.drive.Driver;
 import baton.benchmarks.report.BenchReport;
 import baton.benchmarks.report.BenchSettings;
 import baton.benchmarks.report.Hardware;
-import baton.benchmarks.report.Run;
+import baton.benchmarks.report.MeasuredRun;
 import baton.benchmarks.report.RunSamples;
 import baton.benchmarks.report.TextReport;
 import baton.benchmarks.report.Usage;
@@ -60,7 +60,7 @@ final class Bench {
       SetupCalls setupCalls = new SetupCalls(driver, urls, schedule, progress);
       double loadSeconds = load(setupCalls);
       warmUp(driver);
-      List<Run> runs = new ArrayList<>();
+      List<MeasuredRun> runs = new ArrayList<>();
       for (Stage stage : schedule.runs()) {
         if (faultyAnswers.isEmpty()) {
           schedule.warmUpsBefore(runs.size()).forEach(each -> finish(start(driver, each)));
@@ -113,7 +113,7 @@ final class Bench {
     }
   }
 
-  private Run measure(Driver driver, Stage stage, Optional<BenchFault> fault)
+  private MeasuredRun measure(Driver driver, Stage stage, Optional<BenchFault> fault)
       throws IOException, InterruptedException {
     OpenLoopLoad traffic = start(driver, stage);
     long startMillis =
@@ -134,7 +134,8 @@ final class Bench {
         progress.second(second, stage.rate(), traffic.second(second));
       }
       Usage usage = meter.stop();
-      Run run = new Run(stage.rate(), startMillis, faultSecond, finish(traffic), usage);
+      MeasuredRun run =
+          new MeasuredRun(stage.rate(), startMillis, faultSecond, finish(traffic), usage);
       injector.mend();
       return run;
     } finally {

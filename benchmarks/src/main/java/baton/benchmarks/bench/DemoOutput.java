@@ -1,7 +1,7 @@
 package baton.benchmarks.bench;
 
 import baton.benchmarks.report.BenchReport;
-import baton.benchmarks.report.Run;
+import baton.benchmarks.report.MeasuredRun;
 import baton.benchmarks.report.RunSamples;
 import baton.benchmarks.report.RunSummary;
 import baton.benchmarks.report.TextReport;
@@ -64,7 +64,7 @@ final class DemoOutput implements ProgressListener {
   }
 
   void end(BenchReport report) {
-    Run run = report.runs().getFirst();
+    MeasuredRun run = report.runs().getFirst();
     RunSummary summary = run.summary();
     say(
         "\n@|bold Sales|@   %,d orders, %,.0f a second, %.0f%% of them for the hot event. %,d buyers were declined and refunded."

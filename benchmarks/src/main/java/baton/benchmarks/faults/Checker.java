@@ -3,9 +3,11 @@ package baton.benchmarks.faults;
 import baton.benchmarks.drive.HttpEncoding;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.calls.HiddenMembers;
 import baton.testkit.Call;
 import baton.testkit.Reply;
 import baton.testkit.Testkit;
+import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -38,10 +40,14 @@ public final class Checker {
   /** How far the cluster's clock may have run ahead of the client's during a history. */
   private static final long CLOCK_ERROR_MILLIS = 1_000;
 
+  /** The oracle undoes each by running the whole history again, so only a sample is run. */
+  private static final int MOST_VERIFIED_ABORTED_STRETCHES = 3;
+
   private final Testkit oracle;
   private final boolean trustsLimits;
   private final Duration repliesKept;
   private final List<Violation> violations = new ArrayList<>();
+  private int abortedStretches;
 
   /** For a cluster whose replies never expire. */
   public Checker(Testkit oracle, boolean trustsLimits) {
@@ -263,8 +269,19 @@ public final class Checker {
     var request = seen.request();
     Call call = new Call(request.type(), request.key(), request.method(), request.args());
     Facts facts = factsAt(seen.position(), seen.timeMillis());
-    return isTrusted(given)
-        || agree(oracle.run(seen.id(), facts, call), given, seen.id(), facts, call);
+    return isTrusted(given) || agree(run(seen.id(), facts, call), given, seen.id(), facts, call);
+  }
+
+  /**
+   * A history has an operator's cancel as a call of {@code $cancel}, with whether it used force.
+   */
+  private Reply run(String id, Facts facts, Call call) {
+    return call.method().equals(HiddenMembers.RUN_CANCEL)
+        ? oracle.cancel(
+            call.className() + "/" + call.key(),
+            Json.parse(call.argumentsJson()).path(0).asBoolean(),
+            facts)
+        : oracle.run(id, facts, call);
   }
 
   private boolean replayWakeOrAnswer(JsonNode line) {
@@ -275,12 +292,20 @@ public final class Checker {
     String entity = line.path("entity").asText();
     Facts facts = factsAt(positionOf(line), timeOf(line));
     boolean isWake = !line.has("effect");
+    boolean isWakeOfARun = isWake && oracle.isRun(entity);
+    if (isWakeOfARun
+        && !given.committed()
+        && ++abortedStretches > MOST_VERIFIED_ABORTED_STRETCHES) {
+      return true;
+    }
     Reply expected =
         isWake
             ? oracle.wake(entity, facts)
             : oracle.answer(
                 entity, line.get("effect").asText(), line.path("answer").toString(), facts);
-    if (expected.equals(Reply.GAP)) {
+    if (expected.equals(Reply.GAP) && isWakeOfARun && given.committed()) {
+      return true; // A run may be woken at any time.
+    } else if (expected.equals(Reply.GAP)) {
       broken(
           (isWake ? "no timer was due for " : "no effect was pending for ") + line,
           isWake ? Promise.TIMERS : Promise.EFFECTS);

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -40,6 +39,7 @@ final class PendingRules {
   private final Map<String, Instant> awaitedWakes = new TreeMap<>();
   private final Map<String, String> undeliveredSenders = new TreeMap<>();
   private boolean hasSettled;
+  private Instant lastTime = Instant.EPOCH;
 
   PendingRules(Testkit oracle, History history, Consumer<Violation> violations) {
     this.oracle = oracle;
@@ -84,6 +84,7 @@ final class PendingRules {
       }
     }
     unsentEvents.remove(position);
+    lastTime = Instant.ofEpochMilli(timeMillis);
     if (!hasSettled && position >= settledPosition) {
       hasSettled = true;
       oracle.state().keySet().forEach(entity -> noteWhatIsDue(entity, timeMillis));
@@ -97,7 +98,11 @@ final class PendingRules {
         .forEach(event -> broken(Promise.EFFECTS, "no transaction has the position of " + event));
     awaitedWakes.forEach(
         (entity, due) -> {
-          if (oracle.dueTime(entity).equals(Optional.of(due))) {
+          // A run whose condition holds is due at whatever time it is asked.
+          if (oracle
+              .dueTime(entity)
+              .filter(still -> oracle.isRun(entity) ? !still.isAfter(lastTime) : still.equals(due))
+              .isPresent()) {
             broken(Promise.TIMERS, entity + " was due at " + due + ", and was never woken");
           }
         });

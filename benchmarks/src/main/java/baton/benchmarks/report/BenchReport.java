@@ -27,7 +27,7 @@ public record BenchReport(
     int workers,
     Hardware hardware,
     double loadSeconds,
-    List<Run> runs,
+    List<MeasuredRun> runs,
     Map<String, AuditSums.Entry> books,
     List<String> faultyAnswers) {
   public enum Audit {

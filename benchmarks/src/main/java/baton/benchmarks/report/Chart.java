@@ -85,13 +85,13 @@ public final class Chart {
     curve(1, LATENCIES_BOTTOM, "p99 latency", RED, second -> y.applyAsDouble(second.p99Millis()));
   }
 
-  private void drawTime(List<Run> runs) {
+  private void drawTime(List<MeasuredRun> runs) {
     int step = Math.ceilDiv(seconds.size(), 60) * 5;
     for (int second = 0; second <= seconds.size(); second += step) {
       label(x(second), LATENCIES_BOTTOM + 16, "middle", "#555", second + " s");
     }
     int start = 0;
-    for (Run run : runs) {
+    for (MeasuredRun run : runs) {
       verticalLine(x(start), "#999");
       label(
           x(start) + 4,

@@ -32,7 +32,7 @@ public record RunSummary(
     }
   }
 
-  static RunSummary of(Run run) {
+  static RunSummary of(MeasuredRun run) {
     RunSamples samples = run.tally();
     Usage usage = run.usage();
     RunSamples.Second total = samples.total(0, samples.seconds.length);

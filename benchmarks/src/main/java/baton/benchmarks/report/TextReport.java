@@ -45,7 +45,7 @@ public final class TextReport {
     return String.join("\n", lines);
   }
 
-  private static List<String> describe(Run run) {
+  private static List<String> describe(MeasuredRun run) {
     RunSummary summary = run.summary();
     Usage usage = run.usage();
     List<String> lines = new ArrayList<>();
@@ -110,7 +110,7 @@ public final class TextReport {
                 rate ->
                     report.runs().stream()
                         .filter(run -> run.rate() == rate)
-                        .map(Run::summary)
+                        .map(MeasuredRun::summary)
                         .sorted(bySales)
                         .toList())
             .max(Comparator.comparing(TextReport::median, bySales))

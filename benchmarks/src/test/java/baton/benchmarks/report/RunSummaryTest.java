@@ -57,7 +57,8 @@ class RunSummaryTest {
         samples.answered(true, true, true, due * MILLI, answered * MILLI);
       }
     }
-    return new Run(1_000, 0, faultSecond, samples, new Usage(0, null, 0, 0, 0, 0, 0, Map.of()))
+    return new MeasuredRun(
+            1_000, 0, faultSecond, samples, new Usage(0, null, 0, 0, 0, 0, 0, Map.of()))
         .summary();
   }
 }

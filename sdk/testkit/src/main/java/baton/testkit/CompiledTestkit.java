@@ -69,8 +69,7 @@ public final class CompiledTestkit extends Testkit {
   /** Empty unless the call is a wake of a run that exists. */
   private Optional<Progress> progressOfRun(InternalCall call) {
     return existing(call.entity())
-        .filter(
-            _ -> call instanceof InternalCall.Wake && program.catalogue().isRun(call.typeName()))
+        .filter(_ -> call instanceof InternalCall.Wake && isRun(call.entity()))
         .flatMap(
             name ->
                 HiddenRun.of(cluster.worker(0).decode(name, cluster.stored().get(name))).stream())
@@ -119,6 +118,11 @@ public final class CompiledTestkit extends Testkit {
         .filter(type -> type.name().equals(parts[0]))
         .map(type -> new EntityName(type, parts[1]))
         .filter(cluster.stored()::containsKey);
+  }
+
+  @Override
+  public boolean isRun(String entity) {
+    return existing(entity).anyMatch(name -> program.catalogue().isRun(name.type().name()));
   }
 
   @Override

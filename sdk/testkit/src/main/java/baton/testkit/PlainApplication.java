@@ -41,7 +41,7 @@ public final class PlainApplication {
   }
 
   /** Whether a name such as {@code Reservation/r1} is that of a run. */
-  public boolean isRun(String entity) {
+  boolean isRun(String entity) {
     return entityClasses.get(entity.split("/", 2)[0]) instanceof Class<?> type
         && Run.class.isAssignableFrom(type);
   }

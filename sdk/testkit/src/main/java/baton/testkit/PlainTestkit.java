@@ -112,28 +112,30 @@ final class PlainTestkit extends Testkit {
 
   @Override
   public List<PendingEffect> pendingEffects(String entity) {
-    String[] name = entity.split("/", 2);
-    World outer = world.enter();
-    try {
-      return Entity.find(application.entityClass(name[0]), name[1]).stream()
-          .flatMap(sender -> world.sentBy(sender).stream())
-          .map(
-              sent ->
-                  new PendingEffect(
-                      sent.id(), sent.effect().getClass().getSimpleName(), bodies.get(sent)))
-          .toList();
-    } finally {
-      outer.enter();
-    }
+    return find(entity).stream()
+        .flatMap(sender -> world.sentBy(sender).stream())
+        .map(
+            sent ->
+                new PendingEffect(
+                    sent.id(), sent.effect().getClass().getSimpleName(), bodies.get(sent)))
+        .toList();
   }
 
   @Override
   public Optional<Instant> dueTime(String entity) {
+    return WorkerDefaults.during(() -> find(entity).flatMap(world::dueTime));
+  }
+
+  @Override
+  public boolean isRun(String entity) {
+    return application.isRun(entity) && find(entity).isPresent();
+  }
+
+  private Optional<? extends Entity> find(String entity) {
     String[] name = entity.split("/", 2);
     World outer = world.enter();
     try {
-      return WorkerDefaults.during(
-          () -> Entity.find(application.entityClass(name[0]), name[1]).flatMap(world::dueTime));
+      return Entity.find(application.entityClass(name[0]), name[1]);
     } finally {
       outer.enter();
     }

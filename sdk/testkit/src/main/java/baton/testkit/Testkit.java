@@ -142,6 +142,12 @@ public abstract class Testkit {
    */
   public abstract SortedMap<String, String> state();
 
+  /**
+   * Whether that entity exists and is a run. A cluster may commit a wake of one whose wait is not
+   * over, which does nothing, and for which a testkit gives {@link Reply#GAP}.
+   */
+  public abstract boolean isRun(String entity);
+
   /** Whether the call is of a read-only workflow. */
   public abstract boolean isRead(Call call);
 

@@ -95,6 +95,14 @@ class FaultCampaignTest {
   }
 
   @Test
+  void everyRunEndsAsInTheSerialRunUnderEveryFault() {
+    CampaignResults<String> report = new FaultCampaign().withRuns().run(Seeds.first(40));
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals())
+        .containsKeys("wakes_committed", "wakes_failed", "answers_committed");
+  }
+
+  @Test
   void timersThatWaitForAClockThatStandsStillKeepNoWorkerFromJoining() {
     assertThat(new FaultCampaign().withPending().run(Seeds.only(989)).failures()).isEmpty();
   }

@@ -1,7 +1,6 @@
 package baton.conformance.differ;
 
 import baton.steps.PendingEffect;
-import baton.testkit.PlainApplication;
 import baton.testkit.Testkit;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,11 +12,11 @@ import java.util.random.RandomGenerator;
  * answers, cancels and reads. An effect whose name ends in {@code Notice} is answered with nothing,
  * and any other with a number.
  */
-record RunEvents(PlainApplication application, RandomGenerator random) {
+record RunEvents(RandomGenerator random) {
   /** Those for one moment between two requests. */
   List<Transaction> next(Testkit plain, Collection<String> entities, boolean mayCancel) {
     List<Transaction> events = new ArrayList<>();
-    for (String run : entities.stream().filter(application::isRun).toList()) {
+    for (String run : entities.stream().filter(plain::isRun).toList()) {
       List<PendingEffect> pending = plain.pendingEffects(run);
       if (!pending.isEmpty() && random.nextBoolean()) {
         events.add(answer(run, pending.get(random.nextInt(pending.size()))));

@@ -32,6 +32,7 @@ final class CompiledWorkload implements SimulatedWorkload {
   enum Traffic {
     USUAL,
     PENDING,
+    RUNS,
     RACES,
     READS,
     CALLBACKS
@@ -39,20 +40,21 @@ final class CompiledWorkload implements SimulatedWorkload {
 
   private static final String MARK_KEYS = "ab";
 
-  private final boolean isAuction;
+  private final boolean hasPending;
   private final List<PlainAndCompiled> releases;
   private final List<Request> requests = new ArrayList<>();
   private final List<Submission.Call> calls;
   private final List<Call> reads = new ArrayList<>();
 
   CompiledWorkload(long seed, Traffic traffic) {
-    isAuction = traffic == Traffic.PENDING;
+    hasPending = traffic == Traffic.PENDING || traffic == Traffic.RUNS;
     SplittableRandom random = new SplittableRandom(~seed);
     boolean isOnSale = random.nextBoolean();
     releases =
         switch (traffic) {
           case USUAL -> isOnSale ? FaultApplications.TICKETS : FaultApplications.TANGLE;
           case PENDING -> FaultApplications.AUCTION;
+          case RUNS -> FaultApplications.ERRANDS;
           case RACES -> FaultApplications.RACES;
           case READS -> FaultApplications.CENSUS;
           case CALLBACKS -> FaultApplications.EXCHANGE;
@@ -61,6 +63,7 @@ final class CompiledWorkload implements SimulatedWorkload {
         switch (traffic) {
           case USUAL -> isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
           case PENDING -> Scenarios.auction(random);
+          case RUNS -> Scenarios.errands(random);
           case RACES -> Scenarios.races(random);
           case READS -> Scenarios.census(random);
           case CALLBACKS -> Scenarios.exchange(random);
@@ -121,6 +124,11 @@ final class CompiledWorkload implements SimulatedWorkload {
     }
 
     @Override
+    public boolean mayCommitIdly(InternalCall call) {
+      return SerialRun.isWakeOfARun(call, oracle);
+    }
+
+    @Override
     public boolean hasSent(StateKey sender, PendingEffect effect) {
       return everSent.contains(List.of(sender.toString(), effect));
     }
@@ -131,17 +139,17 @@ final class CompiledWorkload implements SimulatedWorkload {
     }
 
     private void notePending() {
-      if (!isAuction) {
+      if (!hasPending) {
         return;
       }
       awaitsNothing = true;
       oracle
           .state()
           .forEach(
-              (entity, text) -> {
+              (entity, _) -> {
                 List<PendingEffect> effects = oracle.pendingEffects(entity);
                 effects.forEach(effect -> everSent.add(List.of(entity, effect)));
-                awaitsNothing &= effects.isEmpty() && !text.contains(" wakes at ");
+                awaitsNothing &= effects.isEmpty() && oracle.dueTime(entity).isEmpty();
               });
     }
 

@@ -22,6 +22,9 @@ final class FaultApplications {
   static final List<PlainAndCompiled> AUCTION =
       of(List.of(Resources.text("schedule/Auction.java")));
 
+  static final List<PlainAndCompiled> ERRANDS =
+      of(List.of(Resources.text("schedule/Errands.java")));
+
   static final List<PlainAndCompiled> RACES = of(List.of(Resources.text("schedule/Races.java")));
 
   static final List<PlainAndCompiled> CENSUS = of(List.of(Resources.text("schedule/Census.java")));

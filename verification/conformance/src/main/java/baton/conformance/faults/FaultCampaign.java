@@ -60,9 +60,19 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(names = "--runs", description = "Runs an application whose methods wait.")
+  private boolean runs;
+
+  public FaultCampaign withRuns() {
+    runs = true;
+    return this;
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
+    } else if (runs) {
+      return Traffic.RUNS;
     }
     return pending
         ? Traffic.PENDING

@@ -38,7 +38,8 @@ final class RandomInternalCalls {
     for (String entity : entities) {
       serial.pendingEffects(entity).forEach(effect -> effects.add(new Sent(entity, effect)));
       String[] name = entity.split("/", 2);
-      while (name[0].equals("Lot") && random.nextInt(4) == 0) {
+      boolean wakes = name[0].equals("Lot") || forms.program().catalogue().isRun(name[0]);
+      while (wakes && random.nextInt(4) == 0) {
         calls.add(submissionOf(new InternalCall.Wake(name[0], name[1])));
       }
     }

@@ -57,6 +57,11 @@ public final class Scenarios {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Exchange.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Errands {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Errands.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -171,11 +176,32 @@ public final class Scenarios {
     return numbered("auction", Auctions.FORMS, calls);
   }
 
-  /** An answer that fits one of the auction's effects. */
+  /**
+   * Runs, their signals and their cancelling. Whoever runs it must add the wakes and the answers.
+   */
+  public static Scenario errands(SplittableRandom random) {
+    int errands = 1 + random.nextInt(random.nextBoolean() ? 5 : 40);
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Errands", "open")));
+    for (int left = 10 + random.nextInt(150); left > 0; left--) {
+      String errand = "e" + random.nextInt(errands);
+      calls.add(
+          switch (random.nextInt(16)) {
+            case 0, 1, 2, 3, 4 ->
+                Call.of("Errands", "begin", errand, random.nextInt(1 << random.nextInt(11)));
+            case 5 -> Call.on("Errand", errand, "cancel");
+            default -> Call.on("Errand", errand, "hint", random.nextInt(100));
+          });
+    }
+    return numbered("errands", Errands.FORMS, calls);
+  }
+
+  /** An answer that fits one of the effects of the auction, the errands or the compiler's suite. */
   public static String answerTo(PendingEffect effect, int token) {
-    return effect.name().equals("Bill")
-        ? "{\"paid\":%b,\"token\":\"%d\"}".formatted(token % 3 != 0, token)
-        : "null";
+    return switch (effect.name()) {
+      case "Bill" -> "{\"paid\":%b,\"token\":\"%d\"}".formatted(token % 3 != 0, token);
+      case "Question" -> "" + token;
+      default -> "null";
+    };
   }
 
   /** Writers and reads of every shape, which meet most often at the first town. */

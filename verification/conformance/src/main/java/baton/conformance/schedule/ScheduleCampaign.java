@@ -26,6 +26,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
       description = "Run an application with timers, effects and deletions.")
   private boolean hasPending;
 
+  @Option(names = "--runs", description = "Run an application whose methods wait.")
+  private boolean hasRuns;
+
   @Option(names = "--reads", description = "Run an application with read-only workflows.")
   private boolean hasReads;
 
@@ -52,6 +55,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
   public static CampaignResults<String> runWithPending(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> SeededRun.runSteadily(Scenarios.auction(new SplittableRandom(~seed)), seed, trace));
+  }
+
+  public static CampaignResults<String> runWithRuns(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(
+        seed -> SeededRun.runSteadily(Scenarios.errands(new SplittableRandom(~seed)), seed, trace));
   }
 
   public static CampaignResults<String> runRaces(Seeds seeds, Consumer<String> trace) {
@@ -94,6 +102,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
     } else if (hasCallbacks) {
       return runWithCallbacks(seeds, trace)
           .print("bin/baton simulate schedule --callbacks --seed", seeds + ", no mismatch");
+    } else if (hasRuns) {
+      return runWithRuns(seeds, trace)
+          .print("bin/baton simulate schedule --runs --seed", seeds + ", no mismatch");
     } else if (hasPending) {
       return runWithPending(seeds, trace)
           .print("bin/baton simulate schedule --pending --seed", seeds + ", no mismatch");

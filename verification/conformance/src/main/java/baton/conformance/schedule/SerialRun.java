@@ -31,7 +31,8 @@ public final class SerialRun {
   /** Where a new cluster starts. */
   public static final Batch FIRST_BATCH = new Batch(0, 0, 11, 13, Limits.DEFAULT);
 
-  private record Expected(Call call, long position, long timeMillis, baton.testkit.Reply outcome) {}
+  private record Expected(
+      Call call, long position, long timeMillis, baton.testkit.Reply outcome, boolean isIdleWake) {}
 
   /** A call's bytes, compared by content. */
   private record Sent(String requestId, ByteBuffer call) {
@@ -96,13 +97,21 @@ public final class SerialRun {
           isInternal
               ? oracle.run(id, facts, InternalCall.decode(logged.call().call()))
               : oracle.run(id, facts, call);
-      expected.put(id, new Expected(call, logged.position(), timeMillis, outcome));
+      boolean isIdleWake =
+          outcome.equals(baton.testkit.Reply.GAP)
+              && isWakeOfARun(InternalCall.decode(logged.call().call()), oracle);
+      expected.put(id, new Expected(call, logged.position(), timeMillis, outcome, isIdleWake));
     }
     position = result.logged().endPosition();
     checkReadsBefore(position, reads, batch);
     require(reads.isEmpty(), "a read is as of a position beyond its batch");
     result.answers().stream().filter(answer -> !answer.submission().isRead()).forEach(this::check);
     checkPositions(result);
+  }
+
+  /** Such a wake may commit although the run's wait is not over, and then does nothing. */
+  public static boolean isWakeOfARun(InternalCall call, Testkit oracle) {
+    return call instanceof InternalCall.Wake && oracle.isRun(call.entity());
   }
 
   private static Deque<BatchSimulator.Answer> readsInOrder(BatchSimulator.Result result) {
@@ -199,14 +208,18 @@ public final class SerialRun {
   private void requireSame(String id, Expected wanted, SubmissionReply actual) {
     baton.testkit.Reply outcome =
         baton.testkit.Reply.of(actual.status() == SubmissionReply.Status.COMMITTED, actual.body());
+    baton.testkit.Reply allowed =
+        wanted.isIdleWake && outcome.committed()
+            ? new baton.testkit.Reply(true, "null")
+            : wanted.outcome;
     boolean agrees =
         actual.status()
-                == (wanted.outcome.committed()
+                == (allowed.committed()
                     ? SubmissionReply.Status.COMMITTED
                     : SubmissionReply.Status.ABORTED)
             && actual.position() == wanted.position
             && actual.timeMillis() == wanted.timeMillis
-            && wanted.outcome.agreesWith(outcome);
+            && allowed.agreesWith(outcome);
     if (!agrees) {
       throw new AssertionError(
           "%s%n  expected %s%n  but was  %s"

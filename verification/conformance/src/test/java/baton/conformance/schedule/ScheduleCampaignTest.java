@@ -89,6 +89,11 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void runsEqualTheSerialRun() {
+    assertThat(ScheduleCampaign.runWithRuns(Seeds.first(100), null).failures()).isEmpty();
+  }
+
+  @Test
   void nobodyAssumesTheAbsenceOfADeletedEntityThatAnotherHostKeeps() {
     assertThat(ScheduleCampaign.runWithPending(Seeds.only(592), null).failures()).isEmpty();
   }

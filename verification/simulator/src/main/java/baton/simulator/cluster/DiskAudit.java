@@ -30,6 +30,7 @@ final class DiskAudit {
         owned.keySet().stream()
             .filter(StateKey::isRequest)
             .map(StateKey::key)
+            .filter(id -> !oracle.isIdleWake(id))
             .collect(Collectors.toSet())
             .equals(oracle.requestIds()),
         "the disks do not hold one record for each request ID");

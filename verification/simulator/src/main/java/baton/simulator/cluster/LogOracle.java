@@ -60,6 +60,7 @@ final class LogOracle {
   private final SimulatedWorkload workload;
   private final Map<String, Integer> callIndexes = new HashMap<>();
   private final Map<String, Verdict> verdicts = new HashMap<>();
+  private final Set<String> idleWakeIds = new HashSet<>();
   private final Set<Integer> releasesRun = new HashSet<>();
   private final SimulatedWorkload.Reference reference;
   private final SimulatedReceiver receiver;
@@ -92,6 +93,11 @@ final class LogOracle {
 
   Set<String> requestIds() {
     return verdicts.keySet();
+  }
+
+  /** Whether the ID is only that of a wake which did nothing, and may or may not have a record. */
+  boolean isIdleWake(String requestId) {
+    return idleWakeIds.contains(requestId) && !verdicts.containsKey(requestId);
   }
 
   List<Submission.Call> reads() {
@@ -262,6 +268,8 @@ final class LogOracle {
     history.put(facts.position(), other -> other.run(requestId, call, facts));
     if (reference.run(requestId, call, facts)) {
       verdicts.put(requestId, new Verdict(facts, _ -> false));
+    } else if (reference.mayCommitIdly(call)) {
+      idleWakeIds.add(requestId);
     }
   }
 

@@ -42,6 +42,11 @@ public interface SimulatedWorkload {
       throw new AssertionError("this application has no timers and no effects");
     }
 
+    /** Whether a wake that has just done nothing may yet have committed, as that of a run may. */
+    default boolean mayCommitIdly(InternalCall call) {
+      return false;
+    }
+
     /** Whether a transaction that has committed sent that effect, with that body. */
     default boolean hasSent(StateKey sender, PendingEffect effect) {
       return false;

@@ -7,15 +7,15 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 /** The measured seconds at one rate. {@code faultSecond} is null if there was no fault. */
 @JsonIgnoreProperties(value = "summary", allowGetters = true)
 @JsonPropertyOrder({"rate", "startEpochMillis", "faultSecond", "summary"})
-public record Run(
+public record MeasuredRun(
     int rate, long startEpochMillis, Double faultSecond, RunSamples tally, Usage usage) {
   @JsonProperty
   public RunSummary summary() {
     return RunSummary.of(this);
   }
 
-  Run plus(Run other) {
-    return new Run(
+  MeasuredRun plus(MeasuredRun other) {
+    return new MeasuredRun(
         rate, startEpochMillis, faultSecond, tally.plus(other.tally), usage.plus(other.usage));
   }
 }
