@@ -1,47 +1,38 @@
 package kestrel;
 
+import baton.Answer;
+import baton.Cancelled;
 import baton.Deletable;
 import baton.Effect;
-import baton.Entity;
 import baton.Request;
-import baton.Sender;
-import baton.Timed;
+import baton.Run;
 import baton.Workflow;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
- * Seats that are held while a buyer pays by card. It ends as a {@link CardOrder} or with its seats
- * released, and is then deleted. A payment that arrives after the hold has run out is refunded.
+ * Holds seats while a buyer pays by card. It ends with a {@link CardOrder}, or with null and its
+ * seats released. A payment that arrives after the hold has run out is refunded.
  */
-public final class Reservation extends Entity implements Timed, Sender, Deletable {
+public final class Reservation extends Run<CardOrder> implements Deletable {
   public record Payment(boolean ok, String ref) {}
 
-  public record Charge(Reservation of, String card, long cents) implements Effect<Payment> {
-    @Override
-    public void onAnswer(Payment payment) {
-      of.settle(payment);
-    }
-  }
+  public record Charge(Reservation of, String card, long cents) implements Effect<Payment> {}
 
-  public record Refund(Reservation of, String ref) implements Effect<Void> {
-    @Override
-    public void onAnswer(Void none) {
-      of.delete();
-    }
-  }
+  public record Refund(Reservation of, String ref) implements Effect<Void> {}
 
   private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
   private final Event event;
-  private final Hold hold;
-  private boolean charging;
-  private boolean expired;
+  private final int seats;
+  private final Duration lifetime;
+  private String card;
 
-  Reservation(String key, Event event, Hold hold, Duration lifetime) {
+  Reservation(String key, Event event, int seats, Duration lifetime) {
     super(key);
     this.event = event;
-    this.hold = hold;
-    wakeAt(Request.time().plus(lifetime));
+    this.seats = seats;
+    this.lifetime = lifetime;
   }
 
   /** Holds the best seats left for ten minutes. */
@@ -56,7 +47,33 @@ public final class Reservation extends Entity implements Timed, Sender, Deletabl
     if (lifetime.compareTo(LONGEST_HOLD) > 0) {
       throw new IllegalArgumentException("seats are held for at most " + LONGEST_HOLD);
     }
-    return new Reservation(Request.id(), event, event.holdBest(seats, Request.id()), lifetime);
+    Reservation reservation = new Reservation(Request.id(), event, seats, lifetime);
+    reservation.start();
+    return reservation;
+  }
+
+  @Override
+  protected CardOrder run() {
+    Hold hold = event.holdBest(seats, key());
+    Instant deadline = Request.time().plus(lifetime);
+    Answer<Payment> charge = null;
+    try {
+      while (await("card", deadline, () -> card != null)) {
+        charge = ask(new Charge(this, card, hold.cents()));
+        if (await("charge", deadline, charge::isReady) && charge.get().ok()) {
+          return new CardOrder(key(), event, hold, charge.get().ref());
+        }
+        card = null; // The buyer may try another, if there is time.
+      }
+    } catch (Cancelled byTheBuyer) {
+      // This ends like a hold that has run out.
+    }
+    refuseCancel();
+    event.release(hold);
+    if (charge != null && await("late", charge).ok()) {
+      send(new Refund(this, charge.get().ref()));
+    }
+    return null;
   }
 
   /**
@@ -64,33 +81,15 @@ public final class Reservation extends Entity implements Timed, Sender, Deletabl
    */
   @Workflow
   public void pay(String card) {
-    if (charging || expired) {
+    if (!"card".equals(waitingAt()) || this.card != null) {
       throw new Declined("not payable");
     }
-    charging = true;
-    send(new Charge(this, card, hold.cents()));
+    this.card = card;
   }
 
+  @Workflow
   @Override
-  public void wake() {
-    expired = true;
-    event.release(hold);
-    if (!charging) {
-      delete();
-    }
-  }
-
-  void settle(Payment payment) {
-    charging = false;
-    if (!payment.ok()) {
-      if (expired) {
-        delete();
-      }
-    } else if (expired) {
-      send(new Refund(this, payment.ref()));
-    } else {
-      new CardOrder(key(), event, hold, payment.ref());
-      delete();
-    }
+  public boolean cancel() {
+    return super.cancel();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
+import baton.Request;
 import baton.World;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,37 +33,59 @@ class ReservationTest {
     assertThat(event.seatsLeft()).isEqualTo(498);
     world.advanceTo(EXPIRY);
     assertThat(event.seatsLeft()).isEqualTo(500);
+    assertThat(reservation.waitingAt()).isNull();
+    world.advanceTo(EXPIRY.plus(Duration.ofDays(1)));
     assertThat(Entity.find(Reservation.class, "r1")).isEmpty();
   }
 
   @Test
   void aPaymentInTimeMakesAnOrderThatOutlivesTheTimer() {
-    reservation.pay("tok");
-    world.answer(charge(), new Reservation.Payment(true, "p1"));
+    pay();
+    answer(new Reservation.Payment(true, "p1"));
     world.advanceTo(EXPIRY);
-    assertThat(Entity.get(CardOrder.class, "r1").view().paymentRef()).isEqualTo("p1");
+    assertThat(reservation.result().orElseThrow().view().paymentRef()).isEqualTo("p1");
     assertThat(event.seatsLeft()).isEqualTo(498);
   }
 
   @Test
   void aDeclinedCardMayBeFollowedByAnother() {
-    reservation.pay("tok");
+    pay();
     assertThatThrownBy(() -> reservation.pay("other")).isInstanceOf(Declined.class);
-    world.answer(charge(), new Reservation.Payment(false, null));
-    reservation.pay("tok");
+    answer(new Reservation.Payment(false, null));
+    pay();
     assertThat(world.pendingEffects()).containsExactly(charge());
   }
 
   @Test
   void aPaymentAfterTheHoldHasRunOutIsRefunded() {
-    reservation.pay("tok");
+    pay();
     world.advanceTo(EXPIRY);
-    world.answer(charge(), new Reservation.Payment(true, "p1"));
+    answer(new Reservation.Payment(true, "p1"));
     assertThatThrownBy(reservation::delete).isInstanceOf(IllegalStateException.class);
     world.answer(new Reservation.Refund(reservation, "p1"), null);
+    world.advanceTo(EXPIRY.plus(Duration.ofDays(1)));
     assertThat(Entity.find(Reservation.class, "r1")).isEmpty();
     assertThat(Entity.find(CardOrder.class, "r1")).isEmpty();
     assertThat(event.seatsLeft()).isEqualTo(500);
+  }
+
+  @Test
+  void aBuyerWhoCancelsWhileTheCardIsChargedGetsARefund() {
+    pay();
+    assertThat(reservation.cancel()).isTrue();
+    answer(new Reservation.Payment(true, "p1"));
+    assertThat(world.pendingEffects()).containsExactly(new Reservation.Refund(reservation, "p1"));
+    assertThat(event.seatsLeft()).isEqualTo(500);
+  }
+
+  private void pay() {
+    reservation.pay("tok");
+    world.advanceTo(Request.time());
+  }
+
+  private void answer(Reservation.Payment payment) {
+    world.answer(charge(), payment);
+    world.advanceTo(Request.time());
   }
 
   private Reservation.Charge charge() {

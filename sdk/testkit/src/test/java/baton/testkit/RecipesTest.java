@@ -6,13 +6,9 @@ import baton.compiler.application.ApplicationReader;
 import baton.steps.PendingEffect;
 import baton.steps.program.Program;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,16 +21,7 @@ class RecipesTest {
 
   @BeforeAll
   static void compile() throws IOException {
-    String source =
-        Pattern.compile("(?s)```java\n(.*?)```")
-            .matcher(Files.readString(Path.of("../../docs/recipes.md")))
-            .results()
-            .map(block -> block.group(1))
-            .collect(
-                Collectors.joining(
-                    "",
-                    "import baton.*; import java.time.*; import java.util.*; public class Recipes {",
-                    "}"));
+    String source = Pages.examplesIn("recipes.md", "Recipes");
     plain = new PlainApplication(ApplicationReader.fromSources(source));
     compiled = Testkit.compile(ApplicationReader.fromSources(source));
   }
