@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.RunStatus;
+import baton.abi.jar.ProgramIndex;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.program.Program;
 import java.time.Instant;
@@ -219,6 +220,13 @@ class RunsTest {
           .isEqualTo(Reply.aborted("baton.Unsupported", RunStatus.PROBLEM_WITH_CONDITION));
     }
     assertThat(kit.run(Call.of("Peek", "peek", 8)).committed()).isTrue();
+  }
+
+  /** Fibers would slow every request of the application, with or without a run. */
+  @Test
+  void aConditionNeedsNoFiber() {
+    assertThat(ProgramIndex.fromBytes(COMPILED.resource(ProgramIndex.RESOURCE)).usesFibers())
+        .isFalse();
   }
 
   @Test

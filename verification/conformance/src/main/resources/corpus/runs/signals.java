@@ -94,6 +94,10 @@ class Gate extends Run<Void> implements Pokeable {
     await("tail", () -> flag);
     await("lambda", () -> byLambda);
     await("alias", () -> !local.isEmpty());
+    Optional<Boolean> boxed = Optional.of(true);
+    await("a reference to a generic method", boxed::get);
+    Collection<String> none = List.of();
+    await("a reference to a method of an interface", none::isEmpty);
     return null;
   }
 

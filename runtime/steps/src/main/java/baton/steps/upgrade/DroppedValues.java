@@ -1,6 +1,5 @@
 package baton.steps.upgrade;
 
-import baton.steps.calls.HiddenRun;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
@@ -8,6 +7,7 @@ import baton.abi.codec.StoredTypes;
 import baton.abi.util.PriorityQueue;
 import baton.abi.util.TreeMap;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,10 +1,10 @@
 package baton.steps.upgrade;
 
-import baton.steps.calls.HiddenRun;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -29,7 +29,7 @@ public final class Checks {
 
   public static Reachability run(
       Application application, Diagnostics diagnostics, InitialiserFeedback feedback) {
-    LowerRuns.run(application, diagnostics);
+    RunCheck.run(application, LowerRuns.run(application, diagnostics), diagnostics);
     OptInCheck.run(application, diagnostics);
     RenamedCheck.run(application, diagnostics);
     if (diagnostics.errors().isEmpty()) {
@@ -48,7 +48,6 @@ public final class Checks {
     UnreadStatics.dropWrites(application);
     new WorkflowCheck(application, findings).run();
     new ReadOnlyCheck(application, findings).run();
-    new RunCheck(application, findings).run();
     new EntityCheck(application, findings).run();
     Initialisers initialisers = new Initialisers(application.hierarchy());
     InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);

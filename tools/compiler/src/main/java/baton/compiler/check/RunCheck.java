@@ -1,19 +1,17 @@
 package baton.compiler.check;
 
-import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
-import baton.compiler.check.reach.CallTarget;
 import baton.compiler.check.reach.CodeLocation;
 import baton.compiler.check.reach.TypeUse;
-import baton.compiler.check.reach.ViolationReporter;
-import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
+import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Rule;
 import java.util.List;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -25,25 +23,21 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class RunCheck {
   private final Application application;
   private final Hierarchy hierarchy;
-  private final ViolationReporter findings;
+  private final Locations locations;
+  private final Diagnostics diagnostics;
 
-  RunCheck(Application application, ViolationReporter findings) {
+  private RunCheck(Application application, Diagnostics diagnostics) {
     this.application = application;
-    this.hierarchy = application.hierarchy();
-    this.findings = findings;
+    this.diagnostics = diagnostics;
+    hierarchy = application.hierarchy();
+    locations = new Locations(application);
   }
 
-  void run() {
-    for (ClassNode type : new OptIns(application).implementing(OptIns.RUN)) {
-      checkResult(type);
-      Offences offences = new Offences(application, instruction -> foreignRead(instruction, type));
-      for (Method method : type.methods.stream().map(node -> new Method(type, node)).toList()) {
-        Instructions.calls(method.node()).stream()
-            .filter(call -> call.name.equals("batonPollCondition"))
-            .forEach(
-                poll -> checkCondition(new CodeLocation(method, poll.getPrevious()), offences));
-      }
-    }
+  /** {@code conditions} are the calls that test them. */
+  static void run(Application application, List<CodeLocation> conditions, Diagnostics diagnostics) {
+    RunCheck check = new RunCheck(application, diagnostics);
+    new OptIns(application).implementing(OptIns.RUN).forEach(check::checkResult);
+    conditions.forEach(check::checkCondition);
   }
 
   private void checkResult(ClassNode type) {
@@ -55,26 +49,23 @@ final class RunCheck {
               why ->
                   "the result of %s has no JSON form (%s): %s"
                       .formatted(Names.simple(type.name), Rule.JSON_FORM.code(), why))
-          .ifPresent(what -> findings.declaration(Rule.WAIT, findings.locations().of(type), what));
+          .ifPresent(what -> diagnostics.error(Rule.WAIT, locations.of(type), what));
     }
   }
 
   /** A lambda's own code may not offend at all. A method reference is a call like any other. */
-  private void checkCondition(CodeLocation lambda, Offences offences) {
-    CallTarget target = CallTarget.of(lambda.instruction());
-    if (target == null) {
-      return; // The library check has put an abort in its place.
-    }
+  private void checkCondition(CodeLocation site) {
+    MethodInsnNode call = (MethodInsnNode) site.instruction();
+    Offences offences =
+        new Offences(application, instruction -> foreignRead(instruction, site.method().owner()));
     Iterable<AbstractInsnNode> code =
-        target.resolve(hierarchy) instanceof Method body && body.is(ACC_SYNTHETIC)
+        hierarchy.resolve(call) instanceof Method body && body.node().name.contains("lambda$")
             ? body.node().instructions
-            : List.of(
-                new MethodInsnNode(
-                    target.opcode(), target.owner(), target.name(), target.descriptor()));
+            : List.of(call);
     for (AbstractInsnNode instruction : code) {
       if (offences.of(instruction) instanceof String offence) {
-        findings.declaration(
-            Rule.WAIT, findings.locate(lambda), "the condition of this wait " + offence);
+        diagnostics.error(
+            Rule.WAIT, locations.of(site.method(), call), "the condition of this wait " + offence);
       }
     }
   }

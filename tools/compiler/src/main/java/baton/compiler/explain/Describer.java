@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.POP;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -65,7 +66,9 @@ final class Describer {
   private static boolean isWritten(Method method) {
     boolean hasLines = !Instructions.of(method.node(), LineNumberNode.class).isEmpty();
     boolean isPlain = !method.is(ACC_SYNTHETIC) && !method.owner().name.contains("$$");
-    return !method.is(ACC_BRIDGE) && (hasLines || (isPlain && isNoGate(method)));
+    return !method.is(ACC_BRIDGE)
+        && !method.owner().name.equals(OptIns.RUN)
+        && (hasLines || (isPlain && isNoGate(method)));
   }
 
   /** Without debugging information, a gate is told from a plain method by what it calls. */

@@ -160,23 +160,16 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
     settle($runWait != null && TimersAndEffects.isDue($runDeadline));
   }
 
-  /** Returns whether the condition holds. */
-  protected final boolean batonPollCondition(BooleanSupplier condition) {
+  /** Precedes the code of a condition, which is called in place, and not by way of a lambda. */
+  protected final void batonBeginCondition() {
     throwIfCancelled();
-    boolean isOver = true; // An exception ends the wait too.
-    try {
-      boolean holds;
-      Conditions.begin();
-      try {
-        holds = condition.getAsBoolean();
-      } finally {
-        Conditions.end();
-      }
-      isOver = holds || TimersAndEffects.isDue($runDeadline);
-      return holds;
-    } finally {
-      settle(isOver);
-    }
+    Conditions.begin();
+  }
+
+  /** {@code endsTheWait} is whether the condition has held, or has thrown. */
+  protected final void batonEndCondition(boolean endsTheWait) {
+    Conditions.end();
+    settle(endsTheWait || TimersAndEffects.isDue($runDeadline));
   }
 
   /** Returns the answer if it is ready. */

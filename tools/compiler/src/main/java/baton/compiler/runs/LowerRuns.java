@@ -7,6 +7,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.check.reach.CodeLocation;
 import baton.compiler.diagnostics.Diagnostic;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Location;
@@ -33,6 +34,8 @@ public final class LowerRuns {
   /** By the class that declares the {@code run()}. */
   private final Map<ClassNode, List<WaitLayout>> layouts = new HashMap<>();
 
+  private final List<CodeLocation> conditions = new ArrayList<>();
+
   private LowerRuns(Application application, Diagnostics diagnostics) {
     this.application = application;
     this.diagnostics = diagnostics;
@@ -41,12 +44,14 @@ public final class LowerRuns {
     waitClasses = new WaitClasses(application);
   }
 
-  /** It rewrites no wait unless all of them are in order. */
-  public static void run(Application application, Diagnostics diagnostics) {
+  /** Returns the calls that test conditions. It rewrites no wait unless all are in order. */
+  public static List<CodeLocation> run(Application application, Diagnostics diagnostics) {
     List<ClassNode> runClasses = new OptIns(application).implementing(OptIns.RUN);
+    LowerRuns pass = new LowerRuns(application, diagnostics);
     if (!runClasses.isEmpty()) {
-      new LowerRuns(application, diagnostics).lower(runClasses);
+      pass.lower(runClasses);
     }
+    return pass.conditions;
   }
 
   private void lower(List<ClassNode> runClasses) {
@@ -61,8 +66,10 @@ public final class LowerRuns {
       return;
     }
     for (WaitingMethod root : roots) {
-      layouts.put(root.method().owner(), RunWriter.write(root, hierarchy));
-      layouts.get(root.method().owner()).forEach(waitClasses::declareVariables);
+      RunWriter.Written written = RunWriter.write(root, hierarchy);
+      layouts.put(root.method().owner(), written.layouts());
+      conditions.addAll(written.conditions());
+      written.layouts().forEach(waitClasses::declareVariables);
     }
     hierarchy.concreteSubtypes(OptIns.RUN).stream()
         .filter(runClasses::contains)

@@ -1,8 +1,10 @@
 package baton.compiler.runs;
 
+import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
@@ -13,6 +15,8 @@ import baton.abi.CompiledWait;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.check.reach.CallTarget;
+import baton.compiler.check.reach.CodeLocation;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -28,12 +32,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LocalVariableNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -46,7 +53,9 @@ import org.objectweb.asm.tree.VarInsnNode;
  * ...
  * batonBeginWait(deadline);
  * poll:
- * holds = batonPollCondition(() -> card != null);
+ * batonBeginCondition();
+ * holds = card != null;
+ * batonEndCondition(holds);
  * if (batonMustWait()) {
  *   if (batonStoreWait(0) instanceof WaitForCard fresh) fresh.hold = hold;
  *   return null;
@@ -59,6 +68,12 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class RunWriter {
   private static final Type ANSWER = Type.getObjectType(OptIns.ANSWER);
 
+  /**
+   * @param layouts what each wait stores, in the order of the numbers that the code gives them
+   * @param conditions the calls that test them
+   */
+  record Written(List<WaitLayout> layouts, List<CodeLocation> conditions) {}
+
   /** A site on the way to a wait, and by how much the slots of its method have moved. */
   private record Level(Site site, int shift) {}
 
@@ -66,6 +81,7 @@ final class RunWriter {
   private final RunCalls runCalls;
   private final Map<WaitingMethod, Integer> shifts = new IdentityHashMap<>();
   private final List<WaitLayout> layouts = new ArrayList<>();
+  private final List<CodeLocation> conditions = new ArrayList<>();
   private final Code prologue = new Code();
 
   /** These hold a site's argument and its result, and the object with the variables. */
@@ -93,15 +109,14 @@ final class RunWriter {
         .orElse(last);
   }
 
-  /** Returns what each wait stores, in the order of the numbers that the code gives them. */
-  static List<WaitLayout> write(WaitingMethod root, Hierarchy hierarchy) {
+  static Written write(WaitingMethod root, Hierarchy hierarchy) {
     RunWriter writer = new RunWriter(root, hierarchy);
     writer.runCalls.add(writer.prologue.self(), "batonResumedWait");
     writer.prologue.store(Code.OBJECT, writer.storedSlot);
     writer.rewrite(root, List.of());
     root.method().node().instructions.insert(writer.prologue.instructions());
     var _ = new MethodFlow(root.method(), hierarchy); // This counts the locals and the stack again.
-    return writer.layouts;
+    return new Written(writer.layouts, writer.conditions);
   }
 
   /** Every method has the run in slot 0, so that one stays. */
@@ -157,22 +172,47 @@ final class RunWriter {
     }
     code.add(poll).self();
     if (wait.kind().hasCondition()) {
-      wait.captures().forEach(capture -> capture.push(code));
       method.instructions.remove(wait.condition());
-      runCalls.add(code.add(wait.condition()), "batonPollCondition");
+      testCondition(code, wait, method);
     } else if (wait.kind() == WaitKind.ANSWER) {
       runCalls.add(code.load(ANSWER, argumentSlot), "batonPollAnswer");
     } else {
       runCalls.add(code, "batonPollSleep");
     }
     Type result = Type.getReturnType(site.call().desc);
-    if (wait.kind() == WaitKind.CONDITION) {
-      code.op(POP);
+    if (wait.kind() == WaitKind.ANSWER) {
+      keep(code, result);
     }
-    keep(code, result);
     returnIfWaiting(code, layout);
     layouts.add(layout);
     return goOn(code, site, result);
+  }
+
+  /**
+   * Calls the lambda's code directly, and keeps its result. A class for the lambda would count as
+   * one that the JDK may call back, and then every request of the application would need a fiber.
+   */
+  private void testCondition(Code code, Wait wait, MethodNode method) {
+    LabelNode start = new LabelNode();
+    LabelNode end = new LabelNode();
+    LabelNode thrown = new LabelNode();
+    LabelNode tested = new LabelNode();
+    method.tryCatchBlocks.addFirst(new TryCatchBlockNode(start, end, thrown, null));
+    runCalls.add(code, "batonBeginCondition").add(start);
+    wait.captures().forEach(capture -> capture.push(code));
+    CallTarget body = CallTarget.of(wait.condition());
+    boolean isOfInterface = ((Handle) wait.condition().bsmArgs[1]).isInterface();
+    MethodInsnNode call =
+        new MethodInsnNode(
+            body.opcode(), body.owner(), body.name(), body.descriptor(), isOfInterface);
+    conditions.add(new CodeLocation(run, call));
+    code.add(call);
+    if (!Type.getReturnType(call.desc).equals(Type.BOOLEAN_TYPE)) {
+      code.unbox(Type.BOOLEAN_TYPE);
+    }
+    keep(code.add(end), Type.BOOLEAN_TYPE).jump(GOTO, tested);
+    runCalls.add(code.add(thrown).self().op(ICONST_1), "batonEndCondition").op(ATHROW);
+    runCalls.add(code.add(tested).self().load(Type.BOOLEAN_TYPE, resultSlot), "batonEndCondition");
   }
 
   /** Overloads share a name, so a variable of the inner one may need a mark to be told apart. */
