@@ -127,7 +127,7 @@ class CompatibilityData {
     assertThat(log.code().orElseThrow().ancestors()).as("earlier deploys").isNotEmpty();
     Snapshot snapshot = log.snapshot().orElseThrow();
     assertThat(snapshot.number() - snapshot.base().number()).as("deltas").isGreaterThan(1);
-    assertThat(log.manifests())
+    assertThat(log.batches())
         .flatMap(manifest -> manifest.parts())
         .flatMap(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()).strikes())
         .as("logged calls that were struck")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
@@ -160,7 +161,7 @@ class FeedAndBackupTest {
     try (FileLogView log = new FileLogView(restored.resolve("log"))) {
       ControlLogState logState = ControlLogState.read(log);
       assertThat(logState.code().orElseThrow().ancestors()).isEmpty();
-      assertThat(logState.manifests().getLast().digest()).isEqualTo(Manifest.UNKNOWN_DIGEST);
+      assertThat(logState.batches().getLast().digest()).isEqualTo(LoggedBatch.UNKNOWN_DIGEST);
     }
 
     start(restored, "one", 600);
@@ -188,7 +189,7 @@ class FeedAndBackupTest {
     addSome();
     kill();
     start(data, "one", 600, "budgetBytes=1024", "maxUncutBytes=256");
-    Await.until(() -> logStateOf(data).manifests().isEmpty());
+    Await.until(() -> logStateOf(data).batches().isEmpty());
     assertThat(logStateOf(data).snapshot().orElseThrow().number()).isGreaterThan(4);
     run("backup", "--log", data, "-o", folder.resolve("backup"));
     assertThat(parse(feed("--until", lastPosition(), "--only", "reply")))
@@ -290,7 +291,7 @@ class FeedAndBackupTest {
     run("restore", backup, "--log", folder.resolve("whole"));
     ControlLogState whole = logStateOf(folder.resolve("whole"));
     assertThat(whole.snapshot().orElseThrow().position()).isLessThanOrEqualTo(forged);
-    assertThat(whole.manifests().getLast().endPosition()).isEqualTo(forged + 100);
+    assertThat(whole.batches().getLast().endPosition()).isEqualTo(forged + 100);
 
     run("restore", backup, "--log", folder.resolve("restored"), "--to-position", forged - 1);
     start(folder.resolve("restored"), "one", 0);
@@ -422,9 +423,9 @@ class FeedAndBackupTest {
   private static long commitRequestsWithAWrongDigest(Path data, int count) throws IOException {
     try (FileLog log = new FileLog(data.resolve("log"))) {
       ControlLogState logState = ControlLogState.read(log);
-      Manifest last = logState.manifests().getLast();
+      LoggedBatch last = logState.batches().getLast();
       List<Payload> logged =
-          logState.manifests().stream().flatMap(each -> each.parts().stream()).toList();
+          logState.batches().stream().flatMap(each -> each.parts().stream()).toList();
       List<BatchPart> parts =
           Blobs.readPayloads(log, logged).stream().map(BatchPart::decode).toList();
       long position = last.endPosition();
@@ -433,15 +434,15 @@ class FeedAndBackupTest {
       for (int i = 0; i < count; i++) {
         part.addCall(0, i, i == 0 ? "forged" : "forged-" + i, call);
       }
-      Manifest forged =
-          new Manifest(
+      LoggedBatch forged =
+          new LoggedBatch(
               last.batch().movedTo(position, last.batch().timeMillis(), last.batch().idRules()),
               position + count,
               List.of(new Payload.InlinePayload(part.takePart())),
               last.digest() + 1,
               0);
       new ControlRecord.LeaderAppend(
-              logState.generation(), logState.lastCommitted(), List.of(forged))
+              logState.generation(), logState.lastCommitted(), List.of(Manifest.of(forged)))
           .appendTo(log);
       return position;
     }

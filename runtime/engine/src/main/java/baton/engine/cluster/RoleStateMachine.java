@@ -121,6 +121,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.telemetry(),
             services.newJobs(),
             services.ports().log(),
+            services.ports().platform()::secretRandom,
             services.frameSender(),
             services.localStore(),
             wonClaim,

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import static baton.engine.cluster.Samples.batch;
 import static baton.engine.cluster.Samples.manifest;
 import static baton.engine.cluster.Samples.member;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,7 +47,7 @@ class ControlLogTest {
     new Claim(generation, member(1)).appendTo(log);
     link(before, manifest(5, 9));
 
-    assertThat(ControlLogState.read(log).manifests()).containsExactly(manifest(0, 5));
+    assertThat(ControlLogState.read(log).batches()).containsExactly(batch(0, 5));
   }
 
   @Test
@@ -55,8 +56,7 @@ class ControlLogTest {
     link(founded, manifest(0, 5));
     link(first, manifest(5, 9));
 
-    assertThat(ControlLogState.read(log).manifests())
-        .containsExactly(manifest(0, 5), manifest(5, 9));
+    assertThat(ControlLogState.read(log).batches()).containsExactly(batch(0, 5), batch(5, 9));
   }
 
   @Test
@@ -87,7 +87,7 @@ class ControlLogTest {
     log.trim(Streams.CONTROL, stray);
 
     assertThat(ControlLogState.read(log).snapshot()).contains(next);
-    assertThat(ControlLogState.read(log).manifests()).containsExactly(manifest(5, 9));
+    assertThat(ControlLogState.read(log).batches()).containsExactly(batch(5, 9));
   }
 
   @Test
@@ -174,7 +174,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("e2bc4186", "923d0b70", "126051f1");
+        .containsExactly("e2bc4186", "923d0b70", "ecb2817a");
   }
 
   private void giveTheClaimVersion(int version) {

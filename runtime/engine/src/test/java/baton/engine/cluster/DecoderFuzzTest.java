@@ -98,9 +98,9 @@ class DecoderFuzzTest {
     Stream<BatchMessage> messages =
         Stream.of(
             new BatchMessage.OpenBatch(6, 1_000, new IdRules(5, true)),
-            new BatchMessage.StartServing(Samples.manifest(5, 9).batch()),
+            new BatchMessage.StartServing(Samples.batch(5, 9).batch()),
             new BatchMessage.Replay(
-                List.of(Samples.manifest(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
+                List.of(Samples.batch(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
             new BatchMessage.Logged(5, 3, Samples.BLOB_REF),
             new BatchMessage.Logged(5, 3, new Payload.InlinePayload(new byte[20])),
             new BatchMessage.InputPart(5, true, new byte[6]));

@@ -15,6 +15,8 @@ import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.WorkerPorts;
+import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
@@ -47,6 +49,7 @@ class RestoredPositionsTest {
   private final Queue<Job> jobs = new ArrayDeque<>();
   private final List<Commit> commits = new ArrayList<>();
   private long micros = START_MICROS;
+  private Sequencer sequencer;
 
   @Test
   void aSecondRestoreNeverUsesThePositionsOfTheFirst() {
@@ -75,10 +78,10 @@ class RestoredPositionsTest {
   }
 
   private void runFrom(long position) {
-    Sequencer sequencer = newSequencer();
+    sequencer = newSequencer(position);
     LongStream.range(0, BATCH_COUNT)
         .map(number -> position + number * BATCH_POSITIONS)
-        .forEach(first -> settle(sequencer, first));
+        .forEach(first -> settle(first));
     while (!jobs.isEmpty() || !timers.isEmpty()) {
       if (jobs.isEmpty()) {
         micros = timers.element().dueMicros;
@@ -90,9 +93,7 @@ class RestoredPositionsTest {
     assertThat(commits).hasSize(BATCH_COUNT);
   }
 
-  private void settle(Sequencer sequencer, long first) {
-    Runnable committed =
-        () -> commits.add(new Commit(micros, sequencer.progress().committedPosition()));
+  private void settle(long first) {
     sequencer.settled(
         new BatchResult(
             new Batch(first, 0, 0, 0, Limits.DEFAULT),
@@ -102,33 +103,46 @@ class RestoredPositionsTest {
             new byte[0],
             List.of(),
             new BatchResult.Totals(0, 1, 0, false, BATCH_POSITIONS - 1),
-            List.of()),
-        committed);
-    sequencer.logged(
-        new BatchMessage.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
+            List.of()));
+    sequencer.logged(new BatchMessage.Logged(first, 2, new Payload.InlinePayload(new byte[0])));
   }
 
-  private Sequencer newSequencer() {
+  /** One manifest may commit several batches. */
+  private void noteCommits(long firstPosition) {
+    for (long end = firstPosition + (commits.size() + 1) * BATCH_POSITIONS;
+        end <= sequencer.progress().committedPosition();
+        end += BATCH_POSITIONS) {
+      commits.add(new Commit(micros, end));
+    }
+  }
+
+  private Sequencer newSequencer(long position) {
     Platform platform = platform();
     WorkerClock clock = new WorkerClock(platform);
     Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
     MemoryLog log = new MemoryLog();
     new ControlRecord.Claim(ControlLogState.NO_GENERATION, Samples.roster(1, 1).member(0))
         .appendTo(log);
+    Timeline restored = new Timeline(List.of(), List.of(new Timeline.Gap(0, 0, position)));
+    new ControlRecord.LeaderAppend(0, 0, List.of(restored)).appendTo(log);
     ControlLogState logState = ControlLogState.read(log);
     Snapshot first = Snapshot.first(1, 0);
     return new Sequencer(
-        Settings.DEFAULT.batches(),
-        Limits.DEFAULT,
-        clock,
-        telemetry,
-        platform,
-        new Jobs(clock, telemetry, platform),
-        (MemberChannel)
-            Proxy.newProxyInstance(
-                MemberChannel.class.getClassLoader(),
-                new Class<?>[] {MemberChannel.class},
-                (_, _, _) -> Samples.roster(1, 1)),
+        new SchedulerContext(
+            Settings.DEFAULT,
+            clock,
+            telemetry,
+            /* deferred= */ null,
+            new WorkerPorts(platform, log, null, null),
+            new Jobs(clock, telemetry, platform),
+            (MemberChannel)
+                Proxy.newProxyInstance(
+                    MemberChannel.class.getClassLoader(),
+                    new Class<?>[] {MemberChannel.class},
+                    (_, _, _) -> Samples.roster(1, 1)),
+            /* admission= */ null,
+            first,
+            _ -> noteCommits(position)),
         (BatchChannel)
             Proxy.newProxyInstance(
                 BatchChannel.class.getClassLoader(),
@@ -137,7 +151,6 @@ class RestoredPositionsTest {
         new ControlLogWriter(
             clock, telemetry, () -> new Jobs(clock, telemetry, platform), log, logState),
         new StreamOffsets(first),
-        first,
         logState,
         /* clusterClock= */ null);
   }

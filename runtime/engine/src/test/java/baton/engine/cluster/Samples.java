@@ -2,6 +2,7 @@ package baton.engine.cluster;
 
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.format.BlobRef;
@@ -36,7 +37,11 @@ final class Samples {
   }
 
   static Manifest manifest(long from, long to) {
-    return new Manifest(
+    return Manifest.of(batch(from, to));
+  }
+
+  static LoggedBatch batch(long from, long to) {
+    return new LoggedBatch(
         new Batch(from, 1_000, 1, 2, Limits.DEFAULT), to, List.of(BLOB_REF), 77, 4_000);
   }
 }

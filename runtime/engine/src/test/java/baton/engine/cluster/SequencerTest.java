@@ -7,6 +7,8 @@ import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.WorkerPorts;
+import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
@@ -33,17 +35,20 @@ class SequencerTest {
               (_, _, _) -> Samples.roster(1, 1));
   private final Sequencer sequencer =
       new Sequencer(
-          Settings.DEFAULT.with("maxUnsnapshotted", 200).batches(),
-          Limits.DEFAULT,
-          new WorkerClock(zeros),
-          new Telemetry(zeros, Long.MAX_VALUE),
-          zeros,
-          /* jobs= */ null,
-          channel,
+          new SchedulerContext(
+              Settings.DEFAULT.with("maxUnsnapshotted", 200),
+              new WorkerClock(zeros),
+              new Telemetry(zeros, Long.MAX_VALUE),
+              /* deferred= */ null,
+              new WorkerPorts(zeros, null, null, null),
+              /* jobs= */ null,
+              channel,
+              /* admission= */ null,
+              Snapshot.first(1, 1),
+              /* ready= */ null),
           /* batches= */ null,
           /* controlLog= */ null,
           /* streamOffsets= */ null,
-          Snapshot.first(1, 1),
           ControlLogState.read(new MemoryLog()),
           /* clusterClock= */ null);
 
@@ -79,7 +84,6 @@ class SequencerTest {
             new byte[0],
             List.of(),
             new BatchResult.Totals(0, 1, 0, false, skipped),
-            List.of()),
-        () -> {});
+            List.of()));
   }
 }

@@ -1,8 +1,9 @@
 package baton.server.archive;
 
 import baton.engine.cluster.code.ProgramCache;
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import java.nio.ByteBuffer;
@@ -12,18 +13,30 @@ import java.util.List;
  * The committed state of the log when it was read: its latest snapshot and code, and the batches
  * since.
  *
- * @param manifests the batches after the snapshot
+ * @param batches the settled ones after the snapshot
+ * @param unsettled what follows those if the leader has died: see {@link
+ *     ControlLogState#unsettledBatches}
  * @param version the cluster's
  */
 public record LogHead(
     Snapshot snapshot,
     DeployedCode code,
-    List<Manifest> manifests,
+    List<LoggedBatch> batches,
+    List<LoggedBatch> unsettled,
     Timeline timeline,
     int version) {
   /** Every position that had been acknowledged is below this. */
+  public long nextPosition() {
+    return unsettled.isEmpty() ? endPosition() : unsettled.getLast().endPosition();
+  }
+
+  /** The settled position. The history below it has no gap that could still be filled. */
   public long endPosition() {
-    return manifests.isEmpty() ? snapshot.position() : manifests.getLast().endPosition();
+    return batches.isEmpty() ? snapshot.position() : batches.getLast().endPosition();
+  }
+
+  LogHead withoutUnsettled() {
+    return new LogHead(snapshot, code, batches, List.of(), timeline, version);
   }
 
   /**
@@ -31,8 +44,7 @@ public record LogHead(
    * the same results as the first run shows only at the batch's end.
    */
   public boolean isSnapshotChecked() {
-    return manifests.isEmpty()
-        || manifests.getFirst().batch().firstPosition() >= snapshot.position();
+    return batches.isEmpty() || batches.getFirst().batch().firstPosition() >= snapshot.position();
   }
 
   /** The mark of that position, which the log must have reached. */

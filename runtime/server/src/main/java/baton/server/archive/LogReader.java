@@ -2,7 +2,7 @@ package baton.server.archive;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -63,7 +63,7 @@ public final class LogReader {
   public Optional<LogHead> awaitSnapshot() {
     long startNanos = System.nanoTime();
     LogHead head = head();
-    for (long wanted = head.endPosition();
+    for (long wanted = head.nextPosition();
         head.snapshot().position() < wanted || !head.isSnapshotChecked();
         head = poll()) {
       if (System.nanoTime() - startNanos > SNAPSHOT_TIMEOUT_NANOS) {
@@ -71,6 +71,21 @@ public final class LogReader {
       }
     }
     return Optional.of(head);
+  }
+
+  /**
+   * Waits until all that was acknowledged before this call is settled, and returns a head with
+   * nothing else. If that does not come, as when no worker runs, the head has unsettled batches.
+   */
+  public LogHead awaitSettled() {
+    long startNanos = System.nanoTime();
+    LogHead head = head();
+    for (long wanted = head.nextPosition(); head.endPosition() < wanted; head = poll()) {
+      if (System.nanoTime() - startNanos > Math.min(timeout.toNanos(), SNAPSHOT_TIMEOUT_NANOS)) {
+        return head;
+      }
+    }
+    return head.withoutUnsettled();
   }
 
   /** See {@link ControlLogState#tailOfCheckedSnapshot}. It is as of the last head that was read. */
@@ -110,7 +125,7 @@ public final class LogReader {
   /**
    * A batch after the snapshot of that number, with its parts inline. Throws {@link LogTrimmed}.
    */
-  public Manifest input(long afterNumber, Manifest logged) {
+  public LoggedBatch input(long afterNumber, LoggedBatch logged) {
     List<byte[]> parts =
         unlessTrimmed(
             afterNumber,
@@ -147,7 +162,8 @@ public final class LogReader {
     return new LogHead(
         logState.snapshot().get(),
         logState.code().orElseThrow(),
-        List.copyOf(logState.manifests()),
+        List.copyOf(logState.batches()),
+        logState.unsettledBatches(),
         logState.timeline(),
         logState.version());
   }

@@ -2,7 +2,7 @@ package baton.server.backup;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * One run of an incremental backup: it copies whatever the log holds and the backup's folder lacks.
@@ -74,15 +75,16 @@ public final class Backup {
       Optional<BackupListing> found =
           folder.hasListing() ? Optional.of(folder.verify()) : Optional.empty();
       for (int tries = 1; ; tries++) {
-        LogHead head = log.head();
+        LogHead head = log.awaitSettled();
         BackupListing before = found.orElse(BackupListing.empty(head.snapshot().clusterId()));
         try {
-          if (!new HistoryCheck(log, head, folder, before).passes()) {
+          if (before.endPosition() > head.nextPosition()
+              || !new HistoryCheck(log, head, folder, before.withoutUnsettled()).passes()) {
             throw new BackupRefused(
                 path
                     + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
           }
-          return new Backup(log, folder, head, before, bytesPerSecond).copy();
+          return new Backup(log, folder, head, before.withoutUnsettled(), bytesPerSecond).copy();
         } catch (LogTrimmed trimmed) {
           if (tries == TRIES) {
             throw trimmed;
@@ -93,11 +95,18 @@ public final class Backup {
   }
 
   private Result copy() throws IOException {
-    copyTail(head.snapshot(), head.manifests());
+    copyTail("input", head.snapshot(), head.batches(), head.endPosition());
+    if (!head.unsettled().isEmpty()) {
+      // These were acknowledged too. Each run has its own file, so that a failed one harms none.
+      List<LoggedBatch> all =
+          Stream.concat(head.batches().stream(), head.unsettled().stream()).toList();
+      String kind = BackupListing.Segment.UNSETTLED + "-" + System.currentTimeMillis();
+      copyTail(kind, head.snapshot(), all, head.nextPosition());
+    }
     if (log.tailOfCheckedSnapshot().orElse(null) instanceof ControlLogState.Tail tail
         && tail.snapshot().number() < head.snapshot().number()
-        && tail.manifests().getLast().endPosition() == head.endPosition()) {
-      copyTail(tail.snapshot(), tail.manifests());
+        && tail.batches().getLast().endPosition() == head.endPosition()) {
+      copyTail("input", tail.snapshot(), tail.batches(), head.endPosition());
     }
     List<BackupListing.Release> releases = copyCode();
     boolean isJoined = copyState();
@@ -106,7 +115,7 @@ public final class Backup {
         new BackupListing(
             head.version(), before.clusterId(), head.code().hash(), releases, bases, segments));
     return new Result(
-        head.endPosition() - 1,
+        head.nextPosition() - 1,
         addedBytes,
         !isJoined && !before.segments().isEmpty(),
         head.code().ancestors().stream().map(old -> old.endPosition() - 1).toList());
@@ -115,25 +124,23 @@ public final class Backup {
   /**
    * The log trims input within seconds of the next snapshot, so this comes first, and is not paced.
    */
-  private void copyTail(Snapshot start, List<Manifest> manifests) throws IOException {
+  private void copyTail(String kind, Snapshot start, List<LoggedBatch> batches, long endPosition)
+      throws IOException {
     if (segments.stream()
-        .anyMatch(
-            old ->
-                old.firstNumber() == start.number() && old.endPosition() == head.endPosition())) {
+        .anyMatch(old -> old.firstNumber() == start.number() && old.endPosition() == endPosition)) {
       return;
     }
-    try (BackupFolder.Draft file =
-        folder.create("input-" + start.number() + "-" + head.endPosition())) {
+    try (BackupFolder.Draft file = folder.create(kind + "-" + start.number() + "-" + endPosition)) {
       addedBytes += file.add(new BackupRecord.Cut(start));
-      for (Manifest manifest : manifests) {
-        addedBytes += file.add(new BackupRecord.Input(log.input(start.number(), manifest)));
+      for (LoggedBatch logged : batches) {
+        addedBytes += file.add(new BackupRecord.Input(log.input(start.number(), logged)));
       }
       if (!head.timeline().equals(Timeline.EMPTY)) {
         addedBytes += file.add(new BackupRecord.History(head.timeline()));
       }
       segments.add(
           new BackupListing.Segment(
-              file.finish(), start.number(), start.number(), start.position(), head.endPosition()));
+              file.finish(), start.number(), start.number(), start.position(), endPosition));
     }
   }
 
@@ -220,15 +227,13 @@ public final class Backup {
 
   private void addInput(BackupFolder.Draft file, SnapshotIndex delta) throws IOException {
     long after = delta.previous().number();
-    if (delta.manifests().equals(BlobRef.NONE) || after < head.snapshot().oldestInputNumber()) {
+    if (delta.batches().equals(BlobRef.NONE) || after < head.snapshot().oldestInputNumber()) {
       return;
     }
     try {
-      for (Manifest manifest :
-          SnapshotIndex.Manifests.CODEC
-              .decode(log.state(delta.number(), delta.manifests()))
-              .all()) {
-        add(file, new BackupRecord.Input(log.input(after, manifest)));
+      for (LoggedBatch logged :
+          SnapshotIndex.Batches.CODEC.decode(log.state(delta.number(), delta.batches())).all()) {
+        add(file, new BackupRecord.Input(log.input(after, logged)));
       }
     } catch (LogTrimmed meanwhile) {
       // The delta still restores the end of this interval.

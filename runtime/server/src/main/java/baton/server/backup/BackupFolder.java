@@ -89,7 +89,8 @@ final class BackupFolder {
     try (Stream<Path> files = Files.list(path)) {
       for (Path file : files.toList()) {
         String name = file.getFileName().toString();
-        if (name.matches("(code|base|deltas|input)-[-\\d]+\\" + SUFFIX) && !listed.contains(name)) {
+        if (name.matches("(code|base|deltas|input|unsettled)-[-\\d]+\\" + SUFFIX)
+            && !listed.contains(name)) {
           Files.delete(file);
         }
       }

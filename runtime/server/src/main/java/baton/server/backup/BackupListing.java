@@ -32,7 +32,19 @@ record BackupListing(
    * no snapshot held yet.
    */
   record Segment(
-      Stored file, long firstNumber, long lastNumber, long firstPosition, long endPosition) {}
+      Stored file, long firstNumber, long lastNumber, long firstPosition, long endPosition) {
+    static final String UNSETTLED = "unsettled";
+
+    /** Whether it has voids that the cluster may have filled since. The next run replaces it. */
+    boolean hasUnsettledBatches() {
+      return file.name().startsWith(UNSETTLED);
+    }
+  }
+
+  BackupListing withoutUnsettled() {
+    List<Segment> settled = segments.stream().filter(each -> !each.hasUnsettledBatches()).toList();
+    return new BackupListing(format, clusterId, codeHash, releases, bases, settled);
+  }
 
   static BackupListing empty(long clusterId) {
     return new BackupListing(ClusterVersion.FIRST, clusterId, "", List.of(), List.of(), List.of());

@@ -1,6 +1,6 @@
 package baton.server.backup;
 
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Format14;
@@ -25,7 +25,7 @@ public sealed interface BackupRecord {
 
   /** A batch, with its parts inline. */
   @Tag(3)
-  record Input(@Tag(1) Manifest manifest) implements BackupRecord {}
+  record Input(@Tag(1) LoggedBatch logged) implements BackupRecord {}
 
   @Tag(4)
   record Cut(@Tag(1) Snapshot snapshot) implements BackupRecord {}

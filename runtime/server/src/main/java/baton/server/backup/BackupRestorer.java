@@ -6,6 +6,7 @@ import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
@@ -88,13 +89,13 @@ public final class BackupRestorer {
     folder.read(
         tail.file(),
         item -> {
-          if (item instanceof BackupRecord.Input(Manifest manifest)
-              && manifest.batch().firstPosition() < point.snapshot().position()
-              && manifest.batch().firstPosition() < tail.firstPosition()
-              && manifest.endPosition() > point.endPosition()) {
+          if (item instanceof BackupRecord.Input(LoggedBatch logged)
+              && logged.batch().firstPosition() < point.snapshot().position()
+              && logged.batch().firstPosition() < tail.firstPosition()
+              && logged.endPosition() > point.endPosition()) {
             throw new BackupRefused(
                 "The backup was taken during a replay of positions %d to %d, which may have differed from the first run; restore a position before or after those."
-                    .formatted(manifest.batch().firstPosition(), manifest.endPosition() - 1));
+                    .formatted(logged.batch().firstPosition(), logged.endPosition() - 1));
           }
         });
   }
@@ -132,7 +133,7 @@ public final class BackupRestorer {
       readNumber = -1;
       folder.read(segment.file(), this::takeDelta);
     }
-    List<Manifest> input = writeInput();
+    List<LoggedBatch> input = writeInput();
     List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
     last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
@@ -217,24 +218,23 @@ public final class BackupRestorer {
         List.of());
   }
 
-  private List<Manifest> writeInput() throws IOException {
-    List<Manifest> manifests = new ArrayList<>();
+  private List<LoggedBatch> writeInput() throws IOException {
+    List<LoggedBatch> batches = new ArrayList<>();
     folder.read(
         point.source().file(),
         item -> {
           // A replay may have cut a snapshot within a batch, which then comes on both sides of it.
-          long reached =
-              manifests.isEmpty() ? written.position() : manifests.getLast().endPosition();
-          if (item instanceof BackupRecord.Input(Manifest whole)
+          long reached = batches.isEmpty() ? written.position() : batches.getLast().endPosition();
+          if (item instanceof BackupRecord.Input(LoggedBatch whole)
               && whole.endPosition() > reached
               && Math.max(reached, whole.batch().firstPosition()) < point.endPosition()) {
-            manifests.add(writeBatch(whole));
+            batches.add(writeBatch(whole));
           }
         });
-    return manifests;
+    return batches;
   }
 
-  private Manifest writeBatch(Manifest whole) {
+  private LoggedBatch writeBatch(LoggedBatch whole) {
     boolean isCutShort = whole.endPosition() > point.endPosition();
     List<byte[]> blobs =
         Blobs.readPayloads(log, whole.parts()).stream()
@@ -242,11 +242,11 @@ public final class BackupRestorer {
             .toList();
     List<BlobRef> blobRefs = insist(() -> Blobs.write(log, Streams.input(0), blobs));
     return isCutShort
-        ? new Manifest(
+        ? new LoggedBatch(
             whole.batch(),
             point.endPosition(),
             List.copyOf(blobRefs),
-            Manifest.UNKNOWN_DIGEST,
+            LoggedBatch.UNKNOWN_DIGEST,
             whole.memoryBytes())
         : whole.withParts(List.copyOf(blobRefs));
   }
@@ -262,7 +262,7 @@ public final class BackupRestorer {
   }
 
   /** These are the records of a generation that has no members. */
-  private void commit(Restored first, List<Manifest> input, List<ControlEntry> last)
+  private void commit(Restored first, List<LoggedBatch> input, List<ControlEntry> last)
       throws BackupRefused {
     ClusterMember self = new ClusterMember("restore", "restore:1", "", epochMicros);
     ControlLogState logState = readUnusedLog();
@@ -272,7 +272,8 @@ public final class BackupRestorer {
     }
     long generation = logState.generation();
     List<List<? extends ControlEntry>> records = new ArrayList<>(List.of(List.of(first)));
-    records.addAll(TransferSteps.of(input, BackupRestorer::bytesOf, RECORD_BYTES));
+    List<Manifest> manifests = input.stream().map(Manifest::of).toList();
+    records.addAll(TransferSteps.of(manifests, BackupRestorer::bytesOf, RECORD_BYTES));
     records.add(last);
     for (List<? extends ControlEntry> entries : records) {
       if (logState.generation() != generation) {
@@ -309,7 +310,7 @@ public final class BackupRestorer {
   }
 
   private static int bytesOf(Manifest manifest) {
-    return BackupRecord.CODEC.encode(new BackupRecord.Input(manifest)).length;
+    return new ControlRecord.LeaderAppend(0, 0, List.of(manifest)).toBytes().length;
   }
 
   private void add(Chunk chunk) {

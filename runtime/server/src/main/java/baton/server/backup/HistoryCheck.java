@@ -1,7 +1,7 @@
 package baton.server.backup;
 
 import baton.engine.cluster.control.DeployedCode;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -30,7 +30,7 @@ final class HistoryCheck {
   private Snapshot cut;
 
   /** Its batches after that, by their first positions. */
-  private final Map<Long, Manifest> tail = new HashMap<>();
+  private final Map<Long, LoggedBatch> tail = new HashMap<>();
 
   HistoryCheck(LogReader log, LogHead head, BackupFolder folder, BackupListing listing) {
     this.log = log;
@@ -91,15 +91,13 @@ final class HistoryCheck {
       return false;
     }
     if (cut.number() == latest.number()) {
-      return agreesWithTail(head.manifests());
+      return agreesWithTail(head.batches());
     }
     SnapshotIndex delta = snapshots.delta(cut.number() + 1);
-    return delta.manifests().equals(BlobRef.NONE)
+    return delta.batches().equals(BlobRef.NONE)
         ? agreesWithTail(snapshots.get(delta.number()))
         : agreesWithTail(
-            SnapshotIndex.Manifests.CODEC
-                .decode(log.state(delta.number(), delta.manifests()))
-                .all());
+            SnapshotIndex.Batches.CODEC.decode(log.state(delta.number(), delta.batches())).all());
   }
 
   private void readEnd() throws IOException {
@@ -109,20 +107,19 @@ final class HistoryCheck {
           if (item instanceof BackupRecord.Cut(Snapshot snapshot)) {
             cut = snapshot;
             tail.clear();
-          } else if (item instanceof BackupRecord.Input(Manifest manifest)
-              && hasPositions(manifest)) {
-            tail.put(manifest.batch().firstPosition(), manifest.withParts(List.of()));
+          } else if (item instanceof BackupRecord.Input(LoggedBatch input) && hasPositions(input)) {
+            tail.put(input.batch().firstPosition(), input.withParts(List.of()));
           }
         });
   }
 
   /** Where two histories part, each has a batch of its own that begins at the same position. */
-  private boolean agreesWithTail(List<Manifest> logged) {
+  private boolean agreesWithTail(List<LoggedBatch> logged) {
     return logged.stream()
         .filter(HistoryCheck::hasPositions)
         .allMatch(
             batch -> {
-              Manifest held = tail.get(batch.batch().firstPosition());
+              LoggedBatch held = tail.get(batch.batch().firstPosition());
               return held == null || held.equals(batch.withParts(List.of()));
             });
   }
@@ -134,10 +131,11 @@ final class HistoryCheck {
     return tail.values().stream()
         .filter(batch -> batch.endPosition() == next.position())
         .allMatch(
-            batch -> batch.digest() == next.digest() || batch.digest() == Manifest.UNKNOWN_DIGEST);
+            batch ->
+                batch.digest() == next.digest() || batch.digest() == LoggedBatch.UNKNOWN_DIGEST);
   }
 
-  private static boolean hasPositions(Manifest manifest) {
-    return manifest.endPosition() > manifest.batch().firstPosition();
+  private static boolean hasPositions(LoggedBatch input) {
+    return input.endPosition() > input.batch().firstPosition();
   }
 }

@@ -1,7 +1,7 @@
 package baton.server.backup;
 
 import baton.engine.batch.RequestRecord;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.state.Change;
@@ -123,10 +123,10 @@ record RestorePoint(
           wouldFinishABatch = false;
         }
         case BackupRecord.Cut(Snapshot snapshot) -> after = snapshot;
-        case BackupRecord.Input(Manifest manifest) -> {
-          inputEnd = manifest.endPosition();
+        case BackupRecord.Input(LoggedBatch logged) -> {
+          inputEnd = logged.endPosition();
           wouldFinishABatch |=
-              manifest.batch().firstPosition() < before.position() && inputEnd <= wantedEnd;
+              logged.batch().firstPosition() < before.position() && inputEnd <= wantedEnd;
         }
         case BackupRecord.Changes(Chunk chunk) when inputEnd < wantedEnd ->
             Chunk.decode(chunk.bytes()).forEach(this::note);

@@ -128,7 +128,7 @@ final class PurgeSchedule implements Runnable {
   static Duration timeUntilFirstPurge(LogHead head, Duration period, long nowMillis) {
     List<Timeline.Epoch> epochs = head.timeline().epochs();
     Duration half = period.dividedBy(2);
-    if (head.endPosition() == 0) {
+    if (head.nextPosition() == 0) {
       return half;
     } else if (epochs.isEmpty() || epochs.getFirst().firstPosition() > 0) {
       return Duration.ZERO; // It is older than its timeline.

@@ -2,9 +2,10 @@ package baton.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.Log;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,14 +150,14 @@ class BackupHistoryTest {
   void aSnapshotWithinABatchEndsNoBackupAndRepeatsNoBatch() throws IOException {
     backUp(old.batch(10, 2));
     backUp(old.cutWithinLastBatch());
-    assertThat(restore(OptionalLong.empty()).manifests())
-        .extracting(Manifest::endPosition)
+    assertThat(restore(OptionalLong.empty()).batches())
+        .extracting(LoggedBatch::endPosition)
         .containsExactly(20L);
     assertRefused(other.batch(10, 3).cutWithinLastBatch().batch(10, 4));
 
     backUp(old.batch(10, 4).cut());
-    assertThat(restore(OptionalLong.of(24)).manifests())
-        .extracting(Manifest::endPosition)
+    assertThat(restore(OptionalLong.of(24)).batches())
+        .extracting(LoggedBatch::endPosition)
         .containsExactly(20L, 25L);
   }
 
@@ -217,7 +219,7 @@ class BackupHistoryTest {
 
     ControlLogState restored = restore(OptionalLong.empty());
     assertThat(restored.snapshot().orElseThrow().position()).isEqualTo(10);
-    assertThat(restored.manifests().getLast().endPosition()).isEqualTo(20);
+    assertThat(restored.batches().getLast().endPosition()).isEqualTo(20);
     assertThat(restored.timeline().gaps()).hasSize(1);
     assertThat(restore(OptionalLong.of(9)).timeline().gaps()).hasSize(1);
 
@@ -239,7 +241,78 @@ class BackupHistoryTest {
 
     new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted);
 
-    assertThat(ControlLogState.read(interrupted).manifests()).hasSize(1);
+    assertThat(ControlLogState.read(interrupted).batches()).hasSize(1);
+  }
+
+  @Test
+  void aMarkEndsAtTheSettledPosition() {
+    LogHead head = headOf(old.lead(1).place(3).finish(30, 400).finish(10, 2));
+
+    assertThat(head.endPosition()).isEqualTo(20);
+    assertThat(head.nextPosition()).isEqualTo(40);
+    assertThat(head.continues(head.markAt(19))).isTrue();
+    assertThat(head.continues(head.markAt(20))).isFalse();
+  }
+
+  @Test
+  void aMarkDoesNotPassOverAGapThatAnOldCopyOfTheLogHasVoided() {
+    old.lead(1).place(3).finish(30, 400).finish(10, 2).finish(20, 30);
+    other.lead(1).place(3).finish(30, 400).finish(10, 2).closeGaps(2);
+
+    assertThat(headOf(other).endPosition()).isEqualTo(headOf(old).endPosition());
+    assertThat(headOf(other).continues(headOf(old).markAt(19))).isTrue();
+    assertThat(headOf(other).continues(headOf(old).markAt(39))).isFalse();
+  }
+
+  @Test
+  void batchesThatCommitOutOfOrderAreRestoredInOrder() throws IOException {
+    backUp(old.lead(1).place(3).finish(30, 400).finish(20, 30).finish(10, 2).cut().batch(5, 1));
+
+    assertThat(restore(OptionalLong.of(29)).batches())
+        .extracting(LoggedBatch::endPosition, LoggedBatch::digest)
+        .containsExactly(tuple(20L, 3L), tuple(30L, 33L));
+  }
+
+  @Test
+  void aBackupOfADeadClusterHasWhatWasAcknowledgedAboveAGap() throws IOException {
+    assertThat(backUp(old.lead(1).place(4).finish(30, 400).finish(10, 2)).position()).isEqualTo(49);
+
+    ControlLogState restored = restore(OptionalLong.empty());
+    assertThat(restored.unsettledBatches()).isEmpty();
+    assertThat(restored.batches())
+        .extracting(LoggedBatch::endPosition, LoggedBatch::digest)
+        .containsExactly(tuple(20L, 3L), tuple(30L, 3L), tuple(40L, 403L), tuple(50L, 403L))
+        .hasSameSizeAs(headOf(old.closeGaps(2)).batches());
+    backUp(old.cut());
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(403);
+  }
+
+  @Test
+  void theNextBackupHasWhatAStalledClusterPutInItsGaps() throws IOException {
+    backUp(old.lead(1).place(2).finish(20, 30));
+    assertRefused(other.lead(1).place(1).finish(10, 2));
+
+    backUp(old.finish(10, 2));
+
+    assertThat(restore(OptionalLong.empty()).batches())
+        .extracting(LoggedBatch::digest)
+        .containsExactly(3L, 33L);
+    assertThat(backup).isDirectoryNotContaining("glob:**/unsettled*");
+  }
+
+  @Test
+  void aBackupWaitsForAGapToBeFilled() throws Exception {
+    old.lead(1).place(2).finish(20, 30);
+    LogReader reader = new LogReader(old.log, Duration.ofMinutes(1));
+    FutureTask<LogHead> settled = new FutureTask<>(reader::awaitSettled);
+    Thread waiter = Thread.ofPlatform().start(settled);
+    while (waiter.isAlive() && waiter.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+
+    old.finish(10, 2);
+
+    assertThat(settled.get().batches()).extracting(LoggedBatch::digest).containsExactly(3L, 33L);
   }
 
   private static LogHead headOf(MadeHistory history) {

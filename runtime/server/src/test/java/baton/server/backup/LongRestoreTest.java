@@ -93,8 +93,8 @@ class LongRestoreTest {
   private void assertWhole() {
     ControlLogState logState = ControlLogState.read(log);
     assertThat(logState.snapshot().orElseThrow().position()).isEqualTo(10);
-    assertThat(logState.manifests()).hasSize(BATCH_COUNT);
-    assertThat(logState.manifests().getLast().endPosition()).isEqualTo(10 + BATCH_COUNT);
+    assertThat(logState.batches()).hasSize(BATCH_COUNT);
+    assertThat(logState.batches().getLast().endPosition()).isEqualTo(10 + BATCH_COUNT);
   }
 
   private static final class Killed extends RuntimeException {}

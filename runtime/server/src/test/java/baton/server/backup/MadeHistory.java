@@ -1,11 +1,13 @@
 package baton.server.backup;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.KindSet;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
@@ -28,10 +30,11 @@ import java.util.stream.Stream;
  */
 final class MadeHistory {
   final Log log;
-  private final List<Manifest> unsnapshotted = new ArrayList<>();
+  private final List<LoggedBatch> unsnapshotted = new ArrayList<>();
   private Snapshot latest = Snapshot.first(7, 0);
   private DeployedCode code;
   private Timeline timeline = Timeline.EMPTY;
+  private CommitQueue queue;
   private long lastCommitted;
   private long position;
   private long digest;
@@ -60,8 +63,45 @@ final class MadeHistory {
     Batch batch = new Batch(position, 0, 0, 0, Settings.DEFAULT.limits());
     position += positionCount;
     digest += contents;
-    unsnapshotted.add(new Manifest(batch, position, List.of(), digest, 0));
-    return commit(unsnapshotted.getLast());
+    unsnapshotted.add(new LoggedBatch(batch, position, List.of(), digest, 0));
+    return commit(Manifest.of(unsnapshotted.getLast()));
+  }
+
+  /**
+   * Gives out positions to that many batches of ten, which {@link #finish} commits in any order.
+   */
+  MadeHistory place(int batchCount) {
+    Batch first = new Batch(position, 0, 0, 0, Settings.DEFAULT.limits());
+    queue = new CommitQueue(first, digest);
+    for (int i = 0; i < batchCount; i++) {
+      queue.placed(first.movedTo(position + 10L * i, 0, first.idRules()), position + 10L * i + 10);
+    }
+    return this;
+  }
+
+  MadeHistory finish(long firstPosition, long contents) {
+    queue.reported(firstPosition, new long[0], List.of(), contents, 0);
+    commit(queue.nextManifest().orElseThrow());
+    queue.committed();
+    return catchUp();
+  }
+
+  /** As the next leader does. */
+  MadeHistory closeGaps(long epochId) {
+    commit(ControlLogState.read(log).closeGaps(() -> epochId).toArray(ControlEntry[]::new));
+    return catchUp();
+  }
+
+  private MadeHistory catchUp() {
+    ControlLogState logState = ControlLogState.read(log);
+    timeline = logState.timeline();
+    unsnapshotted.clear();
+    unsnapshotted.addAll(logState.batches());
+    if (!unsnapshotted.isEmpty()) {
+      position = unsnapshotted.getLast().endPosition();
+      digest = unsnapshotted.getLast().digest();
+    }
+    return this;
   }
 
   MadeHistory cut() {
@@ -81,12 +121,12 @@ final class MadeHistory {
   }
 
   private MadeHistory cut(long at, long itsDigest, Snapshot.Base base, Snapshot.Base spare) {
-    byte[] input = SnapshotIndex.Manifests.CODEC.encode(new SnapshotIndex.Manifests(unsnapshotted));
+    byte[] input = SnapshotIndex.Batches.CODEC.encode(new SnapshotIndex.Batches(unsnapshotted));
     long number = latest.number() + 1;
     BlobRef index =
         write(
             new SnapshotIndex(number, latest, List.of(), Blobs.write(log, Streams.CATALOG, input)));
-    unsnapshotted.removeIf(manifest -> manifest.endPosition() <= at);
+    unsnapshotted.removeIf(logged -> logged.endPosition() <= at);
     latest =
         new Snapshot(
             latest.clusterId(),

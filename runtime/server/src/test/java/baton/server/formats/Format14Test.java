@@ -29,7 +29,7 @@ class Format14Test {
   private static final Map<String, StoredCodec<?>> CODECS =
       Map.of(
           "SnapshotIndex", SnapshotIndex.CODEC,
-          "Manifests", SnapshotIndex.Manifests.CODEC,
+          "Batches", SnapshotIndex.Batches.CODEC,
           "DiskMetadata", StoredCodec.of(DiskMetadata.class, Format14.DISK_METADATA),
           "DeployStamp", StoredCodec.of(DeployStamp.class, Format14.DEPLOY_STAMP),
           "SnapshotStamp", StoredCodec.of(SnapshotStamp.class, Format14.SNAPSHOT_STAMP),

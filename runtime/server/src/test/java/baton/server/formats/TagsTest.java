@@ -36,7 +36,7 @@ class TagsTest {
       List.of(
           ControlRecord.class,
           SnapshotIndex.class,
-          SnapshotIndex.Manifests.class,
+          SnapshotIndex.Batches.class,
           DiskMetadata.class,
           DeployStamp.class,
           HeldState.class,

@@ -77,6 +77,6 @@ class PurgeScheduleTest {
             none.storedKinds(),
             List.of());
     Timeline timeline = new Timeline(List.of(new Timeline.Epoch(firstPosition, 0, 1)), List.of());
-    return new LogHead(latest, null, List.of(), timeline, ClusterVersion.FIRST);
+    return new LogHead(latest, null, List.of(), List.of(), timeline, ClusterVersion.FIRST);
   }
 }

@@ -7,6 +7,7 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Restored;
@@ -52,6 +53,7 @@ final class LogOracle {
   private final EventLoop eventLoop;
   private final List<Read> reads = new ArrayList<>();
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
+  private final TreeMap<Long, Runnable> unsettled = new TreeMap<>();
 
   /** By position, what was run on the reference, so that another can be taken to any point. */
   private final TreeMap<Long, Consumer<SimulatedWorkload.Reference>> history = new TreeMap<>();
@@ -67,6 +69,8 @@ final class LogOracle {
   private long generation = -1;
   private long lastCommitted = -1;
   private long position;
+  private long nextPosition;
+  private long digest;
   private long timeMillis;
   private int release = -1;
   private Roster roster;
@@ -142,7 +146,7 @@ final class LogOracle {
   }
 
   boolean isAllInSnapshot() {
-    return snapshot != null && snapshot.position() == position;
+    return snapshot != null && snapshot.position() == nextPosition;
   }
 
   /** The reference has moved on by now, so the result waits for {@link #checkReads}. */
@@ -221,27 +225,47 @@ final class LogOracle {
         releasesRun.add(release);
       }
       case Manifest manifest -> take(manifest);
+      case LoggedBatch _ -> throw new AssertionError("a batch is logged in the form of format 14");
     }
   }
 
+  /** Batches run on the reference in order, so each waits until it is settled. */
   private void take(Manifest manifest) {
-    Batch batch = manifest.batch();
+    require(manifest.next().firstPosition() >= nextPosition, "positions were taken back");
+    nextPosition = manifest.next().firstPosition();
+    for (Manifest.Listed listed : manifest.batches()) {
+      require(
+          listed.endPosition() <= nextPosition, "a batch has positions that were not given out");
+      require(listed.timeMillis() <= manifest.next().timeMillis(), "a time was not given out");
+      Runnable settle = () -> take(manifest.batchOf(listed), listed);
+      require(unsettled.put(listed.firstPosition(), settle) == null, "a batch is listed twice");
+    }
+    while (!unsettled.isEmpty() && unsettled.firstKey() < manifest.settledPosition()) {
+      unsettled.pollFirstEntry().getValue().run();
+    }
+    require(position == manifest.settledPosition(), "a settled position is in no batch");
+    require(digest == manifest.settledDigest(), "the settled digest is not the sum");
+    require(!unsettled.containsKey(position), "a batch could be settled, and is not");
+  }
+
+  private void take(Batch batch, Manifest.Listed listed) {
+    digest += listed.digest();
     batches.put(batch.firstPosition(), batch);
-    require(batch.firstPosition() == position, "a manifest does not follow the last");
+    require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
     timeMillis = batch.timeMillis();
     require(batch.idRules().horizonMillis() >= horizonMillis, "the horizon went back");
     horizonMillis = batch.idRules().horizonMillis();
     List<BatchPart.LoggedCall> calls =
         BatchPart.effectiveCalls(
-            manifest.parts().stream().map(payload -> BatchPart.decode(bytesOf(payload))).toList());
+            listed.parts().stream().map(payload -> BatchPart.decode(bytesOf(payload))).toList());
     for (BatchPart.LoggedCall logged : calls) {
       require(logged.position() >= position, "two calls have one position");
-      require(logged.position() < manifest.endPosition(), "a call lies beyond its batch");
+      require(logged.position() < listed.endPosition(), "a call lies beyond its batch");
       position = logged.position() + 1;
       run(logged.call(), batch.factsAt(logged.position()));
     }
-    position = manifest.endPosition();
+    position = listed.endPosition();
   }
 
   private void run(Submission.Call call, Facts facts) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.settings.Settings;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -44,7 +44,7 @@ class SecretSeedTest {
     return manifestsOf(cluster).getFirst().batch();
   }
 
-  private static List<Manifest> manifestsOf(SimulatedCluster cluster) {
-    return ControlLogState.read(cluster.log.connect(() -> false, () -> {})).manifests();
+  private static List<LoggedBatch> manifestsOf(SimulatedCluster cluster) {
+    return ControlLogState.read(cluster.log.connect(() -> false, () -> {})).batches();
   }
 }

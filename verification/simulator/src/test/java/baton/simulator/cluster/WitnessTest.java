@@ -288,10 +288,10 @@ class WitnessTest {
     Runnable loseTheRequest = cluster.log.copy();
     cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
     send(witness);
-    assertThat(eventLoop.runUntil(() -> !logState().manifests().isEmpty(), SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(() -> !logState().batches().isEmpty(), SECOND)).isTrue();
     witness.stop();
     loseTheRequest.run();
-    assertThat(logState().manifests()).isEmpty();
+    assertThat(logState().batches()).isEmpty();
 
     witness.start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
@@ -326,9 +326,9 @@ class WitnessTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
     cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
     send(witness);
-    assertThat(eventLoop.runUntil(() -> !logState().manifests().isEmpty(), SECOND)).isTrue();
+    assertThat(eventLoop.runUntil(() -> !logState().batches().isEmpty(), SECOND)).isTrue();
     witness.stop();
-    assertThat(logState().manifests().getFirst().endPosition()).isGreaterThan(RESTORE_MICROS);
+    assertThat(logState().batches().getFirst().endPosition()).isGreaterThan(RESTORE_MICROS);
 
     serve(witness, 1);
     assertThat(eventLoop.counters.get("positions_replayed")).isOne();

@@ -1,7 +1,7 @@
 package baton.engine.cluster.batching;
 
 import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
@@ -32,7 +32,7 @@ final class ReplayPlan {
           Comparator.comparingInt(BlobRef::stream)
               .thenComparing(blobRef -> blobRef.offsets().getFirst()));
 
-  private final List<Manifest> manifests;
+  private final List<LoggedBatch> batches;
   private final long snapshotPosition;
 
   /** What has been replayed of the batches that are not checked yet, by their first positions. */
@@ -45,7 +45,7 @@ final class ReplayPlan {
   private long cutPosition;
 
   ReplayPlan(ControlLogState logState, Snapshot snapshot) {
-    manifests = logState.manifests();
+    batches = logState.batches();
     snapshotPosition = snapshot.position();
     cutPosition = snapshotPosition;
     digest = snapshot.digest();
@@ -56,24 +56,24 @@ final class ReplayPlan {
     result
         .replayed()
         .forEach(each -> unchecked.merge(each.batchPosition(), each, BatchResult.Replayed::plus));
-    while (checkedCount < manifests.size()
-        && manifests.get(checkedCount).endPosition() <= result.endPosition()) {
-      Manifest manifest = manifests.get(checkedCount++);
-      BatchResult.Replayed calls = unchecked.remove(manifest.batch().firstPosition());
+    while (checkedCount < batches.size()
+        && batches.get(checkedCount).endPosition() <= result.endPosition()) {
+      LoggedBatch logged = batches.get(checkedCount++);
+      BatchResult.Replayed calls = unchecked.remove(logged.batch().firstPosition());
       digest += calls == null ? 0 : calls.digest();
-      if (manifest.digest() != digest && manifest.digest() != Manifest.UNKNOWN_DIGEST) {
-        throw difference(manifest, calls);
+      if (logged.digest() != digest && logged.digest() != LoggedBatch.UNKNOWN_DIGEST) {
+        throw difference(logged, calls);
       }
     }
     cutPosition = result.totals().needsSnapshot() ? result.endPosition() : cutPosition;
   }
 
   /** The log has one digest for a whole batch, so only a request that was alone can be named. */
-  private FatalException difference(Manifest manifest, BatchResult.Replayed calls) {
-    long first = manifest.batch().firstPosition();
+  private FatalException difference(LoggedBatch logged, BatchResult.Replayed calls) {
+    long first = logged.batch().firstPosition();
     String where =
         "The first difference is in the batch of positions %d to %d"
-            .formatted(first, manifest.endPosition() - 1);
+            .formatted(first, logged.endPosition() - 1);
     if (calls != null && first >= snapshotPosition) {
       where +=
           calls.callCount() == 1
@@ -97,40 +97,40 @@ final class ReplayPlan {
                 + " start with the old one, which loses nothing.%s If data of 0.2 has moved between `baton dev` and a cluster, start once with -Dbaton.trace=true (from dev) or -Dbaton.trace=false (from a cluster) in _JAVA_OPTIONS. Otherwise %s, which gives up the"
                 + " acknowledged requests at positions %d to %d.")
             .formatted(
-                manifest.endPosition(),
+                logged.endPosition(),
                 where,
                 caveat,
                 lastResort,
                 first,
-                manifests.getLast().endPosition() - 1));
+                batches.getLast().endPosition() - 1));
   }
 
   List<BatchMessage.Replay> replays() {
     List<BatchMessage.Replay> replays = new ArrayList<>();
-    for (int first = 0, end; first < manifests.size(); first = end) {
-      long firstPosition = manifests.get(first).batch().firstPosition();
-      long bytes = manifests.get(first).memoryBytes();
-      for (end = first + 1; end < manifests.size(); end++) {
-        bytes += manifests.get(end).memoryBytes();
+    for (int first = 0, end; first < batches.size(); first = end) {
+      long firstPosition = batches.get(first).batch().firstPosition();
+      long bytes = batches.get(first).memoryBytes();
+      for (end = first + 1; end < batches.size(); end++) {
+        bytes += batches.get(end).memoryBytes();
         if (bytes > MAX_JOINED_BYTES
-            || manifests.get(end).endPosition() - firstPosition > MAX_JOINED_POSITIONS) {
+            || batches.get(end).endPosition() - firstPosition > MAX_JOINED_POSITIONS) {
           break;
         }
       }
-      replays.add(join(manifests.subList(first, end)));
+      replays.add(join(batches.subList(first, end)));
     }
     return replays;
   }
 
   /** Parts are in the log's order, so that each worker's stretch is one sequential read. */
-  private BatchMessage.Replay join(List<Manifest> joined) {
+  private BatchMessage.Replay join(List<LoggedBatch> joined) {
     List<Payload> parts =
         joined.stream()
-            .flatMap(manifest -> manifest.parts().stream())
+            .flatMap(logged -> logged.parts().stream())
             .sorted(Comparator.comparing(ReplayPlan::blobRefOf, IN_LOG_ORDER))
             .toList();
     return new BatchMessage.Replay(
-        joined.stream().map(Manifest::batch).toList(),
+        joined.stream().map(LoggedBatch::batch).toList(),
         Math.max(snapshotPosition, joined.getFirst().batch().firstPosition()),
         joined.getLast().endPosition(),
         parts);

@@ -186,21 +186,7 @@ public final class RoundScheduler implements Scheduler {
       StreamOffsets streamOffsets,
       ControlLogState logState,
       ClusterClock clusterClock) {
-    sequencer =
-        new Sequencer(
-            settings.batches(),
-            settings.limits(),
-            context.clock(),
-            context.telemetry(),
-            platform,
-            context.jobs(),
-            channel,
-            batches,
-            controlLog,
-            streamOffsets,
-            context.snapshot(),
-            logState,
-            clusterClock);
+    sequencer = new Sequencer(context, batches, controlLog, streamOffsets, logState, clusterClock);
     return sequencer;
   }
 
@@ -236,7 +222,7 @@ public final class RoundScheduler implements Scheduler {
   private void handleAsLeader(BatchMessage message) {
     switch (message) {
       case BatchMessage.BatchWanted(long afterNumber) -> sequencer.wanted(afterNumber);
-      case BatchMessage.Logged logged -> sequencer.logged(logged, this::committed);
+      case BatchMessage.Logged logged -> sequencer.logged(logged);
       default -> throw new IllegalStateException("not for the leader: " + message);
     }
   }
@@ -245,10 +231,6 @@ public final class RoundScheduler implements Scheduler {
     scheduler.serve(first, context.admission().maxSubBatchSize());
     isServing = true;
     ready.accept(new Ready.Serving(first.firstPosition(), scheduler.pending()));
-  }
-
-  private void committed() {
-    ready.accept(new Ready.Committed());
   }
 
   private static Message.Packet packetOf(BatchMessage message) {
@@ -380,7 +362,7 @@ public final class RoundScheduler implements Scheduler {
     @Override
     public void settled(BatchResult batchResult) {
       if (sequencer != null) {
-        sequencer.settled(batchResult, RoundScheduler.this::committed);
+        sequencer.settled(batchResult);
         ready.accept(new Ready.Ran());
       }
       batchQueue.settled(batchResult);

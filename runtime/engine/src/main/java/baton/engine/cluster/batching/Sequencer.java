@@ -2,8 +2,10 @@ package baton.engine.cluster.batching;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
+import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
@@ -12,10 +14,11 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
-import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.ExpiryHorizon;
 import baton.engine.cluster.scheduling.OrderProgress;
 import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Jobs;
@@ -23,7 +26,6 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.schedule.BatchResult;
-import baton.steps.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,10 +50,10 @@ public final class Sequencer implements Ordering {
 
     // Set once the batch has finished running on the leader.
     BatchResult batchResult;
-    long digest;
     long settledNanos;
-    boolean hasWaitedForClock;
   }
+
+  private record Uncommitted(long settledNanos, long loggedNanos) {}
 
   private final BatchSettings settings;
   private final WorkerClock clock;
@@ -60,8 +62,8 @@ public final class Sequencer implements Ordering {
   private final Jobs jobs;
   private final MemberChannel channel;
   private final BatchChannel batches;
-  private final ControlLogWriter controlLog;
-  private final StreamOffsets streamOffsets;
+  private final Consumer<Ready> ready;
+  private final ManifestWriter manifests;
   private final ReplayPlan replay;
 
   /** Where each replay ends, for those that have not. */
@@ -71,8 +73,7 @@ public final class Sequencer implements Ordering {
   private final ExpiryHorizon horizon;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
   private final Map<Long, Consumer<CutPoint>> awaitedByNumber = new HashMap<>();
-
-  private final List<Manifest> unsnapshotted = new ArrayList<>();
+  private final Queue<Uncommitted> uncommitted = new ArrayDeque<>();
 
   /** The positions that batches have left out since the last snapshot. */
   private final TreeMap<Long, Long> skippedByEndPosition = new TreeMap<>();
@@ -85,39 +86,30 @@ public final class Sequencer implements Ordering {
   private long cutNumber;
   private long wantedAfterNumber = -1;
 
-  private Timeline timeline;
   private CutPoint settled;
-  private long durablePosition;
   private long snapshotPosition;
   private long lastBatchSize;
   private boolean leavingGap;
-  private boolean awaitsClock;
   private boolean allowed;
   private boolean needsCut;
 
   public Sequencer(
-      BatchSettings settings,
-      Limits limits,
-      WorkerClock clock,
-      Telemetry telemetry,
-      Platform platform,
-      Jobs jobs,
-      MemberChannel channel,
+      SchedulerContext context,
       BatchChannel batches,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
-      Snapshot snapshot,
       ControlLogState logState,
       ClusterClock clusterClock) {
     this.clusterClock = clusterClock;
-    this.settings = settings;
-    this.clock = clock;
-    this.telemetry = telemetry;
-    this.jobs = jobs;
-    this.channel = channel;
     this.batches = batches;
-    this.controlLog = controlLog;
-    this.streamOffsets = streamOffsets;
+    settings = context.settings().batches();
+    clock = context.clock();
+    telemetry = context.telemetry();
+    jobs = context.jobs();
+    channel = context.channel();
+    ready = context.ready();
+    manifests = new ManifestWriter(context, controlLog, streamOffsets, logState, this::committed);
+    Snapshot snapshot = context.snapshot();
     settled =
         new CutPoint(
             snapshot.position(),
@@ -125,27 +117,13 @@ public final class Sequencer implements Ordering {
             snapshot.horizonMillis(),
             snapshot.digest());
     snapshotPosition = snapshot.position();
-    durablePosition = snapshot.position();
-    long timeMillis = snapshot.timeMillis();
-    long horizonMillis = snapshot.horizonMillis();
-    for (Manifest manifest : logState.manifests()) {
-      durablePosition = manifest.endPosition();
-      timeMillis = manifest.batch().timeMillis();
-      horizonMillis = Math.max(horizonMillis, manifest.batch().idRules().horizonMillis());
-      manifest.parts().forEach(streamOffsets::note);
-      unsnapshotted.add(manifest);
-    }
-    timeline = logState.timeline();
-    firstServed =
-        new Batch(
-            timeline.nextPosition(durablePosition),
-            timeMillis,
-            platform.secretRandom(),
-            platform.secretRandom(),
-            limits,
-            new IdRules(horizonMillis, settings.datedIdsOnly()));
-    long keptMillis = 1_000L * settings.keepRepliesSeconds();
-    horizon = new ExpiryHorizon(keptMillis, horizonMillis, timeMillis, clock.realMillis());
+    firstServed = manifests.first();
+    horizon =
+        new ExpiryHorizon(
+            1_000L * settings.keepRepliesSeconds(),
+            firstServed.idRules().horizonMillis(),
+            firstServed.timeMillis(),
+            clock.realMillis());
     replay = new ReplayPlan(logState, snapshot);
     List<BatchMessage.Replay> replays = replay.replays();
     replays.forEach(each -> batches.send(BroadcastTree.LEADER, each));
@@ -159,7 +137,7 @@ public final class Sequencer implements Ordering {
           replays.stream().mapToLong(each -> each.endPosition() - each.firstPosition()).sum());
       telemetry.notice(
           LifecycleEvent.REPLAYING,
-          "positions %d to %d".formatted(snapshotPosition, durablePosition));
+          "positions %d to %d".formatted(snapshotPosition, manifests.settledPosition()));
     }
   }
 
@@ -170,14 +148,14 @@ public final class Sequencer implements Ordering {
 
   @Override
   public Timeline timeline() {
-    return timeline;
+    return manifests.timeline();
   }
 
   @Override
   public OrderProgress progress() {
     return new OrderProgress(
         settled.position(),
-        durablePosition,
+        manifests.settledPosition(),
         isReplaying(),
         /* hasUncommitted= */ hasUndurableBatches(),
         /* allowsCut= */ needsCut || !isReplaying(),
@@ -218,7 +196,7 @@ public final class Sequencer implements Ordering {
     openIfDue();
   }
 
-  public void settled(BatchResult batchResult, Runnable becameDurable) {
+  public void settled(BatchResult batchResult) {
     boolean isReplay = isReplaying();
     if (!isReplay) {
       settledNumber++;
@@ -230,6 +208,9 @@ public final class Sequencer implements Ordering {
     long skipped = batchResult.totals().skippedPositions();
     if (skipped > 0) {
       skippedByEndPosition.put(batchResult.endPosition(), skipped);
+    }
+    if (!isReplay && batchResult.batch().firstPosition() == firstServed.firstPosition()) {
+      manifests.replayed(settled.digest());
     }
     long firstPosition = isReplay ? settled.position() : batchResult.batch().firstPosition();
     lastBatchSize = batchResult.endPosition() - firstPosition - skipped;
@@ -246,9 +227,8 @@ public final class Sequencer implements Ordering {
       Unlogged batch =
           unlogged.computeIfAbsent(batchResult.batch().firstPosition(), _ -> new Unlogged());
       batch.batchResult = batchResult;
-      batch.digest = settled.digest();
       batch.settledNanos = clock.monotonicNanos();
-      recordWholeBatches(becameDurable);
+      recordWholeBatches();
     }
     needsCut |= batchResult.totals().needsSnapshot() && (isReplay || cutNumber < settledNumber);
     if (awaitedByNumber.remove(settledNumber) instanceof Consumer<CutPoint> waiting) {
@@ -258,15 +238,13 @@ public final class Sequencer implements Ordering {
   }
 
   @Override
-  public List<Manifest> manifestsUpTo(long position) {
-    return unsnapshotted.stream()
-        .filter(manifest -> manifest.batch().firstPosition() < position)
-        .toList();
+  public List<LoggedBatch> batchesUpTo(long position) {
+    return manifests.batchesUpTo(position);
   }
 
   @Override
   public void snapshotted(long position) {
-    unsnapshotted.removeIf(manifest -> manifest.endPosition() <= position);
+    manifests.snapshotted(position);
     skippedByEndPosition.headMap(position, true).clear();
     snapshotPosition = position;
     openIfDue();
@@ -291,73 +269,35 @@ public final class Sequencer implements Ordering {
     openIfDue();
   }
 
-  public void logged(BatchMessage.Logged logged, Runnable becameDurable) {
+  public void logged(BatchMessage.Logged logged) {
     Unlogged batch = unlogged.computeIfAbsent(logged.batchStart(), _ -> new Unlogged());
     if (!(logged.parts() instanceof Payload.InlinePayload(byte[] bytes) && bytes.length == 0)) {
       batch.parts.add(logged.parts());
     }
     batch.loggedParts += logged.partCount();
-    streamOffsets.note(logged.parts());
-    recordWholeBatches(becameDurable);
+    recordWholeBatches();
   }
 
-  /** Manifests are recorded in the order of their batches. */
-  private void recordWholeBatches(Runnable becameDurable) {
-    while (!unlogged.isEmpty() && !awaitsClock) {
+  /** Each batch may have read from the one before, so they are committed in order. */
+  private void recordWholeBatches() {
+    while (!unlogged.isEmpty()) {
       Unlogged whole = unlogged.firstEntry().getValue();
       if (whole.batchResult == null
           || whole.loggedParts < InputAppender.PARTS_FROM_A_WORKER * channel.roster().size()) {
         return;
       }
-      long aheadMicros = microsAheadOfClock(whole.batchResult);
-      if (aheadMicros > 0 && !whole.hasWaitedForClock) {
-        awaitClock(whole, aheadMicros, becameDurable);
-        return;
-      }
       unlogged.pollFirstEntry();
-      long loggedNanos = clock.monotonicNanos();
-      BatchResult batchResult = whole.batchResult;
-      Manifest manifest =
-          new Manifest(
-              batchResult.batch(),
-              batchResult.endPosition(),
-              whole.parts,
-              whole.digest,
-              batchResult.totals().memoryBytes());
-      boolean isFirst = manifest.batch().firstPosition() == firstServed.firstPosition();
-      if (isFirst) {
-        timeline = timeline.with(manifest.batch());
-      }
-      controlLog.record(
-          isFirst ? List.of(timeline, manifest) : List.of(manifest),
-          () -> {
-            committed(manifest, whole.settledNanos, loggedNanos);
-            becameDurable.run();
-          });
+      BatchResult result = whole.batchResult;
+      long firstPosition = result.batch().firstPosition();
+      uncommitted.add(new Uncommitted(whole.settledNanos, clock.monotonicNanos()));
+      manifests.placed(result.batch(), result.endPosition());
+      manifests.reported(
+          firstPosition,
+          new long[] {firstPosition - 1},
+          whole.parts,
+          result.totals().digest(),
+          result.totals().memoryBytes());
     }
-  }
-
-  /**
-   * A restore begins its positions at its time in microseconds, and a later one relies on the clock
-   * having passed them all. Only a restored cluster comes near it. A wrong clock costs a batch at
-   * most a microsecond for each of its own positions, which still keeps it from gaining on the
-   * time.
-   */
-  private long microsAheadOfClock(BatchResult batchResult) {
-    long end = batchResult.endPosition();
-    return Math.min(
-        end + 1 - 1_000 * clock.wallMillis(), end - batchResult.batch().firstPosition());
-  }
-
-  private void awaitClock(Unlogged batch, long micros, Runnable becameDurable) {
-    awaitsClock = true;
-    jobs.after(
-        1_000 * micros,
-        () -> {
-          awaitsClock = false;
-          batch.hasWaitedForClock = true;
-          recordWholeBatches(becameDurable);
-        });
   }
 
   private void openIfDue() {
@@ -396,19 +336,19 @@ public final class Sequencer implements Ordering {
     }
   }
 
-  private void committed(Manifest manifest, long settledNanos, long loggedNanos) {
-    durablePosition = manifest.endPosition();
-    durableNumber++;
-    if (manifest.endPosition() > snapshotPosition) {
-      unsnapshotted.add(manifest);
-    }
+  private void committed(Manifest manifest) {
     long nanos = clock.monotonicNanos();
-    telemetry.count("log_nanos", nanos - settledNanos);
-    telemetry.took(
-        DelayKind.DURABILITY,
-        (nanos - settledNanos) / 1_000_000,
-        () -> (nanos - loggedNanos) / 1_000_000 + " ms of it for the manifest");
-    batches.send(BroadcastTree.LEADER, new BatchMessage.Durable(durablePosition));
+    for (int i = 0; i < manifest.batches().size(); i++) {
+      Uncommitted batch = uncommitted.remove();
+      durableNumber++;
+      telemetry.count("log_nanos", nanos - batch.settledNanos());
+      telemetry.took(
+          DelayKind.DURABILITY,
+          (nanos - batch.settledNanos()) / 1_000_000,
+          () -> (nanos - batch.loggedNanos()) / 1_000_000 + " ms of it for the manifest");
+    }
+    batches.send(BroadcastTree.LEADER, new BatchMessage.Durable(manifest.settledPosition()));
     openIfDue();
+    ready.accept(new Ready.Committed());
   }
 }

@@ -1,5 +1,6 @@
 package baton.engine.cluster.control;
 
+import baton.engine.batch.Batch;
 import baton.engine.cluster.control.ControlRecord.Claim;
 import baton.engine.cluster.control.ControlRecord.LeaderAppend;
 import baton.engine.cluster.control.ControlRecord.LeaderProbe;
@@ -13,27 +14,30 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The cluster's durable state, as a fold over the control log: the current generation and its
- * leader, the last roster and snapshot, and the manifests since. It applies the fencing rules of
+ * leader, the last roster and snapshot, and the batches since. It applies the fencing rules of
  * {@link ControlRecord}, and ignores the records that they reject.
  */
 public final class ControlLogState {
   public static final long NO_GENERATION = -1;
 
   /** A snapshot, and every batch after it. */
-  public record Tail(Snapshot snapshot, List<Manifest> manifests) {}
+  public record Tail(Snapshot snapshot, List<LoggedBatch> batches) {}
 
-  private final List<Manifest> manifests = new ArrayList<>();
+  private final List<LoggedBatch> batches = new ArrayList<>();
+
+  private UnsettledBatches unsettledBatches = new UnsettledBatches();
 
   /** The last snapshot between two batches, and the batches that later ones hold all of. */
   private Snapshot checkedSnapshot;
 
-  private final List<Manifest> sinceChecked = new ArrayList<>();
+  private final List<LoggedBatch> sinceChecked = new ArrayList<>();
 
   /**
    * The last records that were read, back to one that a leader has named as committed. Their
@@ -182,11 +186,44 @@ public final class ControlLogState {
   }
 
   /**
-   * The batches after the snapshot, in order. If a replay cut the snapshot, it may already hold the
-   * first calls of the first of them.
+   * The settled batches after the snapshot, in order. If a replay cut the snapshot, it may already
+   * hold the first calls of the first of them.
    */
-  public List<Manifest> manifests() {
-    return Collections.unmodifiableList(manifests);
+  public List<LoggedBatch> batches() {
+    return Collections.unmodifiableList(batches);
+  }
+
+  /**
+   * What follows {@link #batches} if the last leader commits nothing more: the batches that are
+   * committed above the settled position, and voids in the gaps. A living leader may yet fill
+   * those.
+   */
+  public List<LoggedBatch> unsettledBatches() {
+    return unsettledBatches.ifClosed();
+  }
+
+  /** Whether the snapshot holds every position that the log names. */
+  public boolean isAllInSnapshot() {
+    return batches.isEmpty() && unsettledBatches.closing().isEmpty();
+  }
+
+  /**
+   * Voids the gaps that the last leader left, and returns the entries that say so. The winner of a
+   * claim must commit them with its roster, and must not read on with this state.
+   *
+   * <p>The positions that this settles get an epoch of their own. If the log is an old copy, its
+   * gaps were filled in the history that was lost, and a mark from there must not pass.
+   */
+  public List<ControlEntry> closeGaps(LongSupplier secretRandom) {
+    if (!(unsettledBatches.closing().orElse(null) instanceof Manifest closing)) {
+      return List.of();
+    }
+    Batch gap = closing.batchOf(closing.batches().getFirst());
+    Timeline.Epoch epoch =
+        new Timeline.Epoch(gap.firstPosition(), gap.timeMillis(), secretRandom.getAsLong());
+    List<ControlEntry> entries = List.of(timeline.with(epoch), closing);
+    entries.forEach(this::take);
+    return entries;
   }
 
   /**
@@ -194,17 +231,17 @@ public final class ControlLogState {
    * from the first run. The log then still has all that follows an earlier snapshot.
    */
   public Optional<Tail> tailOfCheckedSnapshot() {
-    List<Manifest> all = Stream.concat(sinceChecked.stream(), manifests.stream()).toList();
+    List<LoggedBatch> all = Stream.concat(sinceChecked.stream(), batches.stream()).toList();
     return checkedSnapshot == null
             || !isSnapshotWithinABatch()
             || all.getFirst().batch().firstPosition() != checkedSnapshot.position()
+            || !isUnbroken(checkedSnapshot.position(), all)
         ? Optional.empty()
         : Optional.of(new Tail(checkedSnapshot, all));
   }
 
   private boolean isSnapshotWithinABatch() {
-    return !manifests.isEmpty()
-        && manifests.getFirst().batch().firstPosition() < snapshot.position();
+    return !batches.isEmpty() && batches.getFirst().batch().firstPosition() < snapshot.position();
   }
 
   /**
@@ -256,7 +293,8 @@ public final class ControlLogState {
 
   private void take(ControlEntry entry) {
     switch (entry) {
-      case Manifest manifest -> manifests.add(manifest);
+      case Manifest manifest -> batches.addAll(unsettledBatches.add(manifest));
+      case LoggedBatch logged -> take(Manifest.of(logged));
       case AgreedSettings next -> agreedSettings = next;
       case Quarantine next -> quarantine = next;
       case Timeline next -> timeline = next;
@@ -272,14 +310,15 @@ public final class ControlLogState {
         code = restored.code();
         leader = null;
         if (snapshot == null) {
-          manifests.clear(); // Those of a restore that was interrupted.
+          batches.clear(); // Those of a restore that was interrupted.
+          unsettledBatches = new UnsettledBatches();
         }
       }
       case Snapshot next -> {
         snapshot = next;
-        Predicate<Manifest> isHeld = manifest -> manifest.endPosition() <= next.position();
-        manifests.stream().filter(isHeld).forEach(sinceChecked::add);
-        manifests.removeIf(isHeld);
+        Predicate<LoggedBatch> isHeld = logged -> logged.endPosition() <= next.position();
+        batches.stream().filter(isHeld).forEach(sinceChecked::add);
+        batches.removeIf(isHeld);
         if (!isSnapshotWithinABatch()) {
           checkedSnapshot = next;
           sinceChecked.clear();
@@ -300,15 +339,24 @@ public final class ControlLogState {
       }
       return;
     }
-    long position = snapshot.position();
-    for (Manifest manifest : manifests) {
-      long first = manifest.batch().firstPosition();
-      boolean follows = manifest == manifests.getFirst() ? first <= position : first == position;
-      if (!follows && !(first > position && timeline.skips(position, first))) {
-        throw trimmedMeanwhile();
-      }
-      position = manifest.endPosition();
+    long end = batches.isEmpty() ? snapshot.position() : batches.getLast().endPosition();
+    if (!isUnbroken(snapshot.position(), batches) || end < unsettledBatches.settledPosition()) {
+      throw trimmedMeanwhile();
     }
+  }
+
+  /** Whether the batches have every position from that one on, but for those that restores skip. */
+  private boolean isUnbroken(long start, List<LoggedBatch> inOrder) {
+    long position = start;
+    for (LoggedBatch logged : inOrder) {
+      long first = logged.batch().firstPosition();
+      boolean follows = logged == inOrder.getFirst() ? first <= position : first == position;
+      if (!follows && !(first > position && timeline.skips(position, first))) {
+        return false;
+      }
+      position = logged.endPosition();
+    }
+    return true;
   }
 
   private static LogUnavailable trimmedMeanwhile() {

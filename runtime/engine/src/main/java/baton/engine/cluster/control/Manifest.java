@@ -1,35 +1,78 @@
 package baton.engine.cluster.control;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.BatchPart;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.format.Payload;
 import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
- * The commit record of a batch: the batch has happened if and only if its manifest is committed. It
- * is written after the batch has run, so a request that crashes a worker never reaches the log, and
- * is never replayed.
+ * The commit record of some batches: a batch has happened if and only if a committed manifest lists
+ * it. It is written after they have run, so a request that crashes a worker never reaches the log,
+ * and is never replayed.
  *
- * @param parts each holds one or more of {@link BatchPart}
- * @param digest the sum of the digests of all batches up to this, which a replay must arrive at too
- * @param memoryBytes roughly what it took to run, so that a replay can tell which batches to join
+ * <p>Batches are listed in any order, but never before those that wrote what they read. Each
+ * position below the settled one belongs to exactly one listed batch, which has no parts if its
+ * positions are void. So a reader can tell a gap from a record that it has missed.
+ *
+ * @param settledPosition every position below it is in this manifest or an earlier one
+ * @param settledDigest the sum of the digests of all batches below that position
+ * @param next the first position that has not been given out, the last time and rules that have,
+ *     and the seed and limits of every batch here
  */
-@Tag(2)
+@Tag(9)
 public record Manifest(
-    @Tag(1) Batch batch,
-    @Tag(2) long endPosition,
-    @Tag(3) List<Payload> parts,
-    @Tag(4) long digest,
-    @Tag(5) long memoryBytes)
+    @Tag(1) List<Listed> batches,
+    @Tag(2) long settledPosition,
+    @Tag(3) long settledDigest,
+    @Tag(4) Batch next)
     implements ControlEntry {
   /**
-   * The digest of a batch that a restore from a backup has truncated. No run ever ended at that
-   * position, so there is nothing to compare with.
+   * One batch, which is otherwise as in {@link LoggedBatch}.
+   *
+   * @param digest that of this batch alone, since earlier ones may not have finished
    */
-  public static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
+  public record Listed(
+      @Tag(1) long firstPosition,
+      @Tag(2) long endPosition,
+      @Tag(3) long timeMillis,
+      @Tag(4) IdRules idRules,
+      @Tag(5) List<Payload> parts,
+      @Tag(6) long digest,
+      @Tag(7) long memoryBytes) {
+    public static Listed of(
+        Batch batch, long endPosition, List<Payload> parts, long digest, long memoryBytes) {
+      return new Listed(
+          batch.firstPosition(),
+          endPosition,
+          batch.timeMillis(),
+          batch.idRules(),
+          parts,
+          digest,
+          memoryBytes);
+    }
+  }
 
-  public Manifest withParts(List<Payload> moved) {
-    return new Manifest(batch, endPosition, moved, digest, memoryBytes);
+  public Manifest {
+    if (settledPosition > next.firstPosition()) {
+      throw new IllegalArgumentException("a position is settled before it is given out");
+    }
+  }
+
+  /**
+   * Commits a batch that follows all others. The batch's own digest is left at zero, since readers
+   * need only the sum.
+   */
+  public static Manifest of(LoggedBatch only) {
+    Batch batch = only.batch();
+    return new Manifest(
+        List.of(Listed.of(batch, only.endPosition(), only.parts(), 0, only.memoryBytes())),
+        only.endPosition(),
+        only.digest(),
+        batch.movedTo(only.endPosition(), batch.timeMillis(), batch.idRules()));
+  }
+
+  public Batch batchOf(Listed listed) {
+    return next.movedTo(listed.firstPosition(), listed.timeMillis(), listed.idRules());
   }
 }

@@ -26,7 +26,7 @@ public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) imple
   private static final long MAX_RESTORE_MICROS = 1L << 52;
 
   /**
-   * The batches of one generation.
+   * The batches of one generation, or those that it settled by closing the gaps of the last.
    *
    * @param id random, and secret
    */
@@ -42,8 +42,11 @@ public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) imple
 
   /** Adds the epoch that begins with this batch. */
   public Timeline with(Batch first) {
-    Epoch epoch =
-        new Epoch(first.firstPosition(), first.timeMillis(), first.seedHigh() ^ first.seedLow());
+    return with(
+        new Epoch(first.firstPosition(), first.timeMillis(), first.seedHigh() ^ first.seedLow()));
+  }
+
+  Timeline with(Epoch epoch) {
     return new Timeline(appended(epochs, epoch), gaps);
   }
 

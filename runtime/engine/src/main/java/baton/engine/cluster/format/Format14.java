@@ -36,7 +36,8 @@ public final class Format14 {
   private static final Format14 LIMITS = message(NUMBER, NUMBER, NUMBER, NUMBER, NUMBER);
   private static final Format14 BATCH =
       message(NUMBER, NUMBER, NUMBER, NUMBER, LIMITS, message(NUMBER, BOOLEAN));
-  private static final Format14 MANIFEST = message(BATCH, NUMBER, list(PAYLOAD), NUMBER, NUMBER);
+  private static final Format14 LOGGED_BATCH =
+      message(BATCH, NUMBER, list(PAYLOAD), NUMBER, NUMBER);
   private static final Format14 SUSPECT = message(TEXT, TEXT, ORDINAL);
   private static final Format14 QUARANTINE =
       message(list(message(SUSPECT, NUMBER, NUMBER)), list(message(NUMBER, list(SUSPECT))), NUMBER);
@@ -63,7 +64,7 @@ public final class Format14 {
   private static final Format14 CONTROL_ENTRY =
       oneOf(
           kind(0x71EA, SETTINGS),
-          kind(0x924F, MANIFEST),
+          kind(0x924F, LOGGED_BATCH),
           kind(0x6A4E, QUARANTINE),
           kind(0xE3B6, message(CODE)),
           kind(0x9AAB, ROSTER),
@@ -78,7 +79,7 @@ public final class Format14 {
           kind(0x90B4, message()));
   public static final Format14 SNAPSHOT_INDEX =
       message(NUMBER, SNAPSHOT, list(message(PARTITIONS, BLOB_REF, NUMBER)), BLOB_REF);
-  public static final Format14 MANIFESTS = message(list(MANIFEST));
+  public static final Format14 BATCHES = message(list(LOGGED_BATCH));
   public static final Format14 DISK_METADATA = message(NUMBER, list(message(NUMBER, PARTITIONS)));
   public static final Format14 DEPLOY_STAMP = message(NUMBER, NUMBER, NUMBER);
   public static final Format14 SNAPSHOT_STAMP =
@@ -88,7 +89,7 @@ public final class Format14 {
       oneOf(
           kind(0x21FB, message(BYTES)),
           kind(0xFAA3, message(message(PARTITIONS, BYTES, NUMBER))),
-          kind(0x67AA, message(MANIFEST)),
+          kind(0x67AA, message(LOGGED_BATCH)),
           kind(0x0A22, message(SNAPSHOT)),
           kind(0x7C74, message(TIMELINE)));
 

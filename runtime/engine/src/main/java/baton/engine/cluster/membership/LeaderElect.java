@@ -2,6 +2,7 @@ package baton.engine.cluster.membership;
 
 import baton.engine.cluster.code.TrailingSearch;
 import baton.engine.cluster.control.AgreedSettings;
+import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.DeployedCode;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -52,6 +54,7 @@ public final class LeaderElect {
   private final MembershipSettings settings;
   private final SortedMap<String, String> proposedSettings;
   private final WorkerClock clock;
+  private final LongSupplier secretRandom;
   private final FrameSender frameSender;
   private final Jobs jobs;
   private final LocalSnapshotStore localStore;
@@ -77,6 +80,7 @@ public final class LeaderElect {
       Telemetry telemetry,
       Supplier<Jobs> newJobs,
       Log log,
+      LongSupplier secretRandom,
       FrameSender frameSender,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
@@ -86,6 +90,7 @@ public final class LeaderElect {
     this.settings = settings;
     this.proposedSettings = proposedSettings;
     this.clock = clock;
+    this.secretRandom = secretRandom;
     this.frameSender = frameSender;
     this.localStore = localStore;
     this.founded = founded;
@@ -112,7 +117,7 @@ public final class LeaderElect {
         // Replay must use the code that first ran, so code changes only right at a snapshot.
         // If that holds a kind which the review did not know of, the deploy is reviewed again.
         Snapshot last = logState.snapshot().orElseThrow();
-        if (logState.manifests().isEmpty()
+        if (logState.isAllInSnapshot()
             && last.storedKinds().size() == plan.code().storedKindCount()
             && !plan.code().hash().equals(code.hash())) {
           switchCodeIfSafe(plan, last, search.filter(each -> each.isFor(plan.code())));
@@ -231,7 +236,7 @@ public final class LeaderElect {
   /** The version rises only with nothing to replay, so that a replay that differs can go back. */
   private Roster rosterOf(List<PartitionAssignment> assignments) {
     Roster roster = new Roster(generation(), assignments, code, logState.version());
-    return logState.manifests().isEmpty()
+    return logState.isAllInSnapshot()
         ? roster.withVersion(roster.attainableVersion(settings.expectedWorkers()))
         : roster;
   }
@@ -240,8 +245,10 @@ public final class LeaderElect {
     Roster roster = rosterOf(assignments);
     AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
     Snapshot snapshot = logState.snapshot().orElseThrow();
+    List<ControlEntry> entries = new ArrayList<>(List.of(roster, agreedSettings));
+    entries.addAll(logState.closeGaps(secretRandom));
     controlLog.record(
-        List.of(roster, agreedSettings),
+        entries,
         () ->
             founded.accept(
                 new InitialState(roster, agreedSettings, snapshot, logState, controlLog)));

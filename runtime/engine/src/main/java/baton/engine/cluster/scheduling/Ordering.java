@@ -1,6 +1,6 @@
 package baton.engine.cluster.scheduling;
 
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Timeline;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,6 +37,6 @@ public interface Ordering {
   /** It covers every manifest that has been recorded. */
   Timeline timeline();
 
-  /** The committed manifests that have any position from the latest snapshot's up to that one. */
-  List<Manifest> manifestsUpTo(long position);
+  /** The settled batches that have any position from the latest snapshot's up to that one. */
+  List<LoggedBatch> batchesUpTo(long position);
 }

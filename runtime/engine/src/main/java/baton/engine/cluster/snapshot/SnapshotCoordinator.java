@@ -292,13 +292,13 @@ public final class SnapshotCoordinator {
     }
   }
 
-  /** Kept manifests go in the catalog, since every failover reads all of the control stream. */
+  /** Kept batches go in the catalog, since every failover reads all of the control stream. */
   private void writeIndex(List<SnapshotPart> parts) {
     Snapshot previous = latest;
     Consumer<BlobRef> next =
-        manifests ->
+        batches ->
             write(
-                new SnapshotIndex(previous.number() + 1, previous, parts, manifests),
+                new SnapshotIndex(previous.number() + 1, previous, parts, batches),
                 blobRef -> {
                   streamOffsets.note(blobRef);
                   draft.index = blobRef;
@@ -307,9 +307,9 @@ public final class SnapshotCoordinator {
     if (keepMillis() == 0) {
       next.accept(BlobRef.NONE);
     } else {
-      var kept = new SnapshotIndex.Manifests(ordering.manifestsUpTo(draft.progress.position()));
+      var kept = new SnapshotIndex.Batches(ordering.batchesUpTo(draft.progress.position()));
       jobs.insist(
-          _ -> Blobs.write(log, Streams.CATALOG, SnapshotIndex.Manifests.CODEC.encode(kept)), next);
+          _ -> Blobs.write(log, Streams.CATALOG, SnapshotIndex.Batches.CODEC.encode(kept)), next);
     }
   }
 

@@ -1,6 +1,6 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Format14;
@@ -14,22 +14,22 @@ import java.util.List;
  * @param previous the snapshot that a delta follows, or at which a base was begun. The control
  *     stream soon forgets it, and it names the indexes before this, so a reader goes back many at a
  *     step.
- * @param manifests a delta's {@link Manifests} if the log keeps its input, and else {@link
+ * @param batches a delta's {@link Batches} if the log keeps its input, and else {@link
  *     BlobRef#NONE}
  */
 public record SnapshotIndex(
     @Tag(1) long number,
     @Tag(2) Snapshot previous,
     @Tag(3) List<SnapshotPart> parts,
-    @Tag(4) BlobRef manifests) {
+    @Tag(4) BlobRef batches) {
   public static final StoredCodec<SnapshotIndex> CODEC =
       StoredCodec.of(SnapshotIndex.class, Format14.SNAPSHOT_INDEX);
   public static final int REACH = 32;
 
   /** The batches whose changes a delta holds, in order. */
-  public record Manifests(@Tag(1) List<Manifest> all) {
-    public static final StoredCodec<Manifests> CODEC =
-        StoredCodec.of(Manifests.class, Format14.MANIFESTS);
+  public record Batches(@Tag(1) List<LoggedBatch> all) {
+    public static final StoredCodec<Batches> CODEC =
+        StoredCodec.of(Batches.class, Format14.BATCHES);
   }
 
   public SnapshotIndex(long number, Snapshot previous, List<SnapshotPart> parts) {

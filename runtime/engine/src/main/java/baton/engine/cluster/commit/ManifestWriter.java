@@ -1,0 +1,173 @@
+package baton.engine.cluster.commit;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
+import baton.engine.cluster.control.ControlEntry;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.control.UnsettledBatches;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Records the manifests of a {@link CommitQueue} in the control log, for one generation. It also
+ * keeps what a snapshot needs to know of them.
+ */
+public final class ManifestWriter {
+  private final SchedulerContext context;
+  private final ControlLogWriter controlLog;
+  private final StreamOffsets streamOffsets;
+  private final Consumer<Manifest> committed;
+  private final Batch first;
+  private final UnsettledBatches unsettled = new UnsettledBatches();
+
+  /** The settled batches that have a position beyond the latest snapshot, in order. */
+  private final List<LoggedBatch> unsnapshotted;
+
+  /** Null until the replay has ended. */
+  private CommitQueue queue;
+
+  private Timeline timeline;
+  private boolean hasEpoch;
+  private long earliestTimeMillis = Long.MAX_VALUE;
+  private long settledPosition;
+
+  /** No recorded manifest names a position from this one on. */
+  private long recordedEnd;
+
+  /**
+   * @param committed is told of each manifest, once the replies of its batches may leave
+   */
+  public ManifestWriter(
+      SchedulerContext context,
+      ControlLogWriter controlLog,
+      StreamOffsets streamOffsets,
+      ControlLogState logState,
+      Consumer<Manifest> committed) {
+    if (!logState.unsettledBatches().isEmpty()) {
+      throw new IllegalStateException("the last generation's gaps have not been closed");
+    }
+    this.context = context;
+    this.controlLog = controlLog;
+    this.streamOffsets = streamOffsets;
+    this.committed = committed;
+    unsnapshotted = new ArrayList<>(logState.batches());
+    timeline = logState.timeline();
+    Snapshot snapshot = context.snapshot();
+    settledPosition = snapshot.position();
+    long timeMillis = snapshot.timeMillis();
+    long horizonMillis = snapshot.horizonMillis();
+    for (LoggedBatch logged : unsnapshotted) {
+      settledPosition = logged.endPosition();
+      timeMillis = logged.batch().timeMillis();
+      horizonMillis = Math.max(horizonMillis, logged.batch().idRules().horizonMillis());
+      logged.parts().forEach(streamOffsets::note);
+    }
+    first =
+        new Batch(
+            timeline.nextPosition(settledPosition),
+            timeMillis,
+            context.ports().platform().secretRandom(),
+            context.ports().platform().secretRandom(),
+            context.settings().limits(),
+            new IdRules(horizonMillis, context.settings().batches().datedIdsOnly()));
+    recordedEnd = first.firstPosition();
+  }
+
+  /** Where this generation begins: its first position, earliest time and horizon, and its seed. */
+  public Batch first() {
+    return first;
+  }
+
+  /**
+   * Call it once, before the first batch is placed. The log may not know the sum of digests that
+   * the replay has reached, if a restore cut its last batch short.
+   */
+  public void replayed(long digest) {
+    if (queue != null) {
+      throw new IllegalStateException("the replay has ended twice");
+    }
+    queue = new CommitQueue(first, digest);
+  }
+
+  /** See {@link CommitQueue#placed}. */
+  public void placed(Batch batch, long endPosition) {
+    queue.placed(batch, endPosition);
+    earliestTimeMillis = Math.min(earliestTimeMillis, batch.timeMillis());
+  }
+
+  /** See {@link CommitQueue#reported}. */
+  public void reported(
+      long firstPosition, long[] sources, List<Payload> parts, long digest, long memoryBytes) {
+    parts.forEach(streamOffsets::note);
+    queue.reported(firstPosition, sources, parts, digest, memoryBytes);
+    queue.nextManifest().ifPresent(this::recordInTime);
+  }
+
+  /** Every position below it is committed, or was skipped by a restore. */
+  public long settledPosition() {
+    return settledPosition;
+  }
+
+  /** It covers every manifest that has been recorded. */
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  /** The settled batches that have any position from the latest snapshot's up to that one. */
+  public List<LoggedBatch> batchesUpTo(long position) {
+    return unsnapshotted.stream()
+        .filter(logged -> logged.batch().firstPosition() < position)
+        .toList();
+  }
+
+  public void snapshotted(long position) {
+    unsnapshotted.removeIf(logged -> logged.endPosition() <= position);
+  }
+
+  /**
+   * A restore begins its positions at its time in microseconds, and a later one relies on the clock
+   * having passed them all. Only a restored cluster comes near it. A wrong clock costs a manifest
+   * at most a microsecond for each new position, which still keeps it from gaining on the time.
+   */
+  private void recordInTime(Manifest manifest) {
+    long end = manifest.next().firstPosition();
+    long aheadMicros = Math.min(end + 1 - 1_000 * context.clock().wallMillis(), end - recordedEnd);
+    recordedEnd = end;
+    if (aheadMicros > 0) {
+      context.jobs().after(1_000 * aheadMicros, () -> record(manifest));
+    } else {
+      record(manifest);
+    }
+  }
+
+  private void record(Manifest manifest) {
+    List<ControlEntry> entries = new ArrayList<>();
+    if (!hasEpoch) {
+      hasEpoch = true;
+      timeline =
+          timeline.with(first.movedTo(first.firstPosition(), earliestTimeMillis, first.idRules()));
+      entries.add(timeline);
+    }
+    entries.add(manifest);
+    controlLog.record(entries, () -> finish(manifest));
+  }
+
+  private void finish(Manifest manifest) {
+    queue.committed();
+    for (LoggedBatch logged : unsettled.add(manifest)) {
+      unsnapshotted.add(logged);
+      settledPosition = logged.endPosition();
+    }
+    queue.nextManifest().ifPresent(this::recordInTime);
+    committed.accept(manifest);
+  }
+}
