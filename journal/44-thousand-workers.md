@@ -2,7 +2,7 @@
 
 **Partly superseded.** Hubs are still used, but the figures are those of the first scheduler, which [deferral replaced](62-deferral.md).
 
-**To repeat it:** `bin/baton cluster up --worker-memory 256` on [each host](../docs/operations.md#starting), and `bin/baton bench --urls ...`. The files `packed-*` in [journal/results/fleet](results/fleet) give the commits and flags.
+**To repeat it:** `bin/baton cluster up --worker-memory 256` on [each host](../docs/running.md#starting), and `bin/baton bench --urls ...`. The files `packed-*` in [journal/results/fleet](results/fleet) give the commits and flags.
 
 The target is half of what 128 workers sell on the same machines, with 256 MB for a small worker.
 [Three earlier tries](23-fleet.md#1000-workers-on-16-machines) had reached 14%. A round took 50 ms or more, so only a huge batch was

@@ -40,7 +40,7 @@ a `BatchPart`, an `InputPart` or the joined parts of a group, within a few lines
 The operations page says to take down one log node at a time and wait, but no command said when a cluster on several hosts had caught up.
 `baton cluster status` sees only the processes of `cluster up`. A standby's lag was a metric of each worker, so it took a scrape of all of them.
 
-[`baton status`](../docs/operations.md#status) reads the existing status route. The report that workers already send each other while somebody watches
+[`baton status`](../docs/monitoring.md#status) reads the existing status route. The report that workers already send each other while somebody watches
 now carries the lag. That changes a message between workers, so the protocol's version went from 4 to 5. Nothing logged or stored changed, and nothing was added to the path of a request.
 
 Counting the partitions without a current standby was the other option. It would need a new query of the local store on the engine thread, where the lag is a gauge that exists.

@@ -26,7 +26,7 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | K53, K54, K59: single stalls whose causes were never found | Cannot tell. |
 | K55 to K57: waits under overload, the audit's time, large retries | Stand, but for [the longest waits](bug-overload-long-waits.md). |
 | K58: a log node's memory was not seen to level off | Stands. No run was long enough to tell. |
-| K63: with `--open`, a page that changes its `User-Agent` can read a reply | Stands, as [documented](../docs/operations.md). Use tokens. |
+| K63: with `--open`, a page that changes its `User-Agent` can read a reply | Stands, as [documented](../docs/running.md). Use tokens. |
 
 ## The smaller things
 
@@ -36,7 +36,7 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | `baton log` takes no lock on its folder | Fixed. |
 | A message told the operator to empty a folder that may hold the log | Fixed. |
 | A topic's settings are checked only as a worker starts | [Fixed](bug-topic-settings-change.md). |
-| A Kafka of your own elects its last known leader, even on a wiped disk | Not tolerated. [The advice](../docs/operations.md#when-a-log-node-restarts) is now to start that broker only once every partition has a leader, and workers refuse a log that has gone back. |
+| A Kafka of your own elects its last known leader, even on a wiped disk | Not tolerated. [The advice](../docs/recovery.md#when-a-log-node-restarts) is now to start that broker only once every partition has a leader, and workers refuse a log that has gone back. |
 | A log node that got SIGTERM ended with a `NullPointerException` | `RunningKafka.leadingController` now allows for a Kafka that has stopped (`RunningKafkaTest`). |
 | A log node takes any folder in its own for a replica | Fixed (operations-4). |
 | Opening a store with large records on many cores may fill the heap | [Fixed](bug-large-records-at-a-start.md). |
@@ -49,7 +49,7 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | An entity that passes its map's entries and then stores them; Lombok's lazy hash; a `Locale` that reads back as another | Fixed. |
 | `assert`; `updateAndGet` on a `BigDecimal`; `tryLock` under a read lock; a key twice in a call's JSON | Fixed. |
 | `reversed().replaceAll`, a `Stack`'s `subList`, `Arrays.asList(...).removeIf` | Fixed, but for the order in a `subList` of a reversed list, which Java leaves open. |
-| The plain testkit's pending effects, and its undo of a stored view | Fixed, for Guava's filtered map too. A `subList` that the aborted request made invalid is [a known issue](../README.md#known-issues). |
+| The plain testkit's pending effects, and its undo of a stored view | Fixed, for Guava's filtered map too. A `subList` that the aborted request made invalid is [a known issue](../docs/known-issues.md). |
 | A default zone; `==` and `compareAndSet` on large boxes | Not bugs: Java leaves them open. Workers and both testkits use UTC. |
 
 ## Limits and tests that the reading also questioned

@@ -10,7 +10,7 @@ Beside that come twice `minBytesBetweenBases`, a partly trimmed file of 64 MB fo
 
 The bound had a hole, which that run did not meet. A base began again after each change of generation, so a cluster whose generations were always shorter than a base never trimmed.
 
-**Fix.** [The sizing](../docs/operations.md#sizing) now has these terms, and a base outlives its generation. A store is scanned in the order of its writes, so no partition is finished before a scan is.
+**Fix.** [The sizing](../docs/running.md#sizing) now has these terms, and a base outlives its generation. A store is scanned in the order of its writes, so no partition is finished before a scan is.
 A base is therefore written in slices of partitions, with one scan each, and the leader logs an `UnfinishedBase` after each slice. The first slice is everything, so a base that nothing interrupts costs what it did.
 The next leader goes on with half the slice that was interrupted, and doubles it after each success. Any disk at or past the base's snapshot may give any slice, since the deltas from there on go on top.
 Two smaller things also kept short generations from trimming. A finished base waited for the next snapshot, and now has one cut at once. And the offsets up to which the log may be trimmed moved only with a generation's second snapshot.

@@ -20,7 +20,7 @@ An old disk looks like a sound one, so there only a note of what is committed he
 
 A node that is behind a peer of 0.2.0 has its broker distrusted after the first check of its files, and Kafka could then cut an older segment with no cut noted. It now checks them all first, which reads its whole log (`AdmissionTest`).
 
-**Cost.** Small synced writes, up to eight a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/operations.md#when-the-only-copy-is-damaged).
+**Cost.** Small synced writes, up to eight a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/recovery.md#when-the-only-copy-is-damaged).
 So it may if a power loss leaves other bytes than whole sectors of zeros at the end of two copies, which is just what an acknowledged record looks like that is damaged on both (`ReplicaCheckTest.knownIssue...`).
 
 ## What a second pass found

@@ -40,7 +40,7 @@ A witness that comes after the new history has been acknowledged refuses to join
 
 A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. Its disk holds only snapshots, so it is the same as if they had never come (`WitnessTest.knownIssueItMissesTheLossOfRequestsSinceItsLastSnapshot`).
 A synced note on each worker before each reply would show such a loss, but not mend it, and would put every worker's disk in the way of every batch. If the log has lost only a deploy, it stops but leaves no note.
-On real log nodes we could not get as far as the ranking of a note. Old copies that have run have their own history of the controller's log, at the same epochs, and both crashed on the records of a whole folder that returned. So [empty them and trust that one](../docs/operations.md#when-two-log-disks-are-lost).
+On real log nodes we could not get as far as the ranking of a note. Old copies that have run have their own history of the controller's log, at the same epochs, and both crashed on the records of a whole folder that returned. So [empty them and trust that one](../docs/recovery.md#when-two-log-disks-are-lost).
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.

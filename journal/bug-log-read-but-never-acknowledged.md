@@ -26,7 +26,7 @@ What a feed, a list or an export has taken from *x* is right, since a snapshot i
 Replies and effects wait for an acknowledged append. A backup may hold the batches of *x*, of which no client was answered, like any that are under way. It still restores to a serial run with all that had been acknowledged.
 
 **What is left** are stops, and these are by reading. A worker stops if it had confirmed a longer end than the log now has. One that had written the snapshot to its disk, or had read a deploy in *x*,
-[refuses its log](../docs/operations.md#a-worker-that-refuses-its-log). An outsider that read a claim may wait until it is restarted, if the log now ends before that offset or has another's claim there. The next run of that backup wants a new folder.
+[refuses its log](../docs/recovery.md#a-worker-that-refuses-its-log). An outsider that read a claim may wait until it is restarted, if the log now ends before that offset or has another's claim there. The next run of that backup wants a new folder.
 
 ## Why the log still drops it
 

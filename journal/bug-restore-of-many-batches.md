@@ -9,7 +9,7 @@ Beside it, a restore refused any log whose control stream had a record. So it co
 
 **Fix.** A restore claims a generation like any leader, and then logs its code, its batches in as many records as they need, and last its snapshot. Until that is there, workers wait and say why.
 A log without a snapshot has never served, so a restore takes it, and the batches of an earlier attempt are dropped.
-0.2.0 does not drop them, so on [the way back to it](../docs/operations.md#a-replay-that-differs) such a log is refused, and the restore needs a new one.
+0.2.0 does not drop them, so on [the way back to it](../docs/recovery.md#a-replay-that-differs) such a log is refused, and the restore needs a new one.
 
 **Test.** `LongRestoreTest`, `BackupHistoryTest` for the way back, and `WitnessTest` for the worker.
 

@@ -5,23 +5,23 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 
 | folder | holds | read it with |
 | --- | --- | --- |
-| [speed](speed) | 0.2.0 and the steps towards it: one host, 12 and 128 machines, 1,000 workers, zones and faults | [performance](../performance.md), [the journal](../../journal/92-a-quicker-hot-path.md) |
+| [speed](speed) | 0.2.0 and the steps towards it: one host, 12 and 128 machines, 1,000 workers, zones and faults | [performance](../../docs/performance.md), [the journal](../../journal/92-a-quicker-hot-path.md) |
 | [cost-of-0.2.1.txt](cost-of-0.2.1.txt) | the main job, `onsale` and restarts, before and after the fixes of 0.2.1 | [the changelog](../../CHANGELOG.md#what-the-fixes-cost) |
 | [bug-scripts-0.2.1.txt](bug-scripts-0.2.1.txt) | the verdicts on 0.2.1 of the scripts that first showed the bugs of 0.2.0 | [the journal](../../journal/README.md#bugs) |
 | [first-scheduler.md](first-scheduler.md) | the page on performance as it was for the first scheduler | |
-| [deferral](deferral) | the present scheduler, when it was new, beside the first: mixes, the main job and faults, on 1 to 128 machines | [performance](../performance.md), [the journal](../../journal/71-two-schedulers.md) |
+| [deferral](deferral) | the present scheduler, when it was new, beside the first: mixes, the main job and faults, on 1 to 128 machines | [performance](../../docs/performance.md), [the journal](../../journal/71-two-schedulers.md) |
 | [known-bugs](known-bugs) | large entities, floods of TLS handshakes, and requests that fill heaps | [hostile batches](../../journal/66-hostile-batches.md), [hostile clients](../../journal/53-hostile-http-clients.md), [quarantine](../../journal/67-quarantine.md) |
 | [timers-and-data](timers-and-data) | holds under faults and cuts, millions of timers, hostile receivers, erasure and backups | the journal on [timers](../../journal/63-timers-and-effects.md) and [data](../../journal/64-data-that-leaves.md) |
 | [storage](storage) | the bytes and CPU of a sale, opening a store, and an hour with expiry | [the journal](../../journal/75-smaller-stores.md) |
-| [one-host](one-host) | the main job and the other profiles on one machine, and the comparison with the baseline | [performance](../performance.md), [the journal](../../journal/27-one-host.md) |
-| [fleet](fleet) | `128-workers-*`: the main job, a machine for each worker. `curve-*`: 1, 8, 32 and 128 workers. `packed-*`: 128 and 1,000 workers on 16 hosts. `*.json.gz`: whole reports | [performance](../performance.md), [the journal](../../journal/23-fleet.md) |
-| [failover](failover/README.md) | faults and overload under load | [guarantees](../guarantees.md) |
+| [one-host](one-host) | the main job and the other profiles on one machine, and the comparison with the baseline | [performance](../../docs/performance.md), [the journal](../../journal/27-one-host.md) |
+| [fleet](fleet) | `128-workers-*`: the main job, a machine for each worker. `curve-*`: 1, 8, 32 and 128 workers. `packed-*`: 128 and 1,000 workers on 16 hosts. `*.json.gz`: whole reports | [performance](../../docs/performance.md), [the journal](../../journal/23-fleet.md) |
+| [failover](failover/README.md) | faults and overload under load | [guarantees](../../docs/guarantees.md) |
 | [independent-check](independent-check) | each fault, stall and verdict of the fourth independent check | [the journal](../../journal/46-independent-check-last.md) |
 | [independent-check-0.2.0](independent-check-0.2.0) | each fault, silence and verdict of the check of 0.2.0 | [the journal](../../journal/94-independent-check-0.2.0.md) |
-| [promise-checks](promise-checks/README.md) | each fault and verdict of the checks of the numbered promises since 0.2.0 | [the promises](../promises.md) |
+| [promise-checks](promise-checks/README.md) | each fault and verdict of the checks of the numbered promises since 0.2.0 | [the promises](../../docs/promises.md) |
 | [fault-scenarios](fault-scenarios/README.md) | the fault scenarios that CI does not run, on 0.2.1 | [the fault harness](../../benchmarks/README.md#the-fault-harness) |
 | [scheduling](scheduling/README.md) | the rounds and work of each of the first scheduler's policies, counted | [the journal](../../journal/25-scheduling.md) |
 | [libraries](libraries/README.md) | applications with libraries against their plain runs, the console in a browser, metrics and spans | [the journal](../../journal/56-libraries.md), [on traces](../../journal/65-seeing-it-run.md) |
-| [campaigns](campaigns) | how often each rare thing happened in the long runs of `bin/baton simulate` | [guarantees](../guarantees.md#the-tests) |
+| [campaigns](campaigns) | how often each rare thing happened in the long runs of `bin/baton simulate` | [guarantees](../../docs/guarantees.md#the-tests) |
 | [status](status) | what `baton status` printed while nodes were killed under load | [the journal](../../journal/90-a-newcomer.md) |
 | [frozen-names](frozen-names) | the CPU of a checkout before and after the packages of `steps` were layered | [the journal](../../journal/78-frozen-names.md) |

@@ -1,6 +1,6 @@
 # The first scheduler's performance
 
-This page is history. The first scheduler's last commit is aed3503, and [performance](../performance.md) has the present figures.
+This page is history. The first scheduler's last commit is aed3503, and [performance](../../docs/performance.md) has the present figures.
 
 ## 128 machines
 

@@ -1,7 +1,7 @@
 # Checks of the promises
 
 Each run started a real cluster, with a process, a network namespace and a disk for each node, and recorded what clients sent and got back while
-nodes failed. The record was then judged against [the numbered promises](../../promises.md). The checker was written from the documents alone, and is
+nodes failed. The record was then judged against [the numbered promises](../../../docs/promises.md). The checker was written from the documents alone, and is
 not part of this repository. Whoever ran it wrote none of the fixes, and changed no plan or limit.
 
 Every run is listed. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
@@ -98,7 +98,7 @@ No run showed lost data or a wrong answer.
 | `minority` | the feed, a list, an export and a backup on the small side of a split |
 | `beyond` | two log nodes come back old or empty at once |
 | `logs` | quick splits of the log nodes, and a restart of one while another is down |
-| `table` | the rows of the table in [guarantees](../../guarantees.md), one after another |
+| `table` | the rows of the table in [guarantees](../../../docs/guarantees.md), one after another |
 | `ballast` | cuts, kills and a power loss with 300 MB of state |
 | `zones` | whole zones are lost, with mutual TLS |
 | `expiry` | IDs expire and the log is trimmed during faults |
@@ -115,7 +115,7 @@ The checker has no plan for these fifteen. CI runs the tests that are named here
 
 | promise | tests | not covered |
 | --- | --- | --- |
-| P14, rate | None, since tests do not assert speed. [Performance](../../performance.md) has the measurements | The rate on 128 workers was not measured again after 0.2.0 |
+| P14, rate | None, since tests do not assert speed. [Performance](../../../docs/performance.md) has the measurements | The rate on 128 workers was not measured again after 0.2.0 |
 | P20, compile errors | `ChecksTest` (the marked lines are refused, and no others), `DocumentationTest` (the document's examples), and the aborts of the corpus in `DifferentialTest` | |
 | P21, any Java | `DifferentialTest`: the corpus and 21 random programs give the plain run's reply and state after each request. `StorableStateTest` | Which lambda a field holds shows only when it is called |
 | P22, values | The corpus's `sharing` cases, and 20 random programs that share against the rules, in `DifferentialTest` | |

@@ -228,8 +228,8 @@ class AdmissionTest {
   }
 
   /**
-   * In the README's known issues. The peer has not yet taken the silent node for down, so it holds
-   * no pledge.
+   * In docs/known-issues.md. The peer has not yet taken the silent node for down, so it holds no
+   * pledge.
    */
   @Test
   void knownIssueANodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
@@ -360,7 +360,7 @@ class AdmissionTest {
 
   /** The broker is distrusted there, so Kafka may read the older segments, and cut unnoticed. */
   /**
-   * In the README's known issues. The others were put back and have run since, so their controllers
+   * In docs/known-issues.md. The others were put back and have run since, so their controllers
    * wrote other records at the same offsets in the same epoch. No status tells of that.
    */
   @Test

@@ -122,7 +122,7 @@ class LeadershipTest {
     }
   }
 
-  /** Expected to fail: it is in the README's known issues. */
+  /** Expected to fail: it is in docs/known-issues.md. */
   @Test
   void knownIssueTheOnlyCandidateDiesAfterABlackoutThoughAnotherCopyWasAsLong() {
     Leadership stream = new Leadership(NODES, NO_LEADER, List.of(), List.of(0), List.of());

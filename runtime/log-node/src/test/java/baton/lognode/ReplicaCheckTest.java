@@ -90,8 +90,8 @@ class ReplicaCheckTest {
   }
 
   /**
-   * In the README's known issues. A power loss left garbage after record 90 on two disks, which
-   * looks the same as an acknowledged record that is damaged on both.
+   * In docs/known-issues.md. A power loss left garbage after record 90 on two disks, which looks
+   * the same as an acknowledged record that is damaged on both.
    */
   @Test
   void knownIssueNobodyLeadsIfTwoCopiesEndInGarbage() {
@@ -101,8 +101,8 @@ class ReplicaCheckTest {
   }
 
   /**
-   * In the README's known issues. The leader of epoch 3 died with a record 80 that nobody copied.
-   * That of epoch 4 wrote nothing, but let readers see an older, unacknowledged record 80.
+   * In docs/known-issues.md. The leader of epoch 3 died with a record 80 that nobody copied. That
+   * of epoch 4 wrote nothing, but let readers see an older, unacknowledged record 80.
    */
   @Test
   void knownIssueARecordThatWasReadButNeverAcknowledgedGivesWayToOneOfALaterEpoch() {

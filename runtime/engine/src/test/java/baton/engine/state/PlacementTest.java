@@ -16,7 +16,7 @@ class PlacementTest {
     assertThat(ownersOf(number -> "key-" + number)).hasSize(WORKER_COUNT);
   }
 
-  /** K48, which is in the README's known issues. "Aa" and "BB" have one hash. */
+  /** K48, which is in docs/known-issues.md. "Aa" and "BB" have one hash. */
   @Test
   void knownIssueKeysWithOneHashAreNot() {
     List<Integer> owners =

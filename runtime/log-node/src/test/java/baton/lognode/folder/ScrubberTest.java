@@ -278,7 +278,7 @@ class ScrubberTest {
     assertThat(folder.survey().values()).map(Replica::cut).containsExactly(new Cut(4, 5, 14));
   }
 
-  /** In the README's known issues. Committed records that were zeroed look the same. */
+  /** In docs/known-issues.md. Committed records that were zeroed look the same. */
   @Test
   void knownIssueAWrongDigitIsBelievedIfOurNoteIsLostAndDamageHidesTheEnd() throws Exception {
     write(0, Arrays.copyOf(twoBatchesFrom(0), 4096));

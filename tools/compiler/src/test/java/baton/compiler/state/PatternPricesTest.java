@@ -155,7 +155,7 @@ class PatternPricesTest {
     assertThat(again("matcher", "^\\\\w+=" + fields + "$", "other")).isEqualTo("0");
   }
 
-  /** In the README's known issues. These try as many ways as the matches that pay for them. */
+  /** In docs/known-issues.md. These try as many ways as the matches that pay for them. */
   @Test
   void knownIssueASearchOrALateSuccessDoesNotPayForTheWaysAtTheEnd() {
     String search = again("find", "a++" + WAYS + "c", "aa");

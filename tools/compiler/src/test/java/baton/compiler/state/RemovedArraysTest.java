@@ -145,7 +145,7 @@ class RemovedArraysTest {
     assertThat(worker.run("drain", "[1000, \"" + way + "\"]")).contains("loop turns");
   }
 
-  /** In the README's known issues. Some thousands of arrays reach the limit on searches. */
+  /** In docs/known-issues.md. Some thousands of arrays reach the limit on searches. */
   @Test
   void knownIssueItIsForEachArrayInsideWhatItTakesOut() {
     stock();

@@ -150,7 +150,7 @@ class CachedEntitiesTest {
         .isBetween(100_000, BUDGET_BYTES / 2);
   }
 
-  /** Expected to fail: this is in the README's known issues. */
+  /** Expected to fail: this is in docs/known-issues.md. */
   @Test
   void knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges() {
     int changedBytes = bytesChangedByABatch(SMALL);

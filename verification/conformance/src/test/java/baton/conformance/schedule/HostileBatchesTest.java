@@ -122,7 +122,7 @@ class HostileBatchesTest {
     }
   }
 
-  /** Expected to fail: this is in the README's known issues. All others wait for such a batch. */
+  /** Expected to fail: this is in docs/known-issues.md. All others wait for such a batch. */
   @Test
   void knownIssueOneLargeResultGoesIntoABatchWhole() {
     tuning =

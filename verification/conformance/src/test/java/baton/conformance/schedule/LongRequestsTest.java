@@ -212,8 +212,8 @@ class LongRequestsTest {
   }
 
   /**
-   * Expected to fail: this is in the README's known issues. Two arrive for each that it can run,
-   * and most give up once five others have run.
+   * Expected to fail: this is in docs/known-issues.md. Two arrive for each that it can run, and
+   * most give up once five others have run.
    */
   @Test
   void knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp() {
@@ -272,7 +272,7 @@ class LongRequestsTest {
     assertThat(cluster.acrossWorkers(SchedulerCounter.OVERDUE_FETCHES).getSum()).isLessThan(40);
   }
 
-  /** In the README's known issues. Here each pause is over after about one round trip. */
+  /** In docs/known-issues.md. Here each pause is over after about one round trip. */
   @Test
   void knownIssueTheyStillWaitLongWhereRoundTripsAreSlow() {
     options.nanosPerLook = 1;

@@ -37,7 +37,7 @@ class EvictionTest extends ClusterFixture {
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(1);
   }
 
-  /** In the README's known issues. The pause is one that a post of large allocations caused. */
+  /** In docs/known-issues.md. The pause is one that a post of large allocations caused. */
   @Test
   void knownIssueALongCollectionCostsAFailover() {
     form(3);

@@ -278,7 +278,7 @@ class AdmissionQueueTest {
   }
 
   /**
-   * Expected to fail: this is in the README's known issues. It has sixteen seconds' worth, which it
+   * Expected to fail: this is in docs/known-issues.md. It has sixteen seconds' worth, which it
    * could not refuse, since it did not know its rate.
    */
   @Test
