@@ -1,8 +1,9 @@
-"""Measures timers with millions pending, and whole sales by hold, pay and confirm.
+"""Measures timers and runs with millions pending, and whole sales by hold, pay and confirm.
 
 It fails if a timer wakes early or never, if one that is not due is lost, if a payment gets no order, or if a node stops.
 """
 import asyncio
+import json
 import multiprocessing
 import re
 import signal
@@ -24,9 +25,9 @@ STUCK_SECONDS = 60
 forked = multiprocessing.get_context("fork")
 
 
-def set_alarms(client, task):
+def set_alarms(client, workflow, task):
     name, first, first_millis, millis_between = task
-    replies = client.insist([call("Alarm.set", f"{name}{number}", ALARMS_IN_A_CALL, first_millis + int(number * ALARMS_IN_A_CALL * millis_between))
+    replies = client.insist([call(workflow, f"{name}{number}", ALARMS_IN_A_CALL, first_millis + int(number * ALARMS_IN_A_CALL * millis_between))
                              for number in range(first, first + CALLS_IN_A_REQUEST)])
     if not have_committed(replies):
         raise RuntimeError(f"some alarms of {name} were not set")
@@ -49,10 +50,10 @@ def reaches(read, wanted):
     return count
 
 
-def load(client, name, count, first_millis, per_second):
+def load(client, name, count, first_millis, per_second, workflow="Alarm.set"):
     started = time.time()
     with forked.Pool(PROCESSES) as pool:
-        pool.map(partial(set_alarms, client), [(name, first, first_millis, 1000 / per_second) for first in range(0, count // ALARMS_IN_A_CALL, CALLS_IN_A_REQUEST)], 1)
+        pool.map(partial(set_alarms, client, workflow), [(name, first, first_millis, 1000 / per_second) for first in range(0, count // ALARMS_IN_A_CALL, CALLS_IN_A_REQUEST)], 1)
     rate = count / (time.time() - started)
     print(f"set {count:,} timers at {rate:,.0f} a second", flush=True)
     return rate
@@ -109,6 +110,16 @@ def timers(flags, cluster, client):
         cluster.expect(all(which_exist(client, f"far{step}-", flags.pending // STEPS)), "some alarms that are not due have gone")
 
 
+def runs(flags, cluster, client):
+    for step in range(1, STEPS + 1):
+        load(client, f"run{step}-", flags.pending // STEPS, int(time.time() + step * 86_400) * 1000, flags.rate, "Sleeper.set")
+        report_heaps(cluster, f"with {step * flags.pending // STEPS:,} waiting runs")
+    started = time.time()
+    counts = json.loads(subprocess.check_output([BATON, "runs", "Sleeper", "--url", cluster.urls[0]]))["waiting"]
+    print(f"counted {counts} in {time.time() - started:.0f} s", flush=True)
+    cluster.expect(counts == {"morning": flags.pending}, "some runs are not waiting")
+
+
 def accept_every_charge(port):
     body = b'{"ok":true,"ref":"p"}'
 
@@ -162,13 +173,13 @@ def main(flags):
                           worker_flags=[f"--effect=Charge=http://127.0.0.1:{flags.port + 900}/"] if is_sales else [])
         cluster.open()
         client = Client(cluster.urls)
-        (sales if is_sales else timers)(flags, cluster, client)
+        {"timers": timers, "runs": runs, "sales": sales}[flags.what](flags, cluster, client)
         cluster.expect_none_stopped()
     return not cluster.problems
 
 
 def add_flags(parser):
-    parser.add_argument("what", choices=["timers", "sales"])
+    parser.add_argument("what", choices=["timers", "runs", "sales"])
     parser.add_argument("--workers", type=int, default=3)
     parser.add_argument("--worker-memory", type=int, default=4096, help="in MB")
     parser.add_argument("--pending", type=int, default=10_000_000)

@@ -74,6 +74,7 @@ class RunsTest {
 
       class Peek extends Run<Void> {
         final List<String> names = new ArrayList<>(List.of("a"));
+        final int[] cells = {0};
         final Peek other;
         final int mode;
         String name = "a";
@@ -84,7 +85,8 @@ class RunsTest {
 
         @Override protected Void run() {
           Deque<Integer> queue = new ArrayDeque<>(List.of(1));
-          await("never", () -> mode == 0 ? queue.poll() == null : offends());
+          int[] polls = {0};
+          await("never", () -> mode == 0 ? queue.poll() == null : mode == 8 ? ++polls[0] > 3 : offends());
           return null;
         }
 
@@ -97,7 +99,11 @@ class RunsTest {
             case 5 -> waitingAt();
             case 6 -> other.result();
             case 7 -> Entity.find(Till.class, "t");
-            default -> new ArrayList<>(names).add("a copy is the condition's own");
+            case 9 -> cells[0]++;
+            default -> {
+              new ArrayList<>(names).add("a copy is the condition's own");
+              Arrays.sort("and so is this array".toCharArray());
+            }
           }
           return false;
         }
@@ -214,12 +220,22 @@ class RunsTest {
   @EnumSource(Mode.class)
   void aConditionThatDoesMoreThanReadItsRunAborts(Mode mode) {
     Testkit kit = new CompiledTestkit(COMPILED, mode);
-    for (int offence = 0; offence <= 7; offence++) {
+    for (int offence = 0; offence <= 9; offence++) {
       assertThat(kit.run(Call.of("Peek", "peek", offence)))
           .as("offence " + offence)
           .isEqualTo(Reply.aborted("baton.Unsupported", RunStatus.PROBLEM_WITH_CONDITION));
     }
-    assertThat(kit.run(Call.of("Peek", "peek", 8)).committed()).isTrue();
+    assertThat(kit.run(Call.of("Peek", "peek", 10)).committed()).isTrue();
+  }
+
+  /** A worker backs off from a failing wake only for as long as its due time stays the same. */
+  @Test
+  void eachChangeMovesTheTimer() {
+    Testkit kit = withASale(new CompiledTestkit(COMPILED, Mode.REMOTE));
+    kit.run("first", second(1), Call.on("Sale", "s", "offer", 1)).result();
+    kit.run("second", second(2), Call.on("Sale", "s", "offer", 2)).result();
+
+    assertThat(kit.dueTime(SALE)).contains(second(2));
   }
 
   /** Fibers would slow every request of the application, with or without a run. */

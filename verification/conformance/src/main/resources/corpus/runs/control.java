@@ -149,7 +149,7 @@ class Flow extends Run<String> {
     Optional<BigDecimal> amount = Optional.of(BigDecimal.valueOf(wide, 2));
     IntSupplier later = () -> grid[1][0] + kind;
     int assignedLater;
-    sleep("types", Duration.ofMillis(1));
+    self.sleep("types", Duration.ofMillis(1));
     assignedLater = ++grid[1][0];
     self.trace.add("through a variable");
     return List.of(flag, small, letter, medium, wide, single, twice, day, amount).toString()

@@ -68,6 +68,14 @@ interface Pokeable {
 
 class Part {
   int depth;
+  private transient String label;
+
+  String label() {
+    if (label == null) {
+      label = "".repeat(3);
+    }
+    return label;
+  }
 }
 
 class Gate extends Run<Void> implements Pokeable {
@@ -90,6 +98,7 @@ class Gate extends Run<Void> implements Pokeable {
     await("field", () -> number > 0);
     await("list", () -> items.stream().anyMatch(item -> item.startsWith("i")));
     await("nested", this::isDeep);
+    await("cached", () -> summary().length() > 1 && part.label().isEmpty());
     await("default", () -> cells[0] > 0);
     await("tail", () -> flag);
     await("lambda", () -> byLambda);
@@ -99,6 +108,24 @@ class Gate extends Run<Void> implements Pokeable {
     Collection<String> none = List.of();
     await("a reference to a method of an interface", none::isEmpty);
     return null;
+  }
+
+  private transient String summary;
+
+  String summary() {
+    if (summary == null) {
+      summary = key() + "!";
+    }
+    return summary;
+  }
+
+  /** These have the names of private methods of the class that takes the place of Run. */
+  void settle(boolean isOver) {
+    number = -1;
+  }
+
+  String nameOfWait() {
+    return "mine";
   }
 
   boolean isDeep() {

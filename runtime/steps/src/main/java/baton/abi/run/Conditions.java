@@ -1,7 +1,9 @@
 package baton.abi.run;
 
+import baton.Abort;
 import baton.RunStatus;
 import baton.abi.journal.Journal;
+import java.util.Set;
 
 /**
  * Aborts a request in which the condition of a run's wait does more than read that run. How often a
@@ -12,6 +14,11 @@ public final class Conditions {
   private final Execution execution;
   private boolean isTesting;
   private int journalMark;
+
+  /**
+   * By the last condition. An array cannot say if it is new, so these may be the condition's own.
+   */
+  private Set<Object> writtenArrays = Set.of();
 
   Conditions(Execution execution) {
     this.execution = execution;
@@ -30,11 +37,31 @@ public final class Conditions {
   public static void end() {
     Conditions guard = Execution.current().conditions;
     Journal journal = guard.execution.journal;
-    if (journal.mark() > guard.journalMark && !journal.targetsSince(guard.journalMark).isEmpty()) {
-      guard.refuseIfTesting();
+    guard.writtenArrays =
+        journal.mark() > guard.journalMark ? journal.targetsSince(guard.journalMark) : Set.of();
+    if (guard.writtenArrays.stream().anyMatch(written -> !written.getClass().isArray())) {
+      throw guard.refusal();
     }
+    requireNoStoredArrayWritten();
     journal.beginEpoch();
     guard.isTesting = false;
+  }
+
+  /**
+   * Is called again once the wait's variables are part of the state, since one may be the array.
+   */
+  public static void requireNoStoredArrayWritten() {
+    Execution execution = Execution.current();
+    Set<Object> written = execution.conditions.writtenArrays;
+    if (!written.isEmpty()
+        && execution.values.partsOf(execution.owner()).stream().anyMatch(written::contains)) {
+      throw execution.conditions.refusal();
+    }
+  }
+
+  /** The last condition's wait is over, or its variables have been checked. */
+  public static void forget() {
+    Execution.current().conditions.writtenArrays = Set.of();
   }
 
   public static void refuseInside() {
@@ -48,12 +75,17 @@ public final class Conditions {
 
   /** A condition cannot leave its entity, so it never outlasts a visit. */
   void beginVisit() {
+    writtenArrays = Set.of();
     isTesting = false;
   }
 
   void refuseIfTesting() {
     if (isTesting) {
-      throw execution.meter.unsupported(RunStatus.PROBLEM_WITH_CONDITION);
+      throw refusal();
     }
+  }
+
+  private Abort refusal() {
+    return execution.meter.unsupported(RunStatus.PROBLEM_WITH_CONDITION);
   }
 }

@@ -83,7 +83,7 @@ public final class Upgrade {
   /** Checks the next version against the one that it replaces. */
   public List<String> obstacles() {
     List<Class<?>> classes =
-        stored.classes().stream().filter(type -> !WaitChanges.isWait(type)).toList();
+        stored.classes().stream().filter(type -> !WaitChanges.isOfAWait(type)).toList();
     classes.forEach(this::checkClass);
     classes.forEach(this::checkBoxing);
     stored.classNames().forEach(this::checkOldName);

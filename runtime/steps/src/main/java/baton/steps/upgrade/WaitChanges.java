@@ -31,6 +31,13 @@ public final class WaitChanges {
     return type.isAnnotationPresent(CompiledWait.class);
   }
 
+  /** Whether it is a wait, or the abstract class that declares a wait's variables. */
+  static boolean isOfAWait(Class<?> type) {
+    return isWait(type)
+        || (type.getSuperclass() != null
+            && type.getSuperclass().getName().equals(HiddenRun.WAIT_CLASS));
+  }
+
   /**
    * The dictionary for the next version to start from. In it, whatever was stored at a dropped wait
    * reads as a wait without a name, which makes its run a cancelled one. So a deploy need not find

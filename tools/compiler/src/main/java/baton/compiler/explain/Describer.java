@@ -66,9 +66,8 @@ final class Describer {
   private static boolean isWritten(Method method) {
     boolean hasLines = !Instructions.of(method.node(), LineNumberNode.class).isEmpty();
     boolean isPlain = !method.is(ACC_SYNTHETIC) && !method.owner().name.contains("$$");
-    return !method.is(ACC_BRIDGE)
-        && !method.owner().name.equals(OptIns.RUN)
-        && (hasLines || (isPlain && isNoGate(method)));
+    boolean isOfRuns = Set.of(OptIns.RUN, OptIns.ANSWER, OptIns.WAIT).contains(method.owner().name);
+    return !method.is(ACC_BRIDGE) && !isOfRuns && (hasLines || (isPlain && isNoGate(method)));
   }
 
   /** Without debugging information, a gate is told from a plain method by what it calls. */

@@ -43,7 +43,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   /** In the form of a timer. Once the run has ended, this is the time of its deletion. */
   private long $runDeadline;
 
-  /** Whether the run may have changed since its condition was last tested. */
+  /** Whether a method that may write was called before the start, and so may still be running. */
   private boolean $runIsChanged;
 
   private boolean $runRefusesCancel;
@@ -198,15 +198,13 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
    * that starts the run may go on to change it, so a change counts before the start too.
    */
   protected final void batonNoteChange(boolean countsBeforeStart) {
-    boolean matters =
-        $runPhase == WAITING
-            ? $runIsCancelPending || $runWait.hasCondition()
-            : $runPhase == NEW && countsBeforeStart;
-    if (matters && !$runIsChanged && !Conditions.isInARead()) {
-      $runIsChanged = true;
-      if ($runPhase == WAITING && !TimersAndEffects.isDue($timer)) {
-        $timer = TimersAndEffects.timerFor(Request.time());
-      }
+    if (Conditions.isInARead()) {
+      return;
+    } else if ($runPhase == NEW) {
+      $runIsChanged = $runIsChanged || countsBeforeStart;
+    } else if ($runPhase == WAITING && ($runIsCancelPending || $runWait.hasCondition())) {
+      // A timer that is due already moves too, which ends the backoff of a stretch that fails.
+      $timer = TimersAndEffects.timerFor(Request.time());
     }
   }
 
@@ -216,7 +214,6 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
       return false;
     }
     $timer = NEVER;
-    $runIsChanged = false;
     if (nameOfWait() != null) {
       runStretch();
     } else if ($runPhase == WAITING) {
@@ -287,8 +284,13 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
       return;
     }
     if ($runPhase == WAITING) {
-      $runIsChanged = $runIsChanged && $runWait.hasCondition();
-      $timer = $runIsChanged ? TimersAndEffects.timerFor(Request.time()) : $runDeadline;
+      Conditions.requireNoStoredArrayWritten();
+      Conditions.forget();
+      $timer = $runDeadline;
+      if ($runIsChanged) {
+        $runIsChanged = false;
+        batonNoteChange(false);
+      }
     } else {
       end(DONE);
       $runResult = returned;
@@ -305,6 +307,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   private void settle(boolean isOver) {
     if (isOver) {
+      Conditions.forget();
       $runResumptions += $runWait == null ? 0 : 1;
       $runWait = null;
       $runDeadline = NEVER;

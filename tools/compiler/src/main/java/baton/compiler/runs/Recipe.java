@@ -1,6 +1,7 @@
 package baton.compiler.runs;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
 
 import baton.compiler.code.Code;
 import java.util.List;
@@ -33,7 +34,8 @@ record Recipe(int size, List<AbstractInsnNode> code) implements Value {
   }
 
   boolean isThis() {
-    return code.size() == 1
+    return exists()
+        && code.stream().skip(1).allMatch(instruction -> instruction.getOpcode() == CHECKCAST)
         && code.getFirst() instanceof VarInsnNode load
         && load.getOpcode() == ALOAD
         && load.var == 0;

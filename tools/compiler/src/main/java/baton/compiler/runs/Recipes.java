@@ -99,10 +99,12 @@ final class Recipes extends Interpreter<Recipe> {
         : Recipe.none(size);
   }
 
+  /** A variable that holds the run counts as the run, as Kotlin's inlined blocks need. */
   @Override
   public Recipe copyOperation(AbstractInsnNode instruction, Recipe value) {
     return instruction instanceof VarInsnNode load
             && load.getOpcode() <= ALOAD
+            && !value.isThis()
             && (load.var == 0 || variableAt(load, load.var) != null)
         ? new Recipe(value.size(), List.of(load))
         : value;

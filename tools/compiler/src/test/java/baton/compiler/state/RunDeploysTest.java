@@ -158,6 +158,21 @@ class RunDeploysTest {
   }
 
   @Test
+  void aFieldWithAnInitialiserStandsInForAVariableThatWasNotStored() {
+    waitIn(FIRST);
+
+    assertThat(
+            deploys.deploy(
+                SOURCE.formatted(
+                    "",
+                    FIRST.replace("s + n", "s + notes"),
+                    "List<String> notes = new ArrayList<>(List.of(\"new\"));")))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null a[new]");
+  }
+
+  @Test
   void theClassOfAVariableMayGoWithIt() {
     String kept =
         "Note note = new Note(key()); await(\"go\", () -> signals > 0); return note.text();";
