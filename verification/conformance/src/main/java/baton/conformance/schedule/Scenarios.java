@@ -62,6 +62,11 @@ public final class Scenarios {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Errands.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Storms {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Storm.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -296,6 +301,21 @@ public final class Scenarios {
       calls.add(Call.on("Book", book, kind, random.nextInt(6), "b" + random.nextInt(bids)));
     }
     return numbered("exchange " + kinds, Exchanges.FORMS, calls);
+  }
+
+  /** Requests that could starve, and last the call that would starve them if it kept coming. */
+  public static Scenario storm(SplittableRandom random) {
+    List<String> all = List.of("turn", "watch", "relay", "sweep", "tally", "chase", "stamp");
+    List<String> kinds = random.ints(3, 0, all.size()).mapToObj(all::get).toList();
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));
+    for (int left = 30 + random.nextInt(30); left > 0; left--) {
+      String kind = random.nextBoolean() ? "turn" : kinds.get(random.nextInt(kinds.size()));
+      calls.add(
+          Call.of("Storm", kind, random.nextInt(1 + random.nextInt(3)), 1 + random.nextInt(4)));
+    }
+    calls.add(Call.of("Storm", all.get(random.nextInt(5)), 0, 1));
+    return numbered("storm " + kinds, Storms.FORMS, calls);
   }
 
   private static Call walk(SplittableRandom random, int from, int knots) {

@@ -2,9 +2,12 @@ package baton.conformance.schedule;
 
 import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
+import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +17,22 @@ import picocli.CommandLine.Option;
     name = "schedule",
     description = "Compares the scheduler with the serial run, on 1 to 64 simulated workers.")
 public final class ScheduleCampaign implements Callable<Integer> {
+  /** As they are typed. */
+  private enum SchedulerName {
+    rounds,
+    async
+  }
+
   @Mixin private Seeds seeds;
+
+  @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")
+  private SchedulerName scheduler = SchedulerName.rounds;
+
+  @Option(
+      names = "--storm",
+      description =
+          "Run requests that could starve, among others that keep coming. It implies --scheduler async.")
+  private boolean isStorm;
 
   @Option(
       names = "--steady",
@@ -89,6 +107,21 @@ public final class ScheduleCampaign implements Callable<Integer> {
     return seeds.run(seed -> SeededRun.run(Scenarios.of(seed), seed, trace));
   }
 
+  private AsyncCampaign asyncCampaign() {
+    return Stream.of(
+            Map.entry(isStorm, AsyncCampaign.STORM),
+            Map.entry(hasReads, AsyncCampaign.READS),
+            Map.entry(hasCallbacks, AsyncCampaign.CALLBACKS),
+            Map.entry(hasRuns, AsyncCampaign.RUNS),
+            Map.entry(hasPending, AsyncCampaign.PENDING),
+            Map.entry(hasRaces, AsyncCampaign.RACES),
+            Map.entry(isSteady, AsyncCampaign.STEADY))
+        .filter(Map.Entry::getKey)
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(AsyncCampaign.MIXED);
+  }
+
   @Override
   public Integer call() {
     String replay =
@@ -96,7 +129,16 @@ public final class ScheduleCampaign implements Callable<Integer> {
             + (hasRaces ? " --races" : isSteady ? " --steady" : "")
             + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
-    if (hasReads) {
+    if (scheduler == SchedulerName.async || isStorm) {
+      AsyncCampaign campaign = asyncCampaign();
+      String flag =
+          campaign == AsyncCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);
+      return seeds
+          .run(seed -> campaign.run(seed, trace))
+          .print(
+              "bin/baton simulate schedule --scheduler async" + flag + " --seed",
+              seeds + ", no mismatch");
+    } else if (hasReads) {
       return runWithReads(seeds, trace)
           .print("bin/baton simulate schedule --reads --seed", seeds + ", no mismatch");
     } else if (hasCallbacks) {

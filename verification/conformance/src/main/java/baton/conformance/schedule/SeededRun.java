@@ -63,7 +63,7 @@ public final class SeededRun {
     forms = scenario.forms();
     serial = new SerialRun(forms);
     internalCalls = new RandomInternalCalls(forms, serial, seed);
-    submissions = withRetries(scenario.requests()).stream().map(serial::submissionOf).toList();
+    submissions = scenario.withRetries(random).stream().map(serial::submissionOf).toList();
   }
 
   /**
@@ -292,26 +292,5 @@ public final class SeededRun {
     for (SchedulerCounter counter : SchedulerCounter.values()) {
       count(CrashExposure.nameOf(counter), ended.acrossWorkers(counter).getSum());
     }
-  }
-
-  /** Mixes in retries, IDs used again for another call, and look-ups that may come too early. */
-  private List<Scenario.Request> withRetries(List<Scenario.Request> requests) {
-    List<Scenario.Request> mixed = new ArrayList<>();
-    for (int i = 0; i < requests.size(); i++) {
-      mixed.add(requests.get(i));
-      Scenario.Request earlier = requests.get(random.nextInt(i + 1));
-      Scenario.Request any = requests.get(random.nextInt(requests.size()));
-      switch (random.nextInt(40)) {
-        case 0, 1 -> mixed.add(earlier);
-        case 2 -> mixed.add(new Scenario.Request(any.id(), null));
-        case 3 -> {
-          if (!any.call().method().equals(earlier.call().method())) {
-            mixed.add(new Scenario.Request(earlier.id(), any.call()));
-          }
-        }
-        default -> {}
-      }
-    }
-    return mixed;
   }
 }

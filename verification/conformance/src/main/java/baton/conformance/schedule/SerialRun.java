@@ -75,6 +75,16 @@ public final class SerialRun {
 
   /** Runs the calls that the next batch logged, and checks every answer that it gave. */
   public void check(BatchSimulator.Result result) {
+    run(result);
+    checkPositions(result);
+  }
+
+  /** Only runs the calls that the next batch logged, for a caller that wants the state. */
+  public void follow(BatchSimulator.Logged logged) {
+    run(new BatchSimulator.Result(logged, List.of()));
+  }
+
+  private void run(BatchSimulator.Result result) {
     Batch batch = result.logged().batch();
     require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
@@ -106,7 +116,6 @@ public final class SerialRun {
     checkReadsBefore(position, reads, batch);
     require(reads.isEmpty(), "a read is as of a position beyond its batch");
     result.answers().stream().filter(answer -> !answer.submission().isRead()).forEach(this::check);
-    checkPositions(result);
   }
 
   /** Such a wake may commit although the run's wait is not over, and then does nothing. */

@@ -2,13 +2,10 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
-import java.lang.reflect.Constructor;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -59,10 +56,12 @@ class PlantedBugsTest {
 
   private static int countFailures(String emptiedMethod, int seedCount)
       throws ReflectiveOperationException {
-    Constructor<?> seeds =
-        new PlantingLoader(emptiedMethod).loadClass(Seeds.class.getName()).getDeclaredConstructor();
-    seeds.setAccessible(true);
-    return ((IntUnaryOperator) seeds.newInstance()).applyAsInt(seedCount);
+    String className = "baton.engine.schedule." + emptiedMethod.split("\\.")[0];
+    String methodName = emptiedMethod.split("\\.")[1];
+    ReplacingLoader loader =
+        new ReplacingLoader(
+            (name, bytes) -> name.equals(className) ? plant(methodName, bytes) : bytes);
+    return ((IntUnaryOperator) loader.newInstanceOf(Seeds.class)).applyAsInt(seedCount);
   }
 
   static final class Seeds implements IntUnaryOperator {
@@ -81,46 +80,18 @@ class PlantedBugsTest {
     }
   }
 
-  /** Loads its own copy of the engine and of all that uses it. */
-  private static final class PlantingLoader extends ClassLoader {
-    private final String className;
-    private final String methodName;
-
-    PlantingLoader(String emptiedMethod) {
-      super(PlantedBugsTest.class.getClassLoader());
-      className = "baton.engine.schedule." + emptiedMethod.split("\\.")[0];
-      methodName = emptiedMethod.split("\\.")[1];
-    }
-
-    @Override
-    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-      if (!name.matches("baton\\.(engine|simulator|conformance)\\..*")) {
-        return super.loadClass(name, resolve);
-      }
-      if (findLoadedClass(name) instanceof Class<?> loaded) {
-        return loaded;
-      }
-      try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
-        byte[] bytes = name.equals(className) ? plant(in.readAllBytes()) : in.readAllBytes();
-        return defineClass(name, bytes, 0, bytes.length);
-      } catch (IOException e) {
-        throw new ClassNotFoundException(name, e);
-      }
-    }
-
-    private byte[] plant(byte[] original) {
-      ClassTransform emptying =
-          (type, element) -> {
-            if (element instanceof MethodModel method
-                && method.methodName().equalsString(methodName)) {
-              int flags = method.flags().flagsMask();
-              type.withMethodBody(
-                  method.methodName(), method.methodType(), flags, CodeBuilder::return_);
-            } else {
-              type.with(element);
-            }
-          };
-      return ClassFile.of().transformClass(ClassFile.of().parse(original), emptying);
-    }
+  private static byte[] plant(String methodName, byte[] original) {
+    ClassTransform emptying =
+        (type, element) -> {
+          if (element instanceof MethodModel method
+              && method.methodName().equalsString(methodName)) {
+            int flags = method.flags().flagsMask();
+            type.withMethodBody(
+                method.methodName(), method.methodType(), flags, CodeBuilder::return_);
+          } else {
+            type.with(element);
+          }
+        };
+    return ClassFile.of().transformClass(ClassFile.of().parse(original), emptying);
   }
 }

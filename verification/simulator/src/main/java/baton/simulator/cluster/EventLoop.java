@@ -11,9 +11,9 @@ import java.util.function.Consumer;
  * The simulation's clock and queue of events. It also holds the seeded random generator, and counts
  * the rare things that happened.
  */
-final class EventLoop {
-  static final long MILLI = 1_000;
-  static final long SECOND = 1_000 * MILLI;
+public final class EventLoop {
+  public static final long MILLI = 1_000;
+  public static final long SECOND = 1_000 * MILLI;
 
   private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -23,15 +23,15 @@ final class EventLoop {
     }
   }
 
-  final SplittableRandom random;
-  final Map<String, Long> counters = new TreeMap<>();
+  public final SplittableRandom random;
+  public final Map<String, Long> counters = new TreeMap<>();
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Consumer<String> trace;
   private long nowMicros;
   private long scheduled;
 
-  EventLoop(long seed, Consumer<String> trace) {
+  public EventLoop(long seed, Consumer<String> trace) {
     random = new SplittableRandom(seed);
     this.trace = trace;
   }
@@ -41,19 +41,19 @@ final class EventLoop {
     return 1_700_000_000_000L + now() / MILLI;
   }
 
-  long now() {
+  public long now() {
     return nowMicros;
   }
 
-  void after(long micros, Runnable action) {
+  public void after(long micros, Runnable action) {
     at(nowMicros + micros, action);
   }
 
-  void at(long atMicros, Runnable action) {
+  public void at(long atMicros, Runnable action) {
     events.add(new Event(Math.max(nowMicros, atMicros), scheduled++, action));
   }
 
-  void runFor(long micros) {
+  public void runFor(long micros) {
     long end = nowMicros + micros;
     while (!events.isEmpty() && events.peek().atMicros() <= end) {
       Event event = events.remove();
@@ -64,7 +64,7 @@ final class EventLoop {
   }
 
   /** Returns whether it came true in time. */
-  boolean runUntil(BooleanSupplier condition, long maxMicros) {
+  public boolean runUntil(BooleanSupplier condition, long maxMicros) {
     for (long end = nowMicros + maxMicros; nowMicros < end; runFor(100 * MILLI)) {
       if (condition.getAsBoolean()) {
         return true;
@@ -73,20 +73,20 @@ final class EventLoop {
     return false;
   }
 
-  boolean chance(double probability) {
+  public boolean chance(double probability) {
     return probability > 0 && random.nextDouble() < probability;
   }
 
   /** Spread evenly over the orders of magnitude between the two. */
-  long span(long minMicros, long maxMicros) {
+  public long span(long minMicros, long maxMicros) {
     return (long) (minMicros * Math.pow((double) maxMicros / minMicros, random.nextDouble()));
   }
 
-  void count(String what, long amount) {
+  public void count(String what, long amount) {
     counters.merge(what, amount, Long::sum);
   }
 
-  void trace(String who, String what) {
+  public void trace(String who, String what) {
     if (trace != null) {
       trace.accept("%9.3f %-9s %s".formatted((double) nowMicros / SECOND, who, what));
     }

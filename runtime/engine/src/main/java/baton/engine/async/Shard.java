@@ -1,0 +1,148 @@
+package baton.engine.async;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.BatchReport;
+import baton.engine.async.origin.RequestOrigin;
+import baton.engine.async.owner.ObjectOwner;
+import baton.engine.async.owner.Visits;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Envelope;
+import baton.engine.batch.ClientRequest;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.pending.PendingIndex;
+import baton.engine.run.CrashMarker;
+import baton.engine.state.Change;
+import baton.engine.state.Overlay;
+import baton.engine.state.Store;
+import baton.steps.RequestLog;
+import java.util.List;
+
+/**
+ * The actor that owns some partitions and admits some clients' requests. It has its own overlay,
+ * runners and mailbox, so each shard may have a thread. Give it envelopes and submissions, and then
+ * call {@link #advance}. Any of those may throw a {@link VisitFailure}, which ends the generation.
+ */
+public final class Shard {
+  /**
+   * What the caller must do now.
+   *
+   * @param answers are committed, as are the requests of the {@code logs}
+   * @param part null unless a snapshot has been cut
+   * @param wakeAtNanos when to call {@link #advance} again at the latest
+   */
+  public record Output(
+      List<Envelope> envelopes,
+      List<BatchReport> reports,
+      List<RequestAnswer> answers,
+      List<RequestLog> logs,
+      ObjectOwner.Part part,
+      long wakeAtNanos) {}
+
+  /** More values than this are not read from the store at once, since their sizes are unknown. */
+  private static final int MESSAGES_IN_A_GROUP = 32;
+
+  private final AsyncCounters counters = new AsyncCounters();
+  private final AsyncCodec codec;
+  private final AsyncOutbox outbox;
+  private final Overlay overlay;
+  private final PendingIndex pending;
+  private final ObjectOwner owner;
+  private final Visits visits;
+  private final RequestOrigin origin;
+
+  public Shard(AsyncContext context, int self, Store store, CrashMarker marker) {
+    codec = new AsyncCodec(context.types());
+    outbox = new AsyncOutbox(context.topology(), self);
+    overlay = new Overlay(store);
+    pending = new PendingIndex(overlay);
+    owner = new ObjectOwner(context, overlay, pending, outbox, counters);
+    origin = new RequestOrigin(context, outbox, marker, counters);
+    visits = new Visits(context, owner, origin::isKnownBusy, outbox, marker, counters);
+  }
+
+  /** The caller bounds how many are open, by {@link #openCount}. */
+  public void submit(ClientRequest request) {
+    origin.submit(request);
+  }
+
+  public void receive(Envelope envelope, long nowNanos) {
+    List<AsyncMessage> messages = codec.decode(envelope);
+    for (int from = 0; from < messages.size(); from += MESSAGES_IN_A_GROUP) {
+      List<AsyncMessage> group =
+          messages.subList(from, Math.min(messages.size(), from + MESSAGES_IN_A_GROUP));
+      owner.prepareFor(group, nowNanos);
+      for (AsyncMessage message : group) {
+        switch (message) {
+          case AsyncMessage.ToOwner each -> owner.receive(envelope.from(), each);
+          case AsyncMessage.ToVisits each -> visits.receive(each);
+          case AsyncMessage.ToOrigin each -> origin.receive(each, nowNanos);
+          default -> throw new IllegalStateException("not for a shard: " + message);
+        }
+      }
+    }
+  }
+
+  public Output advance(long nowNanos) {
+    long wakeAtNanos = origin.advance(nowNanos);
+    ObjectOwner.Part part = owner.advance(origin.settledPosition());
+    return new Output(
+        outbox.take(),
+        origin.takeReports(),
+        origin.takeAnswers(),
+        origin.takeLogs(),
+        part,
+        wakeAtNanos);
+  }
+
+  /** Cuts a snapshot without marks. Only a replay may, once all that it has written is here. */
+  public List<Change> cut() {
+    return owner.cut();
+  }
+
+  /** Says that the store has the oldest part that is still in memory. */
+  public void stored() {
+    overlay.dropOldestCut();
+  }
+
+  /** Roughly the size of the next part. */
+  public long uncutBytes() {
+    return overlay.uncutBytes();
+  }
+
+  /** The timers and effects of its entities. It shows writes that are not yet committed. */
+  public PendingIndex pending() {
+    return pending;
+  }
+
+  /** The submissions that have no answer yet. */
+  public int openCount() {
+    return origin.openCount();
+  }
+
+  /** Every position before it is committed or void. */
+  public long settledPosition() {
+    return origin.settledPosition();
+  }
+
+  /** The latest time that it knows to have been given out. */
+  public long timeMillis() {
+    return origin.timeMillis();
+  }
+
+  /** Whether it remembers no request, loan or stamp. */
+  public boolean isIdle() {
+    return origin.openCount() == 0 && visits.stayCount() == 0 && owner.homeCount() == 0;
+  }
+
+  public AsyncCounters counters() {
+    return counters;
+  }
+
+  /** Frees what travellers have parked. It cannot be used afterwards. */
+  public void discard() {
+    visits.discard();
+  }
+}

@@ -1,0 +1,413 @@
+package baton.engine.async.host;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.common.BatchSources;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Need;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.StepExecutor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Orders the requests that come to one host, and then runs them. It seals a few hundred, gets their
+ * positions from the sequencer, and runs them in turn. One that cannot finish is struck alone. It
+ * keeps its age, pins what it needs, and joins a later batch once all of that is here.
+ *
+ * <p>Each further step is surer than the last. After some strikes a request is <em>overdue</em>: it
+ * bars younger ones from its objects, gets a batch of its own, and keeps that position while it
+ * fetches, or else a key made from the time could starve it. After some more it reserves a
+ * position.
+ *
+ * <p>A <em>slow</em> host is the same, with the full limits in place of the budget, and a few
+ * requests at a time. So a heavy request holds up only those that need its objects.
+ */
+public final class BatchHost {
+  /** What {@link HostDecoder} makes of an envelope. */
+  public record Input(List<Parcel> parcels, List<AsyncMessage> messages) {}
+
+  /**
+   * What {@link HostEncoder} must be given next, in the order that these were returned.
+   *
+   * @param wakeAtNanos when to call {@link #advance} again at the latest
+   */
+  public record Output(List<HostBatch> closed, List<Envelope> envelopes, long wakeAtNanos) {}
+
+  /** A batch that has its positions, or else the start of an epoch. */
+  private record Turn(HostBatch batch, int epoch) {}
+
+  /** Enough to keep the thread busy while the next batches get their positions. */
+  private static final int MAX_UNRUN_BATCHES = 4;
+
+  /** Each pins its objects while the others run, so a slow host takes on only a few. */
+  private static final int MAX_SLOW_AT_ONCE = 4;
+
+  private static final int MAX_DOUBLINGS = 20;
+
+  private final AsyncContext context;
+  private final AsyncTuning tuning;
+  private final boolean isSlow;
+  private final AsyncCounters counters = new AsyncCounters();
+  private final AsyncOutbox outbox;
+  private final Residents residents;
+  private final HostRun run;
+
+  /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
+  private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
+
+  private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
+  private final Long2ObjectOpenHashMap<HostBatch> unplaced = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+
+  /** The requests that keep their positions, and those of them that have all that they need. */
+  private final Set<Parcel> keeping = new LinkedHashSet<>();
+
+  private final ArrayDeque<Parcel> resumable = new ArrayDeque<>();
+  private List<HostBatch> closed = new ArrayList<>();
+  private int activeCount;
+  private int unrunCount;
+  private long queuedCount;
+  private long turnCount;
+  private long sealCount;
+  private long nextSealNanos = Long.MIN_VALUE;
+  private long nowNanos;
+  private int epoch;
+  private int markedEpoch;
+
+  public BatchHost(AsyncContext context, int self, CrashMarker marker) {
+    this.context = context;
+    tuning = context.tuning();
+    isSlow = context.topology().isSlowHost(self);
+    outbox = new AsyncOutbox(context.topology(), self);
+    StepExecutor executor = new StepExecutor(context.program(), self);
+    executor.noteVisitsIn(marker);
+    residents = new Residents(context, executor, outbox, counters, this::proceed);
+    run = new HostRun(context, isSlow, executor, residents, counters);
+  }
+
+  public void receive(Input input) {
+    for (AsyncMessage message : input.messages()) {
+      switch (message) {
+        case AsyncMessage.Granted granted -> {
+          run.offerSample(granted.loan());
+          residents.granted(granted);
+        }
+        case AsyncMessage.Recall recall -> residents.recall(recall, queuedCount);
+        case AsyncMessage.Placed placed -> place(placed);
+        case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
+        case AsyncMessage.Committed committed -> run.settled(committed.settledPosition());
+        default -> throw new IllegalStateException("not for a host: " + message);
+      }
+    }
+    input.parcels().forEach(isSlow ? backlog::add : this::admit);
+  }
+
+  /**
+   * Runs one batch at most, so that messages get their turn. It may throw a {@link VisitFailure}.
+   */
+  public Output advance(long monotonicNanos) {
+    nowNanos = monotonicNanos;
+    while (!resumable.isEmpty()) {
+      runAlone(resumable.getFirst().kept, resumable.remove());
+    }
+    if (turns.poll() instanceof Turn turn) {
+      take(turn);
+    }
+    long wakeAtNanos = endLeases();
+    while (!backlog.isEmpty() && activeCount < MAX_SLOW_AT_ONCE) {
+      admit(backlog.remove());
+    }
+    residents.obeyRecalls(turnCount);
+    wakeAtNanos = Math.min(wakeAtNanos, residents.sweepIfDue(nowNanos));
+    if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
+      markedEpoch = epoch;
+      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
+    }
+    wakeAtNanos = Math.min(wakeAtNanos, sealQueued());
+    Output output =
+        new Output(
+            closed, outbox.take(), turns.isEmpty() && resumable.isEmpty() ? wakeAtNanos : nowNanos);
+    closed = new ArrayList<>();
+    return output;
+  }
+
+  /** While not allowed, requests that could fill the heap are handed back to their clients. */
+  public void allowHeavyRequests(boolean allowed) {
+    run.allowHeavy(allowed || !isSlow);
+  }
+
+  /** Whether it has no request and no object. */
+  public boolean isIdle() {
+    return activeCount == 0 && backlog.isEmpty() && residents.isEmpty();
+  }
+
+  public AsyncCounters counters() {
+    return counters;
+  }
+
+  private void admit(Parcel parcel) {
+    List<Need> needs = parcel.join.needs();
+    if (!parcel.join.isRouted() && !residents.has(needs.getFirst())) {
+      outbox.sendToOwner(needs.getFirst().key(), parcel.join);
+      return;
+    }
+    activeCount++;
+    boolean hasAll = !isSlow;
+    for (int i = 0; hasAll && i < needs.size(); i++) {
+      hasAll = residents.has(needs.get(i));
+    }
+    if (hasAll) {
+      enqueue(parcel);
+    } else {
+      unpack(parcel);
+      proceed(parcel);
+    }
+  }
+
+  private void unpack(Parcel parcel) {
+    parcel.join.luggage().forEach(run::offerSample);
+    residents.unpack(parcel);
+  }
+
+  /** Sends a request that has pins towards its next run, or has it wait. */
+  private void proceed(Parcel parcel) {
+    require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
+    parcel.state = Parcel.State.QUEUED;
+    if (parcel.missingCount > 0) {
+      parcel.state = Parcel.State.WAITING;
+    } else if (parcel.kept != null) {
+      resumable.add(parcel);
+    } else if (Residents.barrierTo(parcel) instanceof Parcel barrier) {
+      parcel.state = Parcel.State.BARRED;
+      barrier.barred = barrier.barred == null ? new ArrayList<>() : barrier.barred;
+      barrier.barred.add(parcel);
+    } else if (parcel.isOverdue) {
+      counters.increment(AsyncCounter.OVERDUE_ATTEMPTS);
+      long lead = leadOf(parcel);
+      seal(new HostBatch(List.of(parcel), true, lead > 0), lead);
+    } else {
+      enqueue(parcel);
+    }
+  }
+
+  private long leadOf(Parcel parcel) {
+    int doublings =
+        parcel.strikeCount - tuning.strikesBeforeOverdue() - tuning.strikesBeforeReserving();
+    return doublings < 0 ? 0 : (long) tuning.firstLead() << Math.min(doublings, MAX_DOUBLINGS);
+  }
+
+  private void enqueue(Parcel parcel) {
+    queued.add(parcel);
+    queuedCount++;
+  }
+
+  /** Returns when to try again. */
+  private long sealQueued() {
+    int maxSize = isSlow ? 1 : tuning.maxBatchSize();
+    while (!queued.isEmpty() && unrunCount < (isSlow ? 1 : MAX_UNRUN_BATCHES)) {
+      if (queued.size() < maxSize && nowNanos < nextSealNanos) {
+        return nextSealNanos;
+      }
+      List<Parcel> members = new ArrayList<>(Math.min(queued.size(), maxSize));
+      while (!queued.isEmpty() && members.size() < maxSize) {
+        members.add(queued.remove());
+      }
+      unrunCount++;
+      nextSealNanos = nowNanos + 1_000L * tuning.sealMicros();
+      seal(new HostBatch(members, false, false), 0);
+    }
+    return AsyncContext.NEVER;
+  }
+
+  private void seal(HostBatch batch, long lead) {
+    counters.increment(AsyncCounter.HOST_BATCHES);
+    unplaced.put(sealCount, batch);
+    outbox.send(
+        context.topology().sequencer(),
+        new AsyncMessage.Seal(sealCount++, batch.members.size(), lead));
+  }
+
+  private void place(AsyncMessage.Placed placed) {
+    HostBatch batch = unplaced.remove(placed.number());
+    require(batch != null, "a batch is placed once");
+    batch.batch = context.batchOf(placed);
+    batch.epoch = placed.epoch();
+    batch.sources = new BatchSources(placed.firstPosition());
+    turns.add(new Turn(batch, placed.epoch()));
+  }
+
+  private void take(Turn turn) {
+    HostBatch batch = turn.batch;
+    if (batch == null) {
+      require(
+          turn.epoch == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
+      epoch = turn.epoch;
+      saveForSnapshot();
+      return;
+    }
+    require(batch.epoch == epoch, "a cut follows the batches before it");
+    if (batch.isAlone) {
+      Parcel parcel = batch.members.getFirst();
+      parcel.leaseEndNanos =
+          nowNanos
+              + (1_000_000L * tuning.leaseMillis()
+                  << Math.min(parcel.endedLeaseCount, MAX_DOUBLINGS));
+      if (batch.isReserving) {
+        outrankAll(parcel);
+      }
+      runAlone(batch, parcel);
+      return;
+    }
+    long position = batch.batch.firstPosition();
+    for (int i = 0; i < batch.members.size(); i++) {
+      Parcel parcel = batch.members.get(i);
+      conclude(parcel, batch, run.run(parcel, batch, position + i));
+    }
+    turnCount += batch.members.size();
+    unrunCount--;
+    close(batch);
+  }
+
+  /** Every later batch is of the new epoch, and would overwrite what the snapshot needs. */
+  private void saveForSnapshot() {
+    residents.saveAll();
+  }
+
+  /**
+   * Older requests may pin what it needs while they wait for the next reservation, so it must go
+   * first.
+   */
+  private void outrankAll(Parcel parcel) {
+    parcel.rank = Parcel.FIRST_RANK;
+    residents.hasten(parcel);
+  }
+
+  private void runAlone(HostBatch batch, Parcel parcel) {
+    HostRun.Verdict verdict = run.run(parcel, batch, batch.batch.firstPosition());
+    if (verdict == HostRun.Verdict.MISSING && keepsPosition(parcel)) {
+      counters.increment(AsyncCounter.POSITIONS_KEPT);
+      run.pinFindings();
+      require(parcel.missingCount > 0, "a request that missed an object waits for it", parcel);
+      parcel.kept = batch;
+      keeping.add(parcel);
+      proceed(parcel);
+    } else {
+      letGoOfPosition(parcel);
+      conclude(parcel, batch, verdict);
+      close(batch);
+    }
+  }
+
+  private static boolean keepsPosition(Parcel parcel) {
+    return parcel.isOverdue;
+  }
+
+  /** Returns when the next lease ends. */
+  private long endLeases() {
+    long nextNanos = AsyncContext.NEVER;
+    for (Parcel parcel : keeping.isEmpty() ? List.<Parcel>of() : List.copyOf(keeping)) {
+      if (parcel.leaseEndNanos <= nowNanos && parcel.state == Parcel.State.WAITING) {
+        counters.increment(AsyncCounter.LEASES_ENDED);
+        parcel.endedLeaseCount++;
+        close(parcel.kept);
+        letGoOfPosition(parcel);
+      } else {
+        nextNanos = Math.min(nextNanos, parcel.leaseEndNanos);
+      }
+    }
+    return nextNanos;
+  }
+
+  private void letGoOfPosition(Parcel parcel) {
+    keeping.remove(parcel);
+    parcel.kept = null;
+    if (parcel.rank != parcel.join.age()) {
+      parcel.rank = parcel.join.age();
+      releaseBarred(parcel); // Some of them are older, and it may have to wait for those.
+    }
+  }
+
+  private void conclude(Parcel parcel, HostBatch batch, HostRun.Verdict verdict) {
+    if (verdict == HostRun.Verdict.FINISHED) {
+      counters.increment(AsyncCounter.HOSTED_REQUESTS);
+      batch.finished.add(parcel);
+      leave(parcel);
+      return;
+    }
+    unpack(parcel);
+    run.pinFindings();
+    switch (verdict) {
+      case HEAVY -> forwardToSlowHost(parcel);
+      case BARRED -> {
+        counters.increment(AsyncCounter.STRUCK_AS_BARRED);
+        proceed(parcel);
+      }
+      default -> {
+        counters.increment(
+            verdict == HostRun.Verdict.LATE
+                ? AsyncCounter.STRUCK_FOR_LATER_STAMP
+                : AsyncCounter.STRUCK_FOR_MISSING_OBJECT);
+        strike(parcel);
+        proceed(parcel);
+      }
+    }
+  }
+
+  private void strike(Parcel parcel) {
+    if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
+      parcel.isOverdue = true;
+      residents.bar(parcel);
+    }
+  }
+
+  private void forwardToSlowHost(Parcel parcel) {
+    require(!isSlow, "a slow host has no budget to exceed", parcel);
+    counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
+    AsyncMessage.Join join = parcel.join;
+    outbox.send(
+        context.topology().slowHostOf(outbox.self()),
+        new AsyncMessage.Join(
+            join.age(),
+            join.submission(),
+            join.fingerprint(),
+            true,
+            List.of(),
+            residents.needsOf(parcel)));
+    leave(parcel);
+  }
+
+  private void leave(Parcel parcel) {
+    activeCount--;
+    if (parcel.pins != null) {
+      residents.unpin(parcel);
+      releaseBarred(parcel);
+    }
+  }
+
+  private void releaseBarred(Parcel parcel) {
+    if (parcel.barred instanceof List<Parcel> barred) {
+      parcel.barred = null;
+      barred.forEach(this::proceed);
+    }
+  }
+
+  private void close(HostBatch batch) {
+    residents.saveUrgent();
+    closed.add(batch);
+  }
+
+  private boolean hasClosedEarlierEpochs() {
+    return keeping.stream().allMatch(parcel -> parcel.kept.epoch >= epoch);
+  }
+}

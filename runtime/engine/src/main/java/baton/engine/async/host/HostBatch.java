@@ -1,0 +1,34 @@
+package baton.engine.async.host;
+
+import baton.engine.async.common.BatchSources;
+import baton.engine.batch.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Requests that a host has sealed. Once it is closed, the host hands it over and touches it no
+ * more.
+ */
+public final class HostBatch {
+  final List<Parcel> members;
+
+  /** Whether it is one overdue request, which may keep its position. */
+  final boolean isAlone;
+
+  final boolean isReserving;
+  final List<Parcel> finished = new ArrayList<>();
+
+  /** The residents that its logged calls used. Only their names may be read by another thread. */
+  final List<HostedSlot> keys = new ArrayList<>();
+
+  // Set once it is placed.
+  Batch batch;
+  int epoch;
+  BatchSources sources;
+
+  HostBatch(List<Parcel> members, boolean isAlone, boolean isReserving) {
+    this.members = members;
+    this.isAlone = isAlone;
+    this.isReserving = isReserving;
+  }
+}

@@ -1,0 +1,54 @@
+package baton.engine.async.host;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.KeyTypes;
+import baton.engine.async.wire.Loan;
+import baton.engine.run.StepExecutor;
+import java.util.ArrayList;
+
+/**
+ * Unpacks a host's envelopes, down to the entities in the luggage, so that its own thread need not.
+ */
+public final class HostDecoder {
+  private final KeyTypes types;
+  private final AsyncCodec codec;
+  private final StepExecutor executor;
+
+  public HostDecoder(AsyncContext context) {
+    types = context.types();
+    codec = new AsyncCodec(types);
+    executor = new StepExecutor(context.program(), 0);
+  }
+
+  /** The host must get the results in the order that the envelopes came. */
+  public BatchHost.Input decode(Envelope envelope) {
+    BatchHost.Input input = new BatchHost.Input(new ArrayList<>(), new ArrayList<>());
+    for (AsyncMessage message : codec.decode(envelope)) {
+      if (message instanceof AsyncMessage.Join join) {
+        input.parcels().add(parcelOf(join));
+      } else {
+        input.messages().add(message);
+      }
+    }
+    return input;
+  }
+
+  private Parcel parcelOf(AsyncMessage.Join join) {
+    Parcel parcel = new Parcel(join, RequestRules.firstKeyOf(join.submission(), types));
+    for (Loan loan : join.luggage()) {
+      require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan);
+      HostedSlot slot = parcel.luggage.add(new HostedSlot(loan.type(), loan.key()));
+      slot.fill(loan, HostedSlot.Access.LUGGAGE);
+      if (!types.isRecord(loan.type())) {
+        executor.decodeAhead(slot);
+      }
+    }
+    return parcel;
+  }
+}

@@ -1,0 +1,77 @@
+package baton.engine.async.host;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.BatchInput;
+import baton.engine.async.common.BatchReport;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.KeyTypes;
+import baton.engine.batch.Submission;
+import baton.engine.run.StepExecutor;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finishes a host's closed batches, so that its own thread need not. It sends the luggage home and
+ * the results to their origins, and writes each batch's input for the log.
+ */
+public final class HostEncoder {
+  /** The caller must send the envelopes in this order, since a mark must follow the luggage. */
+  public record Output(List<Envelope> envelopes, List<BatchReport> reports) {}
+
+  private final KeyTypes types;
+  private final AsyncOutbox outbox;
+  private final StepExecutor executor;
+  private final ByteWriter inputBuffer = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
+
+  public HostEncoder(AsyncContext context, int host) {
+    types = context.types();
+    outbox = new AsyncOutbox(context.topology(), host);
+    executor = new StepExecutor(context.program(), host);
+  }
+
+  public Output encode(BatchHost.Output output) {
+    List<BatchReport> reports = new ArrayList<>();
+    for (HostBatch batch : output.closed()) {
+      reports.add(encode(batch));
+    }
+    List<Envelope> envelopes = outbox.take();
+    envelopes.addAll(output.envelopes());
+    return new Output(envelopes, reports);
+  }
+
+  private BatchReport encode(HostBatch batch) {
+    long firstPosition = batch.batch.firstPosition();
+    BatchInput input = new BatchInput(firstPosition, types, inputBuffer);
+    batch.keys.forEach(slot -> input.addKey(slot.type, slot.key));
+    for (Parcel parcel : batch.finished) {
+      if (parcel.isLogged) {
+        input.addCall((Submission.Call) parcel.join.submission(), parcel.reply, parcel.isImposed);
+      }
+      for (HostedSlot slot : parcel.luggage.inOrder()) {
+        if (parcel.isLogged && slot.lastRun != 0) {
+          input.addKey(slot.type, slot.key);
+        }
+        sendHome(slot, parcel);
+      }
+      long age = parcel.join.age();
+      outbox.sendToOrigin(
+          age, new AsyncMessage.Result(age, firstPosition, parcel.reply, parcel.log));
+    }
+    return input.close(batch.sources);
+  }
+
+  private void sendHome(HostedSlot slot, Parcel parcel) {
+    if (types.isRecord(slot.type) && slot.unsavedEpoch != HostedSlot.SAVED) {
+      Submission.Call call = (Submission.Call) parcel.join.submission();
+      slot.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
+    }
+    outbox.sendToOwner(
+        slot.key,
+        new AsyncMessage.Returned(slot.handle, false, slot.used, slot.takeUnsaved(executor)));
+  }
+}

@@ -1,0 +1,387 @@
+package baton.engine.async.host;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.common.Stamps;
+import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.Need;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.run.Growth;
+import baton.engine.run.ImposedAborts;
+import baton.engine.run.RunAhead;
+import baton.engine.run.StepExecutor;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs one request at its position, from start to end. It goes on among stand-ins if it lacks an
+ * object, to find its other keys at once. Only afterwards is it known what it wrote, so the rules
+ * are checked then, and a run that breaks one is undone.
+ */
+final class HostRun {
+  /** How a run ended. Only a finished one has any effect. */
+  enum Verdict {
+    FINISHED,
+    /** An older, overdue request has pinned what it used. */
+    BARRED,
+    /** It met an object that a later position has used. */
+    LATE,
+    /** It lacked an object, or had only a copy of one that it wrote. */
+    MISSING,
+    /** It exceeded the budget, and belongs on a slow host. */
+    HEAVY
+  }
+
+  private final AsyncContext context;
+  private final boolean isSlow;
+  private final Limits limits;
+  private final boolean isUnderBudget;
+  private final long roomBytes;
+  private final StepExecutor executor;
+  private final Residents residents;
+  private final AsyncCounters counters;
+  private final RunAhead<HostedSlot> standIns;
+  private final Scope scope = new Scope();
+  private final ByteWriter scratch = new ByteWriter();
+  private long settledPosition;
+  private boolean allowsHeavy = true;
+
+  // The run in progress, or else the last.
+  private final List<HostedSlot> touched = new ArrayList<>();
+  private final List<Need> lacked = new ArrayList<>();
+  private long runCount;
+  private Parcel parcel;
+  private Facts facts;
+  private Growth growth;
+  private boolean hasMissed;
+  private boolean keepsWrites;
+  private boolean isRefused;
+  private boolean isOversized;
+  private long touchedBytes;
+  private long largestBytes;
+
+  HostRun(
+      AsyncContext context,
+      boolean isSlow,
+      StepExecutor executor,
+      Residents residents,
+      AsyncCounters counters) {
+    this.context = context;
+    this.isSlow = isSlow;
+    this.executor = executor;
+    this.residents = residents;
+    this.counters = counters;
+    limits = isSlow ? context.first().limits() : context.budget();
+    isUnderBudget = !limits.equals(context.first().limits());
+    roomBytes = context.budgets().budgetBytes();
+    standIns = new RunAhead<>(context.types().count(), HostedSlot::new);
+  }
+
+  void settled(long position) {
+    settledPosition = position;
+  }
+
+  void allowHeavy(boolean allowed) {
+    allowsHeavy = allowed;
+  }
+
+  void offerSample(Loan loan) {
+    standIns.offerSample(loan.type(), loan.stored());
+  }
+
+  Verdict run(Parcel next, HostBatch batch, long position) {
+    begin(next, batch.batch.factsAt(position, limits));
+    Submission submission = parcel.join.submission();
+    HostedSlot first = null;
+    SubmissionReply reply = null;
+    if (parcel.firstKey != null) {
+      first = reach(parcel.firstKey.type(), parcel.firstKey.key());
+      if (first == null) {
+        lacked.add(parcel.firstKey);
+        return Verdict.MISSING;
+      }
+      reply =
+          RequestRules.replyWithoutRun(
+              submission, parcel.join.fingerprint(), executor.encode(first), batch.batch, position);
+    }
+    Outcome outcome = reply == null ? execute((Submission.Call) submission, first) : null;
+    Verdict verdict = judge(outcome);
+    if (verdict != Verdict.FINISHED || !keepsWrites) {
+      undo();
+    }
+    executor.undo().clear();
+    if (verdict == Verdict.FINISHED && outcome == null) {
+      counters.incrementIf(reply.position() != position, AsyncCounter.STORED_REPLIES);
+      parcel.reply = reply;
+      stampAll(batch, null);
+    } else if (verdict == Verdict.FINISHED) {
+      finish((Submission.Call) submission, outcome, batch, first);
+    }
+    return verdict;
+  }
+
+  /** Pins what the last run used and lacked. The request must have been unpacked since. */
+  void pinFindings() {
+    boolean mayWrite = !parcel.join.submission().isRead();
+    for (HostedSlot slot : touched) {
+      residents.pin(parcel, slot.type, slot.key, mayWrite && slot.isChanged());
+    }
+    lacked.forEach(
+        need -> residents.pin(parcel, need.type(), need.key(), mayWrite && need.writes()));
+  }
+
+  private void begin(Parcel next, Facts given) {
+    parcel = next;
+    facts = given;
+    runCount++;
+    touched.clear();
+    lacked.clear();
+    growth = isSlow ? new Growth(executor, ImposedAborts.maxGrownBytes(facts, roomBytes)) : null;
+    hasMissed = false;
+    keepsWrites = false;
+    isRefused = false;
+    isOversized = false;
+    touchedBytes = 0;
+    largestBytes = 0;
+  }
+
+  private Outcome execute(Submission.Call call, HostedSlot record) {
+    if (record != null) {
+      record.setChanged(true);
+    }
+    Outcome outcome = executor.runOnce(scope, facts, call);
+    if (hasMissed) {
+      standIns.finish(
+          (type, key, writes) -> {
+            if (lacked.isEmpty() || !RunAhead.isDerivedFromUnknown(key)) {
+              lacked.add(new Need(type, key, writes));
+            }
+          });
+    } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
+      parcel.isImposed = true;
+      return imposed;
+    }
+    parcel.isImposed = false;
+    keepsWrites = outcome instanceof Outcome.Committed && !call.isRead();
+    return outcome;
+  }
+
+  private Outcome imposedAbort() {
+    long maxWalkedBytes = scope.maxWalkedBytes(facts);
+    if (isOversized) {
+      return ImposedAborts.oversized(roomBytes);
+    }
+    return executor.usage().walkedBytes() > maxWalkedBytes
+        ? ImposedAborts.searchedTooMuch(maxWalkedBytes)
+        : null;
+  }
+
+  /** The outcome is null if the request did not need to run. */
+  private Verdict judge(Outcome outcome) {
+    boolean isLate = false;
+    boolean needsUpgrade = false;
+    for (int i = 0; i < touched.size(); i++) {
+      HostedSlot slot = touched.get(i);
+      boolean writes = isWritten(slot);
+      if (slot.residence == null) {
+        require(slot.used < facts.position(), "luggage is taken before its batch is sealed", slot);
+      } else if (isBarred(slot, writes)) {
+        return Verdict.BARRED;
+      } else {
+        isLate |= !mayRead(slot) || (writes && !mayWrite(slot));
+        needsUpgrade |= writes && isCopy(slot);
+      }
+    }
+    counters.incrementIf(needsUpgrade, AsyncCounter.COPY_UPGRADES);
+    if (isLate) {
+      return Verdict.LATE;
+    } else if (hasMissed || needsUpgrade) {
+      return Verdict.MISSING;
+    }
+    return outcome != null && !isSlow && isOverBudget() ? Verdict.HEAVY : Verdict.FINISHED;
+  }
+
+  /** An abort still writes its ID's record. */
+  private boolean isWritten(HostedSlot slot) {
+    return slot.isChanged() && (keepsWrites || context.types().isRecord(slot.type));
+  }
+
+  private boolean isBarred(HostedSlot slot, boolean writes) {
+    return Residents.barrierTo(parcel, slot, writes) != null;
+  }
+
+  private boolean mayRead(HostedSlot slot) {
+    return Stamps.allowRead(slot.written, facts.position());
+  }
+
+  private boolean mayWrite(HostedSlot slot) {
+    return Stamps.allowWrite(slot.used, facts.position());
+  }
+
+  private static boolean isCopy(HostedSlot slot) {
+    return slot.access == HostedSlot.Access.COPY;
+  }
+
+  private boolean isOverBudget() {
+    return isOversized || (isUnderBudget && executor.usage().exceededLimit());
+  }
+
+  private void undo() {
+    executor.undo().revert(0, executor.undo().mark());
+  }
+
+  /** {@code record} is that of its ID, or null for a read. */
+  private void finish(Submission.Call call, Outcome outcome, HostBatch batch, HostedSlot record) {
+    if (!isRefused) {
+      require(
+          outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted,
+          "a run on a host ends there",
+          parcel);
+      counters.incrementIf(parcel.isImposed, AsyncCounter.IMPOSED_ABORTS);
+      parcel.reply = RequestRules.replyOf(call, outcome, batch.batch, facts.position());
+      parcel.log = outcome.log();
+      parcel.isLogged = !call.isRead();
+    }
+    boolean leavesRecord = !isRefused && RequestRules.leavesRecord(call, parcel.reply);
+    if (record != null) {
+      record.setChanged(leavesRecord);
+    }
+    if (leavesRecord && record.residence != null) { // The encoder writes one that is luggage.
+      record.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
+    }
+    stampAll(batch, record);
+  }
+
+  private void stampAll(HostBatch batch, HostedSlot record) {
+    for (int i = 0; i < touched.size(); i++) {
+      HostedSlot slot = touched.get(i);
+      noteSource(batch, slot);
+      stamp(slot);
+      if (slot.residence != null) {
+        useResident(slot, batch);
+      }
+      if (isWritten(slot)) {
+        require(parcel.isLogged, "only a logged call writes", slot);
+        slot.noteWrite(facts.position(), batch.epoch);
+      }
+    }
+    require(record == null || record.used >= facts.position(), "a call stamps its ID", record);
+  }
+
+  private void noteSource(HostBatch batch, HostedSlot slot) {
+    batch.sources.add(slot.written, settledPosition);
+  }
+
+  private void stamp(HostedSlot slot) {
+    slot.stamp(facts.position());
+  }
+
+  /**
+   * Its owner fires timers and effects, so it must hear of those at once. A request that has kept
+   * its position may also belong to an epoch that this host has left.
+   */
+  private void useResident(HostedSlot slot, HostBatch batch) {
+    slot.residence.useCount++;
+    if (isWritten(slot)) {
+      residents.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
+    }
+    if (parcel.isLogged && slot.loggedInBatch != batch.batch.firstPosition()) {
+      slot.loggedInBatch = batch.batch.firstPosition();
+      batch.keys.add(slot);
+    }
+  }
+
+  private static boolean mayBeOfAnEarlierEpoch(HostBatch batch) {
+    return batch.isAlone;
+  }
+
+  private HostedSlot reach(EntityType type, String key) {
+    HostedSlot slot = parcel.luggage.find(type, key);
+    if (slot == null) {
+      slot = residents.find(type, key);
+    }
+    if (slot != null && slot.lastRun != runCount) {
+      slot.lastRun = runCount;
+      slot.setChanged(false);
+      measureLastTouched();
+      touched.add(slot);
+    }
+    return slot;
+  }
+
+  /**
+   * A replay must hold all of a request's objects at once, the largest apart. A size is known once
+   * its object is decoded.
+   */
+  private void measureLastTouched() {
+    if (!touched.isEmpty()) {
+      int bytes = touched.getLast().memoryBytes();
+      touchedBytes += bytes;
+      largestBytes = Math.max(largestBytes, bytes);
+      isOversized |= touchedBytes - largestBytes > roomBytes;
+    }
+  }
+
+  private final class Scope implements StepExecutor.Scope<HostedSlot> {
+    @Override
+    public HostedSlot enter(EntityType type, String key, boolean creates) {
+      if (isOversized) {
+        return null;
+      }
+      HostedSlot slot = hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key);
+      if (slot == null) {
+        hasMissed = true;
+        return standIns.standIn(type, key, creates, touched.size(), executor);
+      }
+      returnedTo(slot);
+      return slot;
+    }
+
+    @Override
+    public void returnedTo(HostedSlot slot) {
+      if (growth != null && !hasMissed) {
+        growth.entered(slot);
+      }
+    }
+
+    @Override
+    public void wrote(HostedSlot slot, int fromMark, int toMark) {
+      slot.setChanged(true);
+    }
+
+    @Override
+    public boolean isUnderBudget() {
+      return isUnderBudget;
+    }
+
+    @Override
+    public long maxWalkedBytes(Facts given) {
+      return isSlow
+          ? ImposedAborts.maxWalkedBytes(given, roomBytes)
+          : StepExecutor.Scope.super.maxWalkedBytes(given);
+    }
+
+    @Override
+    public boolean isOutgrown() {
+      boolean isOutgrown = growth != null && growth.isOverLimit();
+      isOversized |= isOutgrown;
+      return isOutgrown;
+    }
+
+    @Override
+    public boolean allowsHeavy() {
+      isRefused |= !allowsHeavy;
+      return allowsHeavy;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package baton.engine.async.host;
+
+import baton.abi.EntityType;
+import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.WrittenVersion;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
+
+/**
+ * An object at a host: one request's luggage, a resident, or a stand-in for one that is missing.
+ */
+final class HostedSlot extends ValueSlot {
+  static final int SAVED = -1;
+
+  /** What this host may do with it. */
+  enum Access {
+    /** It is wanted, and not here. */
+    NONE,
+    COPY,
+    EXCLUSIVE,
+    /** Only the request that carries it can reach it, and it goes home when that has run. */
+    LUGGAGE
+  }
+
+  Access access = Access.NONE;
+  int handle;
+  long written;
+  long used;
+
+  /** That of a write which its owner does not have yet, or {@link #SAVED}. */
+  int unsavedEpoch = SAVED;
+
+  /** The number of the last run that entered it. */
+  long lastRun;
+
+  /** The first position of the last batch that logged its key. */
+  long loggedInBatch = -1;
+
+  /** Null unless it is in its host's table. */
+  Residence residence;
+
+  HostedSlot(EntityType type, String key) {
+    super(type, key);
+  }
+
+  void fill(Loan loan, Access given) {
+    load(loan.stored());
+    access = given;
+    handle = loan.handle();
+    written = loan.written();
+    used = loan.used();
+  }
+
+  boolean allows(boolean writes) {
+    return access != Access.NONE && !(writes && access == Access.COPY);
+  }
+
+  void stamp(long position) {
+    used = Math.max(used, position);
+  }
+
+  /** The request at that position has changed it, and has committed. */
+  void noteWrite(long position, int epoch) {
+    keepWrites();
+    forgetDeletion();
+    written = position;
+    unsavedEpoch = epoch;
+  }
+
+  /** Returns null if its owner has the latest, as it will from now on. */
+  WrittenVersion takeUnsaved(StepExecutor executor) {
+    if (unsavedEpoch == SAVED) {
+      return null;
+    }
+    WrittenVersion version = new WrittenVersion(written, unsavedEpoch, executor.encode(this));
+    unsavedEpoch = SAVED;
+    return version;
+  }
+}

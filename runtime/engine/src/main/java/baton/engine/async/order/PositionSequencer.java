@@ -1,0 +1,174 @@
+package baton.engine.async.order;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Envelope;
+import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives each sealed batch consecutive positions and a time, and begins the epochs of snapshots. It
+ * never sees a request, and never makes an ordinary batch wait: whatever waits for positions holds
+ * luggage that cannot be recalled. Which batches a manifest lists is for its caller to decide.
+ *
+ * <p>A request that keeps meeting later stamps may reserve a position ahead of all others, one
+ * request at a time. Until it is reported, the others are placed below it and the time stands
+ * still. So nothing that it fetches can have a later stamp, which is what makes every request end.
+ */
+public final class PositionSequencer {
+  /** Positions that have been given out. No report will come for void ones. */
+  public record Range(Batch batch, long endPosition, boolean isVoid) {}
+
+  /** The caller must note the ranges before it sends the envelopes. */
+  public record Output(List<Range> ranges, List<Envelope> envelopes) {}
+
+  private record Sealed(int from, AsyncMessage.Seal seal) {}
+
+  private static final long NONE = -1;
+
+  private final AsyncContext context;
+  private final AsyncCodec codec;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters = new AsyncCounters();
+  private final ArrayDeque<Sealed> ordinary = new ArrayDeque<>();
+  private final ArrayDeque<Sealed> reserving = new ArrayDeque<>();
+  private List<Range> ranges = new ArrayList<>();
+
+  /** The next ordinary position, with the latest time and rules. */
+  private Batch next;
+
+  private long reservedPosition = NONE;
+  private int epoch;
+
+  public PositionSequencer(AsyncContext context) {
+    this.context = context;
+    codec = new AsyncCodec(context.types());
+    outbox = new AsyncOutbox(context.topology(), context.topology().sequencer());
+    next = context.first();
+  }
+
+  public void receive(Envelope envelope) {
+    for (AsyncMessage message : codec.decode(envelope)) {
+      AsyncMessage.Seal seal = (AsyncMessage.Seal) message;
+      require(
+          seal.count() > 0 && (seal.lead() == 0 || seal.count() == 1),
+          "a reservation is for one request");
+      (seal.lead() == 0 ? ordinary : reserving).add(new Sealed(envelope.from(), seal));
+    }
+  }
+
+  /** Call it for each report, before that can be listed. */
+  public void reported(long firstPosition) {
+    if (firstPosition == reservedPosition) {
+      passReservation();
+      reservedPosition = NONE;
+    }
+  }
+
+  /** Epochs must rise with positions, so none begins below a reserved position. */
+  public boolean allowsCut() {
+    return !isBelowReservation();
+  }
+
+  /** Begins an epoch, and returns its first position. The snapshot holds all before that. */
+  public long cut() {
+    require(allowsCut(), "a cut is above every position that was given out");
+    epoch++;
+    broadcast(new AsyncMessage.Cut(epoch));
+    return next.firstPosition();
+  }
+
+  /** Says that a manifest is committed, with the batches that begin at those positions. */
+  public void committed(long settledPosition, long[] batchPositions) {
+    outbox.sendToEachShard(
+        new AsyncMessage.Committed(settledPosition, next.timeMillis(), batchPositions));
+    AsyncMessage settled =
+        new AsyncMessage.Committed(settledPosition, next.timeMillis(), new long[0]);
+    for (int host = context.topology().host(0); host < context.topology().sequencer(); host++) {
+      outbox.send(host, settled);
+    }
+  }
+
+  /** Whether {@link #advance} would place a batch. */
+  public boolean hasSeals() {
+    return !ordinary.isEmpty() || mayReserve();
+  }
+
+  /** Places what has been sealed. The time and the horizon that it gives out never fall. */
+  public Output advance(long timeMillis, IdRules idRules) {
+    if (hasSeals() && mayMoveTime()) {
+      require(idRules.horizonMillis() >= next.idRules().horizonMillis(), "the horizon only rises");
+      next = next.movedTo(next.firstPosition(), Math.max(next.timeMillis(), timeMillis), idRules);
+    }
+    while (!ordinary.isEmpty()) {
+      Sealed sealed = ordinary.remove();
+      if (isBelowReservation() && next.firstPosition() + sealed.seal.count() > reservedPosition) {
+        counters.increment(AsyncCounter.RESERVATIONS_OVERTAKEN);
+        passReservation();
+      }
+      place(sealed, next.firstPosition());
+      moveTo(next.firstPosition() + sealed.seal.count());
+    }
+    if (mayReserve()) {
+      counters.increment(AsyncCounter.RESERVATIONS);
+      reservedPosition = next.firstPosition() + reserving.getFirst().seal.lead();
+      place(reserving.remove(), reservedPosition);
+    }
+    Output output = new Output(ranges, outbox.take());
+    ranges = new ArrayList<>();
+    return output;
+  }
+
+  public AsyncCounters counters() {
+    return counters;
+  }
+
+  private boolean mayReserve() {
+    return !reserving.isEmpty() && reservedPosition == NONE;
+  }
+
+  /** Times must rise with positions, and a reserved position has its time already. */
+  private boolean mayMoveTime() {
+    return !isBelowReservation();
+  }
+
+  private boolean isBelowReservation() {
+    return next.firstPosition() <= reservedPosition;
+  }
+
+  /** A request that is sent after the reserved one is answered must come after it. */
+  private void passReservation() {
+    if (next.firstPosition() < reservedPosition) {
+      ranges.add(new Range(next, reservedPosition, true));
+    }
+    moveTo(Math.max(next.firstPosition(), reservedPosition + 1));
+  }
+
+  private void place(Sealed sealed, long position) {
+    Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
+    ranges.add(new Range(batch, position + sealed.seal.count(), false));
+    outbox.send(
+        sealed.from,
+        new AsyncMessage.Placed(
+            sealed.seal.number(), position, batch.timeMillis(), batch.idRules(), epoch));
+  }
+
+  private void moveTo(long position) {
+    next = next.movedTo(position, next.timeMillis(), next.idRules());
+  }
+
+  private void broadcast(AsyncMessage message) {
+    for (int actor = 0; actor < context.topology().sequencer(); actor++) {
+      outbox.send(actor, message);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package baton.engine.async.origin;
+
+import baton.abi.EntityType;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.run.SlotTable;
+import baton.engine.run.ValueSlot;
+import java.util.ArrayDeque;
+
+/**
+ * A heuristic: remembers for a while which objects are busy, where they are, and a stale copy of
+ * each. Otherwise every request for a hot object would ask its owner. A wrong hint costs two legs.
+ */
+final class BusyHints {
+  private static final int MAX_COUNT = 1 << 15;
+  private static final long MAX_BYTES = 32 << 20;
+
+  /** Its value is the stale copy, if there is one. Trials undo what they write to it. */
+  static final class Hint extends ValueSlot {
+    final AsyncMessage.Busy busy;
+    final long expiresNanos;
+
+    /** Counted since the owner was last told. */
+    int uses;
+
+    int writes;
+    boolean isBeingRenewed;
+
+    Hint(AsyncMessage.Busy busy, long expiresNanos) {
+      super(busy.type(), busy.key());
+      this.busy = busy;
+      this.expiresNanos = expiresNanos;
+      if (busy.stale() != null) {
+        load(busy.stale());
+      }
+    }
+  }
+
+  private final long lifeNanos;
+  private final SlotTable<Hint> hints = new SlotTable<>();
+
+  /** Also those that have been replaced, the oldest first. */
+  private final ArrayDeque<Hint> byAge = new ArrayDeque<>();
+
+  private long bytes;
+
+  BusyHints(int lifeMillis) {
+    lifeNanos = 1_000_000L * lifeMillis;
+  }
+
+  /** Returns null if there is none. It may have expired. */
+  Hint find(EntityType type, String key) {
+    return hints.find(type, key);
+  }
+
+  /** Returns a hint for that answer, which is remembered only if the answer is lasting. */
+  Hint note(AsyncMessage.Busy busy, long nowNanos) {
+    Hint hint = new Hint(busy, nowNanos + lifeNanos);
+    forget(busy.type(), busy.key());
+    if (busy.isLasting()) {
+      byAge.add(hints.add(hint));
+      bytes += bytesOf(hint);
+      while (!byAge.isEmpty()
+          && (byAge.size() > MAX_COUNT
+              || bytes > MAX_BYTES
+              || byAge.getFirst().expiresNanos + lifeNanos < nowNanos)) {
+        Hint oldest = byAge.remove();
+        bytes -= bytesOf(oldest);
+        if (hints.find(oldest.type, oldest.key) == oldest) {
+          forget(oldest.type, oldest.key);
+        }
+      }
+    }
+    return hint;
+  }
+
+  void forget(EntityType type, String key) {
+    hints.remove(type, key);
+  }
+
+  private static int bytesOf(Hint hint) {
+    return hint.busy.stale() == null ? 0 : hint.busy.stale().length;
+  }
+}

@@ -1,0 +1,96 @@
+package baton.engine.async.origin;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.batch.RequestAnswer;
+import baton.steps.RequestLog;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps each answer until the manifest of its own batch is committed. That goes for reads, stored
+ * replies and refusals too. Otherwise a generation that has been deposed could serve stale ones.
+ */
+final class HeldAnswers {
+  private record Held(RequestAnswer answer, RequestLog log) {}
+
+  private final AsyncCounters counters;
+  private final Long2ObjectOpenHashMap<List<Held>> byBatchPosition = new Long2ObjectOpenHashMap<>();
+
+  /** A result may arrive after the word of its commit. */
+  private final LongRBTreeSet committedAboveSettled = new LongRBTreeSet();
+
+  private List<RequestAnswer> answers = new ArrayList<>();
+  private List<RequestLog> logs = new ArrayList<>();
+  private long settledPosition;
+  private int count;
+
+  HeldAnswers(long firstPosition, AsyncCounters counters) {
+    settledPosition = firstPosition;
+    this.counters = counters;
+  }
+
+  long settledPosition() {
+    return settledPosition;
+  }
+
+  int count() {
+    return count;
+  }
+
+  void add(long batchPosition, RequestAnswer answer, RequestLog log) {
+    Held held = new Held(answer, log);
+    count++;
+    if (isCommitted(batchPosition)) {
+      release(batchPosition, held);
+    } else {
+      byBatchPosition.computeIfAbsent(batchPosition, _ -> new ArrayList<>()).add(held);
+    }
+  }
+
+  void committed(AsyncMessage.Committed committed) {
+    require(committed.settledPosition() >= settledPosition, "the settled position only rises");
+    settledPosition = committed.settledPosition();
+    for (long batchPosition : committed.batchPositions()) {
+      committedAboveSettled.add(batchPosition);
+      if (byBatchPosition.remove(batchPosition) instanceof List<Held> released) {
+        released.forEach(held -> release(batchPosition, held));
+      }
+    }
+    while (!committedAboveSettled.isEmpty()
+        && committedAboveSettled.firstLong() < settledPosition) {
+      committedAboveSettled.remove(committedAboveSettled.firstLong());
+    }
+  }
+
+  List<RequestAnswer> takeAnswers() {
+    List<RequestAnswer> taken = answers;
+    answers = new ArrayList<>();
+    return taken;
+  }
+
+  List<RequestLog> takeLogs() {
+    List<RequestLog> taken = logs;
+    logs = new ArrayList<>();
+    return taken;
+  }
+
+  /** A batch in which anything has run is never void within its generation. */
+  private boolean isCommitted(long batchPosition) {
+    return batchPosition < settledPosition || committedAboveSettled.contains(batchPosition);
+  }
+
+  private void release(long batchPosition, Held held) {
+    counters.incrementIf(batchPosition >= settledPosition, AsyncCounter.ANSWERS_OUT_OF_ORDER);
+    count--;
+    answers.add(held.answer);
+    if (!held.log.lines().isEmpty()) {
+      logs.add(held.log);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package baton.engine.async.origin;
+
+import baton.engine.async.common.SlotList;
+import baton.engine.batch.ClientRequest;
+import baton.engine.batch.Submission;
+
+/** A request that its origin has admitted, and that has not run yet as far as the origin knows. */
+final class OpenRequest {
+  final ClientRequest client;
+  final long age;
+  final long fingerprint;
+
+  /** Null for a look-up or an inspection. */
+  final StandingPolicy.Score score;
+
+  /** Null unless it has, or is about to get, a position at which it may stand. */
+  StandingBatch batch;
+
+  /** Null except while it is scouted. */
+  SlotList<ScoutedKey> keys;
+
+  int awaitedCount;
+  int trialCount;
+
+  /** Whether a trial could find more keys than the last one did. */
+  boolean hasNews;
+
+  OpenRequest(ClientRequest client, long age, long fingerprint, StandingPolicy.Score score) {
+    this.client = client;
+    this.age = age;
+    this.fingerprint = fingerprint;
+    this.score = score;
+  }
+
+  Submission submission() {
+    return client.submission();
+  }
+}

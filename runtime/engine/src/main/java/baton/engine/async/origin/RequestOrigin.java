@@ -1,0 +1,361 @@
+package baton.engine.async.origin;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.BatchInput;
+import baton.engine.async.common.BatchReport;
+import baton.engine.async.common.BatchSources;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.common.Stamps;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.Need;
+import baton.engine.async.wire.Ticket;
+import baton.engine.async.wire.WrittenVersion;
+import baton.engine.batch.ClientRequest;
+import baton.engine.batch.IdRules;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.ValueSlot;
+import baton.steps.Outcome;
+import baton.steps.RequestLog;
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Admits one shard's requests, and answers them. Each first travels as a continuation, most with a
+ * position in a standing batch. If it comes to its end in time, that run is the real one. Only the
+ * origin decides so, since only it knows whether the deadline has struck the request meanwhile.
+ */
+public final class RequestOrigin {
+  private final AsyncContext context;
+  private final AsyncCodec codec;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters;
+  private final StandingPolicy policy;
+  private final Scout scout;
+  private final HeldAnswers answers;
+  private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
+  private final ArrayDeque<StandingBatch> unplaced = new ArrayDeque<>();
+
+  /** In order of position. A closed one stays until those before it have closed. */
+  private final ArrayDeque<StandingBatch> placed = new ArrayDeque<>();
+
+  private final ByteWriter scratch = new ByteWriter();
+  private List<BatchReport> reports = new ArrayList<>();
+  private long lastTurn;
+  private long sealCount;
+  private long nextSealNanos = Long.MIN_VALUE;
+  private long nowNanos;
+  private long timeMillis;
+  private int epoch;
+  private int markedEpoch;
+
+  public RequestOrigin(
+      AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
+    this.context = context;
+    this.outbox = outbox;
+    this.counters = counters;
+    codec = new AsyncCodec(context.types());
+    policy = new StandingPolicy(context.program());
+    scout = new Scout(context, outbox, marker, counters);
+    answers = new HeldAnswers(context.first().firstPosition(), counters);
+    timeMillis = context.first().timeMillis();
+  }
+
+  /** The requests that it has admitted and not answered. */
+  public int openCount() {
+    return byAge.size() + answers.count();
+  }
+
+  public long settledPosition() {
+    return answers.settledPosition();
+  }
+
+  /** Whether that object's owner has lately said so. */
+  public boolean isKnownBusy(EntityType type, String key) {
+    return scout.isKnownBusy(type, key);
+  }
+
+  /** The latest time that it knows to have been given out. */
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  /**
+   * A position is always asked for after its request has arrived, so it is above all that were
+   * answered by then.
+   */
+  public void submit(ClientRequest client) {
+    counters.increment(AsyncCounter.SUBMISSIONS);
+    Submission submission = client.submission();
+    OpenRequest request =
+        new OpenRequest(
+            client,
+            nextAge(),
+            RequestRules.fingerprintOf(submission, context.fingerprintKey()),
+            submission instanceof Submission.Call call ? policy.scoreOf(call) : null);
+    byAge.put(request.age, request);
+    if (request.score == null || request.score.deservesPosition()) {
+      unsealed.add(request);
+    } else {
+      counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
+      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE);
+    }
+  }
+
+  public void receive(AsyncMessage.ToOrigin message, long monotonicNanos) {
+    nowNanos = monotonicNanos;
+    scout.setClocks(nowNanos, timeMillis);
+    switch (message) {
+      case AsyncMessage.Placed given -> place(given);
+      case AsyncMessage.Arrived arrived -> arrived(requestOf(arrived.ticket().age()), arrived);
+      case AsyncMessage.Lent(long age, Loan loan) -> scout.lent(requestOf(age), loan);
+      case AsyncMessage.Busy busy ->
+          scout.busy(busy.age() == AsyncMessage.Busy.UNASKED ? null : requestOf(busy.age()), busy);
+      case AsyncMessage.Result result ->
+          answer(requestOf(result.age()), result.batchPosition(), result.reply(), result.log());
+      case AsyncMessage.Cut(int next) -> {
+        require(next == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
+        epoch = next;
+      }
+      case AsyncMessage.Committed committed -> {
+        timeMillis = Math.max(timeMillis, committed.timeMillis());
+        answers.committed(committed);
+      }
+    }
+  }
+
+  /** Ends a run of events, and returns when it must be called again at the latest. */
+  public long advance(long monotonicNanos) {
+    nowNanos = monotonicNanos;
+    while (!placed.isEmpty()
+        && (placed.getFirst().undecidedCount == 0 || placed.getFirst().deadlineNanos <= nowNanos)) {
+      strikeLatecomers(placed.remove());
+    }
+    if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
+      markedEpoch = epoch;
+      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
+    }
+    while (!unsealed.isEmpty()
+        && (nowNanos >= nextSealNanos || unsealed.size() >= context.tuning().maxBatchSize())) {
+      seal();
+    }
+    return Math.min(
+        unsealed.isEmpty() ? AsyncContext.NEVER : nextSealNanos,
+        placed.isEmpty() ? AsyncContext.NEVER : placed.getFirst().deadlineNanos);
+  }
+
+  public List<BatchReport> takeReports() {
+    List<BatchReport> taken = reports;
+    reports = new ArrayList<>();
+    return taken;
+  }
+
+  public List<RequestAnswer> takeAnswers() {
+    return answers.takeAnswers();
+  }
+
+  public List<RequestLog> takeLogs() {
+    return answers.takeLogs();
+  }
+
+  /**
+   * Ages follow the settled position, which every origin hears of. So they need no clock, and only
+   * finitely many requests can ever be older than a given one.
+   */
+  private long nextAge() {
+    lastTurn = Math.max(lastTurn + 1, settledPosition() - context.first().firstPosition());
+    return lastTurn * context.topology().shardCount() + outbox.self();
+  }
+
+  private OpenRequest requestOf(long age) {
+    OpenRequest request = byAge.get(age);
+    require(request != null, "a request is in one place at a time, and runs once");
+    return request;
+  }
+
+  private void seal() {
+    StandingBatch batch = new StandingBatch();
+    while (!unsealed.isEmpty() && batch.members.size() < context.tuning().maxBatchSize()) {
+      batch.members.add(unsealed.remove());
+    }
+    unplaced.add(batch);
+    nextSealNanos = nowNanos + 1_000L * context.tuning().sealMicros();
+    counters.increment(AsyncCounter.STANDING_BATCHES);
+    outbox.send(
+        context.topology().sequencer(),
+        new AsyncMessage.Seal(sealCount++, batch.members.size(), 0));
+  }
+
+  private void place(AsyncMessage.Placed given) {
+    require(given.number() == sealCount - unplaced.size(), "batches are placed in turn");
+    require(given.epoch() == epoch, "a cut follows the batches before it");
+    StandingBatch standing = unplaced.remove();
+    standing.batch = context.batchOf(given);
+    standing.epoch = given.epoch();
+    standing.deadlineNanos = nowNanos + 1_000L * context.tuning().deadlineMicros();
+    standing.undecidedCount = standing.members.size();
+    standing.input = new BatchInput(given.firstPosition(), context.types(), new ByteWriter());
+    standing.sources = new BatchSources(given.firstPosition());
+    placed.add(standing);
+    timeMillis = Math.max(timeMillis, given.timeMillis());
+    long position = given.firstPosition();
+    for (OpenRequest request : standing.members) {
+      request.batch = standing;
+      depart(request, position++, given.timeMillis(), given.idRules());
+    }
+  }
+
+  private void depart(OpenRequest request, long position, long batchMillis, IdRules idRules) {
+    Submission submission = request.submission();
+    Need first = RequestRules.firstKeyOf(submission, context.types());
+    outbox.send(
+        first == null ? outbox.self() : context.topology().ownerOf(first.key()),
+        new AsyncMessage.Start(
+            Ticket.first(request.age, position, batchMillis, submission.isRead()),
+            submission,
+            RequestRules.mayRun(submission, idRules)));
+  }
+
+  private void arrived(OpenRequest request, AsyncMessage.Arrived arrived) {
+    List<Loan> luggage = codec.luggageOf(arrived.ticket());
+    if (request.score != null) {
+      request.score.note(arrived.hasEnded());
+    }
+    if (request.batch != null && arrived.hasEnded()) {
+      stand(request, arrived, luggage);
+      return;
+    } else if (request.batch != null) {
+      counters.increment(AsyncCounter.STRUCK_ON_THE_WAY);
+      decide(request);
+    }
+    for (int shard : arrived.ticket().stays()) {
+      outbox.send(shard, new AsyncMessage.Leave(request.age));
+    }
+    scout.begin(request, luggage, arrived.hasEnded());
+  }
+
+  private void stand(OpenRequest request, AsyncMessage.Arrived arrived, List<Loan> luggage) {
+    StandingBatch standing = request.batch;
+    long position = arrived.ticket().position();
+    counters.increment(AsyncCounter.STANDS);
+    for (Loan loan : luggage) {
+      require(
+          Stamps.allowRead(loan.written(), position),
+          "a run that stands read earlier writes",
+          loan);
+      noteSource(standing, loan);
+    }
+    Outcome outcome = arrived.outcome();
+    SubmissionReply reply;
+    if (outcome == null) {
+      require(
+          luggage.size() == 1 && luggage.getFirst().handle() == Loan.PEEKED,
+          "a request that does not run takes nothing");
+      reply =
+          RequestRules.replyWithoutRun(
+              request.submission(),
+              request.fingerprint,
+              luggage.getFirst().stored(),
+              standing.batch,
+              position);
+      require(reply != null, "a request that may run does");
+      counters.incrementIf(reply.position() != position, AsyncCounter.STORED_REPLIES);
+    } else {
+      Submission.Call call = (Submission.Call) request.submission();
+      reply = RequestRules.replyOf(call, outcome, standing.batch, position);
+      for (int shard : arrived.ticket().stays()) {
+        outbox.send(
+            shard, new AsyncMessage.Keep(request.age, keepsWrites(outcome), standing.epoch));
+      }
+      if (!call.isRead()) {
+        record(request, reply, luggage);
+      }
+    }
+    answer(
+        request,
+        standing.batch.firstPosition(),
+        reply,
+        outcome == null ? RequestLog.NONE : outcome.log());
+    decide(request);
+  }
+
+  private void noteSource(StandingBatch standing, Loan loan) {
+    standing.sources.add(loan.written(), settledPosition());
+  }
+
+  private static boolean keepsWrites(Outcome outcome) {
+    return outcome instanceof Outcome.Committed;
+  }
+
+  /** Logs the call, and sends its ID's record home. */
+  private void record(OpenRequest request, SubmissionReply reply, List<Loan> luggage) {
+    Submission.Call call = (Submission.Call) request.submission();
+    StandingBatch standing = request.batch;
+    Loan id = luggage.getFirst();
+    require(
+        id.handle() != Loan.PEEKED && id.stored() == ValueSlot.ABSENT,
+        "a call runs only with its unused ID in hand",
+        id);
+    standing.input.addCall(call, reply, false);
+    for (Loan loan : luggage) {
+      if (loan.handle() == Loan.PEEKED) { // It has peeked at each entity before taking it.
+        standing.input.addKey(loan.type(), loan.key());
+      }
+    }
+    WrittenVersion version =
+        RequestRules.leavesRecord(call, reply)
+            ? new WrittenVersion(
+                reply.position(),
+                standing.epoch,
+                RequestRules.recordOf(call, request.fingerprint, reply, scratch))
+            : null;
+    outbox.sendToOwner(
+        id.key(), new AsyncMessage.Returned(id.handle(), false, reply.position(), version));
+  }
+
+  private void answer(
+      OpenRequest request, long batchPosition, SubmissionReply reply, RequestLog log) {
+    byAge.remove(request.age);
+    answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
+  }
+
+  /** A latecomer goes on travelling, and is then scouted like any other. */
+  private void strikeLatecomers(StandingBatch standing) {
+    for (OpenRequest request : standing.members) {
+      if (request.batch == standing) {
+        counters.increment(AsyncCounter.STRUCK_AT_DEADLINE);
+        decide(request);
+      }
+    }
+  }
+
+  /** The request has stood or is struck. The last such decision closes its batch. */
+  private void decide(OpenRequest request) {
+    StandingBatch standing = request.batch;
+    request.batch = null;
+    if (--standing.undecidedCount == 0) {
+      reports.add(standing.input.close(standing.sources));
+    }
+  }
+
+  /**
+   * A standing batch's writes go home when they are decided, so the mark must follow all of that.
+   */
+  private boolean hasClosedEarlierEpochs() {
+    return placed.isEmpty() || placed.getFirst().epoch >= epoch;
+  }
+}

@@ -1,0 +1,33 @@
+package baton.engine.async.origin;
+
+import baton.abi.EntityType;
+import baton.engine.async.wire.Loan;
+import baton.engine.run.ValueSlot;
+
+/** One of the keys that a scout has found. Its own value is that of its loan, if it has one. */
+final class ScoutedKey extends ValueSlot {
+  /** Null until its owner has lent it, or a traveller has peeked at it. */
+  Loan loan;
+
+  /** Null unless it is busy. */
+  BusyHints.Hint hint;
+
+  /** Whether the hint was remembered, and did not come for this request. */
+  boolean isRemembered;
+
+  boolean writes;
+  boolean isGuessedAbsent;
+
+  ScoutedKey(EntityType type, String key) {
+    super(type, key);
+  }
+
+  boolean isLuggage() {
+    return loan != null && loan.handle() != Loan.PEEKED;
+  }
+
+  /** The best value to try, or null if a stand-in must do. */
+  ValueSlot value() {
+    return hasValue() ? this : hint != null && hint.hasValue() ? hint : null;
+  }
+}

@@ -1,0 +1,23 @@
+package baton.engine.async.origin;
+
+import baton.engine.async.common.BatchInput;
+import baton.engine.async.common.BatchSources;
+import baton.engine.batch.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Requests that get consecutive positions, and then travel. It closes when each has stood or been
+ * struck.
+ */
+final class StandingBatch {
+  final List<OpenRequest> members = new ArrayList<>();
+
+  // Set once it is placed.
+  Batch batch;
+  int epoch;
+  long deadlineNanos;
+  int undecidedCount;
+  BatchInput input;
+  BatchSources sources;
+}

@@ -1,0 +1,39 @@
+package baton.engine.async.origin;
+
+import baton.engine.batch.Submission;
+import baton.steps.program.Program;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A heuristic: which workflows get a position before they travel. A position that is struck costs
+ * the log a gap and holds up its batch, so a workflow that seldom stands goes without. Its
+ * travellers still show whether they would have stood.
+ */
+final class StandingPolicy {
+  /** How one workflow's latest travellers have fared. */
+  static final class Score {
+    private static final int MAX = 16;
+
+    private int value = MAX / 2;
+
+    boolean deservesPosition() {
+      return value >= MAX / 2;
+    }
+
+    void note(boolean hasEnded) {
+      value = Math.clamp(value + (hasEnded ? 1 : -1), 0, MAX);
+    }
+  }
+
+  private final Program program;
+  private final Map<String, Score> scores = new HashMap<>();
+
+  StandingPolicy(Program program) {
+    this.program = program;
+  }
+
+  Score scoreOf(Submission.Call call) {
+    return scores.computeIfAbsent(program.workflowOf(call.call()), _ -> new Score());
+  }
+}

@@ -1,0 +1,56 @@
+package baton.engine.async.owner;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.run.StepExecutor;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+
+/**
+ * The executors on which travellers run. An undo log remembers things about each unfinished run, so
+ * it can be cleared only when it has none, and on a busy shard that moment never comes. So new
+ * stays move on to another executor now and then, and the old one is cleared when its last stay
+ * ends.
+ */
+final class ExecutorPool {
+  private static final int MAX_STAYS_BETWEEN_CLEARS = 256;
+
+  /** An executor and the stays that use it. */
+  final class Lease {
+    private final StepExecutor executor = newExecutor.get();
+    private int openCount;
+    private int countSinceClear;
+
+    StepExecutor executor() {
+      return executor;
+    }
+
+    void release() {
+      require(openCount > 0, "a stay ends once");
+      if (--openCount == 0) {
+        executor.undo().clear();
+        countSinceClear = 0;
+        if (this != current) {
+          spare.add(this);
+        }
+      }
+    }
+  }
+
+  private final Supplier<StepExecutor> newExecutor;
+  private final ArrayDeque<Lease> spare = new ArrayDeque<>();
+  private Lease current;
+
+  ExecutorPool(Supplier<StepExecutor> newExecutor) {
+    this.newExecutor = newExecutor;
+  }
+
+  Lease acquire() {
+    if (current == null || current.countSinceClear == MAX_STAYS_BETWEEN_CLEARS) {
+      current = spare.isEmpty() ? new Lease() : spare.remove();
+    }
+    current.openCount++;
+    current.countSinceClear++;
+    return current;
+  }
+}

@@ -1,0 +1,86 @@
+package baton.engine.async.owner;
+
+import baton.engine.run.ValueSlot;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A heuristic: estimates how often each key is used and written, in a table of fixed size. Counts
+ * halve about every second. A key takes another's slot only once that one has cooled, so a stream
+ * of cold keys does not hide a hot one.
+ */
+final class Heat {
+  private static final int NANOS_IN_A_PERIOD_BITS = 30;
+  private static final int MAX_COUNT = 1 << 29;
+
+  /** Moving an object to a writer costs as much as this many reads save by having copies. */
+  private static final int READS_FOR_A_WRITE = 8;
+
+  // A slot is four numbers.
+  private static final int TAG = 0;
+  private static final int PERIOD = 1;
+  private static final int USES = 2;
+  private static final int WRITES = 3;
+  private static final int SLOT_LENGTH = 4;
+
+  private final int[] slots;
+  private int period;
+
+  Heat(int slotBits) {
+    slots = new int[SLOT_LENGTH << slotBits];
+  }
+
+  void advance(long nowNanos) {
+    period = (int) (nowNanos >> NANOS_IN_A_PERIOD_BITS);
+  }
+
+  void count(ValueSlot name, int uses, int writes) {
+    int tag = tagOf(name);
+    int at = cooled(tag);
+    if (slots[at + TAG] != tag) {
+      if (slots[at + USES] > uses) {
+        return;
+      }
+      slots[at + TAG] = tag;
+      slots[at + USES] = 0;
+      slots[at + WRITES] = 0;
+    }
+    slots[at + USES] = Math.min(MAX_COUNT, slots[at + USES] + uses);
+    slots[at + WRITES] = Math.min(MAX_COUNT, slots[at + WRITES] + writes);
+  }
+
+  /** A host asks once for many requests, which its scouts may all have taken for readers. */
+  void countAskToWrite(ValueSlot name) {
+    count(name, 1, READS_FOR_A_WRITE);
+  }
+
+  int usesOf(ValueSlot name) {
+    return countOf(name, USES);
+  }
+
+  boolean isSeldomWritten(ValueSlot name) {
+    return countOf(name, WRITES) <= countOf(name, USES) / READS_FOR_A_WRITE;
+  }
+
+  private int countOf(ValueSlot name, int field) {
+    int tag = tagOf(name);
+    int at = cooled(tag);
+    return slots[at + TAG] == tag ? slots[at + field] : 0;
+  }
+
+  private int cooled(int tag) {
+    int at = SLOT_LENGTH * tag & (slots.length - 1);
+    if (slots[at + PERIOD] != period) {
+      int halvings = Math.clamp(Math.abs((long) period - slots[at + PERIOD]), 1, Integer.SIZE - 1);
+      slots[at + PERIOD] = period;
+      slots[at + USES] >>= halvings;
+      slots[at + WRITES] >>= halvings;
+    }
+    return at;
+  }
+
+  /** Keys that collide only share a count. The low bits differ from those that chose the shard. */
+  private static int tagOf(ValueSlot name) {
+    return (int)
+        HashCommon.murmurHash3((long) name.type.number() << Integer.SIZE ^ name.key.hashCode());
+  }
+}

@@ -1,0 +1,88 @@
+package baton.engine.async.owner;
+
+import baton.abi.EntityType;
+import baton.engine.async.wire.Loan;
+import baton.engine.run.ValueSlot;
+import baton.engine.state.HashedKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/** What an owner knows of one key while it is lent, or its stamps are not yet settled. */
+final class Home extends ValueSlot {
+  // In place of the host that holds it.
+  static final int NOBODY = -1;
+  static final int LUGGAGE = -2;
+
+  /** A host that waits, for its oldest request that reads or that writes. */
+  record Waiter(int host, boolean writes, long age) {}
+
+  final HashedKey storedKey;
+  final int handle;
+  long written = Loan.NO_STAMP;
+  long used = Loan.NO_STAMP;
+  int holder = NOBODY;
+
+  /** The request whose luggage it is. */
+  long borrowerAge;
+
+  /** Where its requests should go: the last host that held it, unless that is a slow one. */
+  int preferredHost;
+
+  /** The hosts that have a copy. Null until there has been one. */
+  IntArrayList copies;
+
+  /** Null until a host has had to wait. */
+  List<Waiter> waiters;
+
+  /** The oldest age that its present holders have been told of. */
+  long recalledAge = Long.MAX_VALUE;
+
+  /** Whether its value belongs after the next snapshot, and so is not in the overlay yet. */
+  boolean isHeldBack;
+
+  boolean isQueuedToForget;
+
+  Home(EntityType type, String key, HashedKey storedKey, int handle, int preferredHost) {
+    super(type, key);
+    this.storedKey = storedKey;
+    this.handle = handle;
+    this.preferredHost = preferredHost;
+  }
+
+  boolean isLent() {
+    return holder != NOBODY;
+  }
+
+  boolean isLuggageOf(long age) {
+    return holder == LUGGAGE && borrowerAge == age;
+  }
+
+  boolean hasCopies() {
+    return copies != null && !copies.isEmpty();
+  }
+
+  boolean hasCopyAt(int host) {
+    return copies != null && copies.contains(host);
+  }
+
+  boolean hasWaiters() {
+    return waiters != null && !waiters.isEmpty();
+  }
+
+  /** A free object has no waiters either, since they are served as soon as it is. */
+  boolean isFree() {
+    return !isLent() && !hasCopies();
+  }
+
+  void raiseUsed(long position) {
+    used = Math.max(used, position);
+  }
+
+  Loan loan() {
+    return loan(handle);
+  }
+
+  Loan loan(int shownHandle) {
+    return new Loan(type, key, shownHandle, written, used, storedOrNull());
+  }
+}

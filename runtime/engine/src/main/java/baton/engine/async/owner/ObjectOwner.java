@@ -1,0 +1,324 @@
+package baton.engine.async.owner;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.KeyTypes;
+import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.Need;
+import baton.engine.async.wire.Topology;
+import baton.engine.async.wire.WrittenVersion;
+import baton.engine.pending.PendingIndex;
+import baton.engine.state.Change;
+import baton.engine.state.Overlay;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores one shard's objects, and lends each to one holder at a time, or a copy of it to many. A
+ * cold, free object goes to whichever request asks, as luggage. Hosts wait in one queue, by the
+ * ages of their requests, and the oldest has whatever is in its way recalled. Objects change hosts
+ * only through here.
+ */
+public final class ObjectOwner {
+  /** This shard's part of the snapshot that ends the epochs before that one. */
+  public record Part(int epoch, List<Change> changes) {}
+
+  /** A larger value costs more to send and decode than it tells a scout. */
+  private static final int MAX_STALE_BYTES = 8 << 10;
+
+  private final Topology topology;
+  private final AsyncTuning tuning;
+  private final KeyTypes types;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters;
+  private final Homes homes;
+  private final Heat heat;
+  private int markCount;
+  private Part part;
+
+  public ObjectOwner(
+      AsyncContext context,
+      Overlay overlay,
+      PendingIndex pending,
+      AsyncOutbox outbox,
+      AsyncCounters counters) {
+    topology = context.topology();
+    tuning = context.tuning();
+    types = context.types();
+    this.outbox = outbox;
+    this.counters = counters;
+    homes = new Homes(overlay, pending, topology.homeHostOf(outbox.self()), counters);
+    heat = new Heat(tuning.heatSlotBits());
+  }
+
+  /** Reads the objects that those messages are about, before they are handled one by one. */
+  public void prepareFor(List<AsyncMessage> messages, long nowNanos) {
+    heat.advance(nowNanos);
+    for (AsyncMessage message : messages) {
+      switch (message) {
+        case AsyncMessage.Take take -> homes.expect(take.type(), take.key());
+        case AsyncMessage.Visit visit when visit.key() != null ->
+            homes.expect(visit.type(), visit.key());
+        case AsyncMessage.Start start
+            when RequestRules.firstKeyOf(start.submission(), types) instanceof Need first ->
+            homes.expect(first.type(), first.key());
+        default -> {}
+      }
+    }
+    homes.readExpected();
+  }
+
+  public void receive(int from, AsyncMessage.ToOwner message) {
+    switch (message) {
+      case AsyncMessage.Take take -> take(take);
+      case AsyncMessage.Ask ask -> ask(from, ask);
+      case AsyncMessage.Moved(int handle) -> moved(from, homes.withHandle(handle));
+      case AsyncMessage.Saved(int handle, WrittenVersion version) -> {
+        Home home = homes.withHandle(handle);
+        require(home.holder == from, "only its holder saves an object", home);
+        homes.store(home, version);
+      }
+      case AsyncMessage.Returned returned -> returned(from, returned);
+      case AsyncMessage.Mark(int epoch) -> mark(epoch);
+      case AsyncMessage.Join join -> reroute(join);
+    }
+  }
+
+  /** Ends a run of messages. Returns null unless a snapshot has been cut since the last call. */
+  public Part advance(long settledPosition) {
+    homes.forgetSettled(settledPosition);
+    Part taken = part;
+    part = null;
+    return taken;
+  }
+
+  /** Cuts a snapshot within an epoch. Only a replay may, once it has returned all that it wrote. */
+  public List<Change> cut() {
+    return homes.cut();
+  }
+
+  /** How many keys are lent, or have stamps that are not settled. */
+  public int homeCount() {
+    return homes.size();
+  }
+
+  Home homeOf(EntityType type, String key) {
+    require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
+    return homes.get(type, key);
+  }
+
+  /** Whether it is hot or large, and so belongs with a host. */
+  boolean isBusy(Home home) {
+    return isLarge(home) || (!types.isRecord(home.type) && heat.usesOf(home) >= tuning.hotUses());
+  }
+
+  /** Few IDs are used twice, so their records would only crowd the counts. */
+  void countUses(Home home, int uses, int writes) {
+    if (!types.isRecord(home.type)) {
+      heat.count(home, uses, writes);
+    }
+  }
+
+  Loan lendAsLuggage(Home home, long age) {
+    require(home.isFree(), "an object has one holder at a time", home);
+    counters.increment(AsyncCounter.LUGGAGE_LOANS);
+    home.holder = Home.LUGGAGE;
+    home.borrowerAge = age;
+    return home.loan();
+  }
+
+  /** The version is null if the object is unchanged. */
+  void takeBack(Home home, long used, WrittenVersion version) {
+    require(home.isLent(), "only a lent object comes back", home);
+    if (version != null) {
+      homes.store(home, version);
+    }
+    home.raiseUsed(used);
+    home.holder = Home.NOBODY;
+    serve(home);
+  }
+
+  private void take(AsyncMessage.Take take) {
+    Home home = homeOf(take.type(), take.key());
+    countUses(home, take.uses(), take.writes());
+    AsyncMessage answer =
+        home.isFree() && !isBusy(home)
+            ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age()))
+            : busy(home, take.age());
+    outbox.sendToOrigin(take.age(), answer);
+  }
+
+  private AsyncMessage.Busy busy(Home home, long age) {
+    counters.increment(AsyncCounter.BUSY_ANSWERS);
+    boolean isSmall = home.sizeBytes() <= MAX_STALE_BYTES;
+    return new AsyncMessage.Busy(
+        age,
+        home.type,
+        home.key,
+        home.preferredHost,
+        isLarge(home) ? Integer.MAX_VALUE : heat.usesOf(home),
+        !isLarge(home) && heat.isSeldomWritten(home),
+        isBusy(home),
+        isSmall ? home.storedOrNull() : null);
+  }
+
+  private boolean isLarge(Home home) {
+    return home.sizeBytes() >= tuning.largeBytes();
+  }
+
+  private void reroute(AsyncMessage.Join join) {
+    require(!join.isRouted(), "a request is rerouted once at most");
+    counters.increment(AsyncCounter.REROUTED_JOINS);
+    Home home = homeOf(join.needs().getFirst().type(), join.needs().getFirst().key());
+    outbox.send(home.preferredHost, join.routed());
+    outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED));
+  }
+
+  private void ask(int host, AsyncMessage.Ask ask) {
+    Home home = homeOf(ask.type(), ask.key());
+    if (isOnItsWayTo(host, home, ask.writes())) {
+      return;
+    } else if (ask.writes() && !types.isRecord(home.type)) {
+      heat.countAskToWrite(home);
+    }
+    if (home.waiters == null) {
+      home.waiters = new ArrayList<>(2);
+    }
+    home.waiters.removeIf(
+        other ->
+            other.host() == host && other.writes() == ask.writes() && other.age() >= ask.age());
+    home.waiters.add(new Home.Waiter(host, ask.writes(), ask.age()));
+    serve(home);
+  }
+
+  /**
+   * A host that had given it back would have said so before this ask. A second copy would outlive
+   * the return of the first, unknown to its owner.
+   */
+  private static boolean isOnItsWayTo(int host, Home home, boolean writes) {
+    return home.holder == host || (!writes && home.hasCopyAt(host));
+  }
+
+  /** Luggage cannot be recalled, so whoever waits for it has had to wait for this. */
+  private void moved(int host, Home home) {
+    require(home.holder == Home.LUGGAGE, "only luggage moves without its owner", home);
+    handTo(host, home);
+    serve(home);
+  }
+
+  private void returned(int from, AsyncMessage.Returned returned) {
+    Home home = homes.withHandle(returned.handle());
+    if (returned.isCopy()) {
+      require(returned.version() == null, "a copy is never written", home);
+      require(home.hasCopyAt(from), "a copy comes back from the host that got it", home);
+      home.copies.rem(from);
+      raiseStampToThatOfCopy(home, returned.used());
+      serve(home);
+    } else {
+      require(
+          home.holder == from || home.holder == Home.LUGGAGE, "its holder returns an object", home);
+      takeBack(home, returned.used(), returned.version());
+    }
+  }
+
+  /**
+   * Otherwise a writer that already has a lower position could change what the copy's readers saw.
+   */
+  private static void raiseStampToThatOfCopy(Home home, long used) {
+    home.raiseUsed(used);
+  }
+
+  /** Serves the oldest waiter, be it a reader or a writer, or recalls what is in its way. */
+  private void serve(Home home) {
+    while (home.hasWaiters()) {
+      Home.Waiter oldest = home.waiters.getFirst();
+      for (Home.Waiter waiter : home.waiters) {
+        oldest = goesBefore(waiter, oldest) ? waiter : oldest;
+      }
+      if (home.isLent() || mustWaitForCopies(oldest, home)) {
+        recall(home, oldest.age());
+        return;
+      }
+      grant(home, oldest);
+    }
+    if (home.isFree()) {
+      homes.mayForget(home);
+    }
+  }
+
+  private static boolean goesBefore(Home.Waiter waiter, Home.Waiter other) {
+    return waiter.age() < other.age();
+  }
+
+  private static boolean mustWaitForCopies(Home.Waiter waiter, Home home) {
+    return waiter.writes() && home.hasCopies();
+  }
+
+  private void grant(Home home, Home.Waiter waiter) {
+    int host = waiter.host();
+    if (waiter.writes()) {
+      require(home.isFree(), "a writer is the only holder", home);
+      counters.increment(AsyncCounter.GRANTS);
+      handTo(host, home);
+    } else {
+      require(!home.hasCopyAt(host), "a host has one copy at most", home);
+      counters.increment(AsyncCounter.READ_COPIES);
+      home.copies = home.copies == null ? new IntArrayList(2) : home.copies;
+      home.copies.add(host);
+      home.waiters.removeIf(other -> other.host() == host && !other.writes());
+      home.recalledAge = Long.MAX_VALUE;
+    }
+    outbox.send(host, new AsyncMessage.Granted(home.loan(), !waiter.writes(), isBusy(home)));
+  }
+
+  private void handTo(int host, Home home) {
+    home.holder = host;
+    home.preferredHost = topology.isSlowHost(host) ? home.preferredHost : host;
+    home.recalledAge = Long.MAX_VALUE;
+    if (home.hasWaiters()) {
+      home.waiters.removeIf(other -> other.host() == host);
+    }
+  }
+
+  private void recall(Home home, long age) {
+    if (home.holder == Home.LUGGAGE || age >= home.recalledAge) {
+      return;
+    }
+    home.recalledAge = age;
+    AsyncMessage.Recall recall = new AsyncMessage.Recall(age, home.type, home.key);
+    if (home.isLent()) {
+      counters.increment(AsyncCounter.RECALLS);
+      outbox.send(home.holder, recall);
+    } else {
+      counters.increment(AsyncCounter.COPY_RECALLS);
+      home.copies.forEach((int host) -> outbox.send(host, recall));
+    }
+  }
+
+  /**
+   * Each mark follows its sender's versions on one link, so the last one completes the snapshot.
+   */
+  private void mark(int epoch) {
+    require(epoch == homes.epoch() + 1, "marks are for the snapshot under way");
+    markCount++;
+    if (hasAllMarks()) {
+      require(part == null, "a part is taken before the next is cut");
+      counters.increment(AsyncCounter.SNAPSHOT_CUTS);
+      markCount = 0;
+      part = new Part(epoch, homes.endEpoch());
+    }
+  }
+
+  private boolean hasAllMarks() {
+    return markCount == topology.sequencer();
+  }
+}

@@ -1,0 +1,301 @@
+package baton.engine.async.owner;
+
+import static baton.engine.async.common.Invariants.require;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.RequestRules;
+import baton.engine.async.common.Stamps;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.Need;
+import baton.engine.async.wire.Ticket;
+import baton.engine.async.wire.WrittenVersion;
+import baton.engine.batch.Batch;
+import baton.engine.batch.Submission;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+
+/**
+ * Runs the continuations that pass through one shard. A traveller never waits: it goes on to the
+ * next owner, or back to its origin, which alone decides whether the run counts.
+ *
+ * <p>One with a position reads an object by raising its stamp (a peek), and takes only what it has
+ * written. One without a position takes all that it enters, as luggage for its real run on a host.
+ * Either stops at an object that is busy or lent, or whose stamps are later than its position.
+ */
+public final class Visits {
+  private final AsyncContext context;
+  private final Limits budget;
+  private final ObjectOwner owner;
+  private final BiPredicate<EntityType, String> isKnownBusy;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters;
+  private final ExecutorPool executors;
+  private final Long2ObjectOpenHashMap<Stay> staysByAge = new Long2ObjectOpenHashMap<>();
+  private final Scope scope = new Scope();
+
+  // The visit in progress.
+  private final ByteWriter luggage = new ByteWriter();
+  private Ticket ticket;
+  private Stay stay;
+  private boolean isStopped;
+
+  public Visits(
+      AsyncContext context,
+      ObjectOwner owner,
+      BiPredicate<EntityType, String> isKnownBusy,
+      AsyncOutbox outbox,
+      CrashMarker marker,
+      AsyncCounters counters) {
+    this.context = context;
+    this.owner = owner;
+    this.isKnownBusy = isKnownBusy;
+    this.outbox = outbox;
+    this.counters = counters;
+    budget = context.budget();
+    executors =
+        new ExecutorPool(
+            () -> {
+              StepExecutor executor = new StepExecutor(context.program(), outbox.self());
+              executor.noteVisitsIn(marker);
+              return executor;
+            });
+  }
+
+  public void receive(AsyncMessage.ToVisits message) {
+    switch (message) {
+      case AsyncMessage.Start start -> start(start);
+      case AsyncMessage.Visit visit -> resume(visit);
+      case AsyncMessage.Keep keep -> keep(keep);
+      case AsyncMessage.Leave(long age) -> end(age).drop();
+    }
+  }
+
+  public int stayCount() {
+    return staysByAge.size();
+  }
+
+  /** Frees all parked frames. */
+  public void discard() {
+    staysByAge.values().forEach(Stay::drop);
+    staysByAge.clear();
+  }
+
+  private void start(AsyncMessage.Start start) {
+    begin(start.ticket());
+    boolean runs = start.mayRun();
+    if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
+      Home home = owner.homeOf(first.type(), first.key());
+      runs &= home.storedOrNull() == ValueSlot.ABSENT;
+      isStopped = !(runs ? claim(home) : admit(home));
+    }
+    Submission submission = start.submission();
+    follow(
+        runs && !isStopped
+            ? executor().start(scope, stay.parking, facts(), (Submission.Call) submission)
+            : null);
+  }
+
+  private void resume(AsyncMessage.Visit visit) {
+    begin(visit.ticket());
+    counters.increment(
+        visit.key() == null ? AsyncCounter.HOPS_TO_PARKED_FRAMES : AsyncCounter.HOPS);
+    // A continuation cannot be turned away from its target once it has resumed.
+    boolean runs = visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null;
+    follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
+  }
+
+  private void begin(Ticket arrived) {
+    ticket = arrived;
+    isStopped = false;
+    luggage.clear().writeRaw(ticket.luggage(), 0, ticket.luggage().length);
+    stay = staysByAge.get(ticket.age());
+    if (stay == null) {
+      stay = new Stay(ticket.position(), executors.acquire());
+    }
+  }
+
+  /** Sends the traveller on or home. The outcome is null if nothing has run in this visit. */
+  private void follow(Outcome outcome) {
+    if (outcome != null) {
+      isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
+      isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
+    }
+    Ticket next = ticket.afterHop(keepOrDropStay(), luggage.toByteArray());
+    boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
+    isStopped |=
+        luggage.size() > context.tuning().maxLuggageBytes()
+            || (goesOn && next.hops() >= context.tuning().maxHops());
+    // Otherwise every request for a hot object would come to its one owner, only to stop there.
+    isStopped |= outcome instanceof Outcome.Call call && isKnownBusy.test(call.type(), call.key());
+    if (isStopped || !goesOn) {
+      outbox.sendToOrigin(
+          ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : outcome));
+    } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
+      outbox.sendToOwner(key, new AsyncMessage.Visit(next, type, key, message));
+    } else if (outcome instanceof Outcome.Return(int shard, byte[] message)) {
+      outbox.send(shard, new AsyncMessage.Visit(next, null, null, message));
+    }
+    stay = null;
+  }
+
+  /** Returns the shards on which the traveller has a stay. Its origin will end each. */
+  private int[] keepOrDropStay() {
+    if (staysByAge.containsKey(ticket.age())) {
+      return ticket.stays();
+    } else if (stay.isEmpty()) {
+      stay.drop();
+      return ticket.stays();
+    }
+    staysByAge.put(ticket.age(), stay);
+    int[] stays = Arrays.copyOf(ticket.stays(), ticket.stays().length + 1);
+    stays[stays.length - 1] = outbox.self();
+    return stays;
+  }
+
+  private void keep(AsyncMessage.Keep keep) {
+    Stay kept = end(keep.age());
+    require(kept.position != Ticket.NO_POSITION, "only a run at a position stands");
+    for (Stay.Copy copy : kept.copies.inOrder()) {
+      if (copy.taken != null) {
+        require(copy.taken.isLuggageOf(keep.age()), "a traveller holds what it wrote", copy);
+        WrittenVersion version = null;
+        if (keep.keepsWrites()) {
+          copy.keepWrites();
+          version =
+              new WrittenVersion(kept.position, keep.epoch(), kept.lease.executor().encode(copy));
+        }
+        owner.takeBack(copy.taken, kept.position, version);
+      }
+    }
+    kept.drop();
+  }
+
+  private Stay end(long age) {
+    Stay ended = staysByAge.remove(age);
+    require(ended != null, "its origin ends each stay once");
+    return ended;
+  }
+
+  /** Lets the traveller read the object, and returns true, or else it must stop. */
+  private boolean admit(Home home) {
+    if (!ticket.hasPosition()) {
+      return home.isLuggageOf(ticket.age()) || (!owner.isBusy(home) && take(home));
+    } else if (isOut(home) || owner.isBusy(home) || !mayRead(home)) {
+      return false;
+    }
+    counters.increment(AsyncCounter.PEEKS);
+    owner.countUses(home, 1, 0);
+    stampPeek(home);
+    AsyncCodec.writeLoan(luggage, home.loan(Loan.PEEKED));
+    return true;
+  }
+
+  /** Likewise for an object that it writes. */
+  private boolean claim(Home home) {
+    return (!ticket.hasPosition() || (mayRead(home) && mayWrite(home))) && take(home);
+  }
+
+  private boolean take(Home home) {
+    if (!mayTake(home)) {
+      return false;
+    }
+    owner.countUses(home, ticket.hasPosition() ? 0 : 1, ticket.hasPosition() ? 1 : 0);
+    AsyncCodec.writeLoan(luggage, owner.lendAsLuggage(home, ticket.age()));
+    return true;
+  }
+
+  private static boolean mayTake(Home home) {
+    return home.isFree();
+  }
+
+  /** Its holder may have a later value. Copies do not matter to a reader. */
+  private static boolean isOut(Home home) {
+    return home.isLent();
+  }
+
+  private boolean mayRead(Home home) {
+    return noteStamp(Stamps.allowRead(home.written, ticket.position()));
+  }
+
+  private boolean mayWrite(Home home) {
+    return noteStamp(Stamps.allowWrite(home.used, ticket.position()));
+  }
+
+  private boolean noteStamp(boolean fits) {
+    counters.incrementIf(!fits, AsyncCounter.STOPS_AT_LATER_STAMPS);
+    return fits;
+  }
+
+  /** No lower position can write it from now on, so the value stays right for this one. */
+  private void stampPeek(Home home) {
+    home.raiseUsed(ticket.position());
+  }
+
+  private StepExecutor executor() {
+    return stay.lease.executor();
+  }
+
+  private Facts facts() {
+    Batch first = context.first();
+    return ticket.hasPosition()
+        ? new Facts(
+            ticket.position(), ticket.timeMillis(), first.seedHigh(), first.seedLow(), budget)
+        : context.provisionalFacts(ticket.age(), ticket.timeMillis(), budget);
+  }
+
+  private final class Scope implements StepExecutor.Scope<Stay.Copy> {
+    @Override
+    public Stay.Copy enter(EntityType type, String key, boolean creates) {
+      if (stay.copies.find(type, key) instanceof Stay.Copy copy) {
+        return copy;
+      } else if (isStopped || context.topology().ownerOf(key) != outbox.self()) {
+        return null;
+      }
+      Home home = owner.homeOf(type, key);
+      isStopped = luggage.size() > context.tuning().maxLuggageBytes() || !admit(home);
+      return isStopped ? null : stay.copies.add(new Stay.Copy(home));
+    }
+
+    /** A read's writes are always dropped, so it takes nothing for them. */
+    @Override
+    public void wrote(Stay.Copy copy, int fromMark, int toMark) {
+      stay.hasWritten = true;
+      if (copy.isChanged() || ticket.isRead()) {
+        return;
+      }
+      copy.setChanged(true);
+      Home home = owner.homeOf(copy.type, copy.key);
+      if (!ticket.hasPosition()) {
+        owner.countUses(home, 0, 1);
+      } else if (!isStopped && claim(home)) {
+        copy.taken = home;
+      } else {
+        isStopped = true;
+      }
+    }
+
+    @Override
+    public boolean isUnderBudget() {
+      return !budget.equals(context.first().limits());
+    }
+
+    @Override
+    public long position(Facts facts) {
+      return Math.max(0, facts.position());
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package baton.conformance.schedule;
+
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The kinds of traffic that the async scheduler is judged on. */
+public enum AsyncCampaign {
+  /** Checkouts, tangled calls, the compiler's suite and random programs, in turn. */
+  MIXED(null),
+  STEADY(Scenarios::market),
+  PENDING(Scenarios::auction),
+  RUNS(Scenarios::errands),
+  READS(Scenarios::census),
+  RACES(Scenarios::races),
+  CALLBACKS(Scenarios::exchange),
+  STORM(Scenarios::storm);
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
+  private final Function<SplittableRandom, Scenario> scenarios;
+
+  AsyncCampaign(Function<SplittableRandom, Scenario> scenarios) {
+    this.scenarios = scenarios;
+  }
+
+  /** Returns what was counted, or throws. The trace may be null. */
+  public Map<String, Long> run(long seed, Consumer<String> trace) {
+    Scenario scenario =
+        this == MIXED ? Scenarios.of(seed) : scenarios.apply(new SplittableRandom(~seed));
+    return this == STORM
+        ? AsyncSeededRun.runStorm(scenario, seed, trace)
+        : AsyncSeededRun.run(scenario, seed, trace);
+  }
+}

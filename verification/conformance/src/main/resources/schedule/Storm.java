@@ -1,0 +1,80 @@
+import baton.*;
+
+/**
+ * A few objects that every request wants, and requests whose other keys change with each attempt.
+ * Each workflow takes the number of a dial, and a number of steps.
+ */
+public final class Storm {
+  public static final class Dial extends Entity {
+    private long value;
+
+    Dial(String key) {
+      super(key);
+    }
+
+    long turn() {
+      return ++value;
+    }
+
+    long read() {
+      return value;
+    }
+  }
+
+  @Workflow
+  public static void open(int number) {
+    new Dial("d" + number);
+  }
+
+  @Workflow
+  public static long turn(int number, int steps) {
+    return dial(number).turn();
+  }
+
+  @Workflow(readOnly = true)
+  public static long watch(int number, int steps) {
+    return dial(number).read();
+  }
+
+  /** Reads one dial and writes the next, so that copies are recalled all the time. */
+  @Workflow
+  public static long relay(int number, int steps) {
+    return dial(number).read() + dial(number + 1).turn();
+  }
+
+  /** Wants every dial, which hosts then pull from each other. */
+  @Workflow
+  public static long sweep(int number, int steps) {
+    return dial(number + steps).turn() + dial(number + 2 * steps).turn() + dial(number).turn();
+  }
+
+  /** Follows a chain of keys that begins with the dial's value. */
+  @Workflow
+  public static long chase(int number, int steps) {
+    long value = dial(number).turn();
+    for (int step = 0; step < steps; step++) {
+      value = 31 * value + made("v" + value).turn();
+    }
+    return value;
+  }
+
+  /** Uses a key that is made from the time, and that nobody else wants. */
+  @Workflow
+  public static long stamp(int number, int steps) {
+    return dial(number).turn() + made(Request.id() + "@" + Request.time().toEpochMilli()).turn();
+  }
+
+  /** Uses a key that is made from the time, as does every other such request at about that time. */
+  @Workflow
+  public static long tally(int number, int steps) {
+    return made("t" + Request.time().toEpochMilli() / 16).turn() + (steps > 1 ? dial(number).turn() : 0);
+  }
+
+  private static Dial dial(int number) {
+    return Entity.get(Dial.class, "d" + number % 3);
+  }
+
+  private static Dial made(String key) {
+    return Entity.find(Dial.class, key).orElseGet(() -> new Dial(key));
+  }
+}

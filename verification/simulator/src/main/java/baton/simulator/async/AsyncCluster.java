@@ -1,0 +1,337 @@
+package baton.simulator.async;
+
+import baton.engine.async.Shard;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.common.BatchReport;
+import baton.engine.async.host.BatchHost;
+import baton.engine.async.host.HostDecoder;
+import baton.engine.async.host.HostEncoder;
+import baton.engine.async.order.PositionSequencer;
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Topology;
+import baton.engine.batch.Batch;
+import baton.engine.batch.ClientRequest;
+import baton.engine.batch.IdRules;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.cluster.commit.CommitQueue;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.format.Payload;
+import baton.engine.run.CrashMarker;
+import baton.engine.settings.Tuning;
+import baton.engine.state.Change;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.engine.state.Store;
+import baton.simulator.cluster.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * One generation of the async scheduler. Every shard, host, decoder and encoder takes its turns at
+ * its own pace, as if it had a thread, and only bytes pass between actors.
+ */
+public final class AsyncCluster {
+  /**
+   * The log's time runs this much faster than the simulation's, so that keys made from it change
+   * often.
+   */
+  private static final int MILLIS_IN_A_MILLI = 10;
+
+  /** Calls an actor's {@code advance} a little after its events, so that several may share it. */
+  private final class Turns {
+    private final LongSupplier advance;
+    private long dueMicros = Long.MAX_VALUE;
+
+    /** {@code advance} returns when to be called again, in nanoseconds. */
+    Turns(LongSupplier advance) {
+      this.advance = advance;
+    }
+
+    void soon() {
+      by(loop.now() + loop.random.nextInt(200));
+    }
+
+    private void by(long micros) {
+      if (micros < dueMicros) {
+        dueMicros = micros;
+        links.at(micros, () -> take(micros));
+      }
+    }
+
+    private void take(long micros) {
+      if (micros == dueMicros) {
+        dueMicros = Long.MAX_VALUE;
+        long nanos = advance.getAsLong();
+        if (nanos != AsyncContext.NEVER) {
+          by(Math.max(loop.now(), Math.ceilDiv(nanos, 1_000)) + loop.random.nextInt(200));
+        }
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final AsyncHistory history;
+  private final boolean isTracing;
+  private final Consumer<RequestAnswer> clients;
+  private final AsyncContext context;
+  private final Topology topology;
+  private final SeededLinks links;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<BatchHost> hosts = new ArrayList<>();
+  private final List<Consumer<Envelope>> mailboxes = new ArrayList<>();
+  private final List<Turns> turns = new ArrayList<>();
+  private final PositionSequencer sequencer;
+  private final CommitQueue commits;
+  private final long cutPeriodMicros;
+  private long nextCutMicros;
+
+  // The snapshot under way. There is none while the list is null.
+  private List<List<Change>> parts;
+  private long cutPosition;
+
+  /** The counters when the latest committed snapshot was cut, and when the one under way was. */
+  private Map<String, Long> safeTotals = Map.of();
+
+  private Map<String, Long> totalsAtCut;
+
+  /** Recovers from the history. The numbers of shards and hosts, and who owns what, are random. */
+  public AsyncCluster(
+      EventLoop loop,
+      AsyncHistory history,
+      AsyncTuning tuning,
+      Tuning budgets,
+      boolean isTracing,
+      Consumer<RequestAnswer> clients) {
+    this.loop = loop;
+    this.history = history;
+    this.isTracing = isTracing;
+    this.clients = clients;
+    SplittableRandom random = loop.random;
+    int shardCount = 1 + random.nextInt(random.nextInt(8) == 0 ? 32 : 6);
+    int hostCount = 1 + random.nextInt(shardCount);
+    topology =
+        new Topology(
+            new Placement(shardCount, _ -> random.nextInt(shardCount)),
+            hostCount,
+            1 + random.nextInt(hostCount));
+    Batch next = history.recover();
+    Batch first =
+        new Batch(
+            next.firstPosition(),
+            next.timeMillis(),
+            random.nextLong(),
+            random.nextLong(),
+            next.limits());
+    context =
+        new AsyncContext(
+            history.program(), topology, tuning, budgets, first, AsyncHistory.FINGERPRINT_KEY);
+    links = new SeededLinks(loop);
+    for (int address = 0; address < topology.sequencer(); address++) {
+      if (topology.isShard(address)) {
+        addShard(address);
+      } else {
+        addHost(address);
+      }
+    }
+    sequencer = new PositionSequencer(context);
+    commits = new CommitQueue(first, 0);
+    mailboxes.add(sequencer::receive);
+    turns.add(new Turns(this::advanceSequencer));
+    cutPeriodMicros = loop.span(2_000, 200_000);
+    nextCutMicros = loop.now() + cutPeriodMicros;
+    turns.getLast().soon();
+    loop.trace(
+        "cluster",
+        "%d shards, %d hosts, %d slow; %s"
+            .formatted(shardCount, hostCount, topology.slowHostCount(), tuning));
+  }
+
+  /** To any shard. */
+  public void submit(ClientRequest request) {
+    int shard = loop.random.nextInt(shards.size());
+    links.later(
+        () -> {
+          shards.get(shard).submit(request);
+          turns.get(shard).soon();
+        });
+  }
+
+  /** Whether every loan is back, and every stamp has been forgotten. */
+  public boolean isIdle() {
+    return shards.stream().allMatch(Shard::isIdle) && hosts.stream().allMatch(BatchHost::isIdle);
+  }
+
+  /** Ends the generation, and adds up its counters. A crash also notes which paths it has met. */
+  public void end(boolean isCrash) {
+    links.close();
+    shards.forEach(Shard::discard);
+    totals()
+        .forEach(
+            (name, total) -> {
+              loop.count(name, total);
+              if (isCrash && total > safeTotals.getOrDefault(name, 0L)) {
+                loop.count(exposedNameOf(name), 1);
+              }
+            });
+    loop.count(exposedNameOf("snapshots"), isCrash && parts != null ? 1 : 0);
+  }
+
+  /** The name for the crashes that came after such an event, and before a snapshot held it. */
+  public static String exposedNameOf(String counterName) {
+    return "crashes_met_by_" + counterName;
+  }
+
+  private Map<String, Long> totals() {
+    Map<String, Long> totals = new HashMap<>();
+    shards.forEach(shard -> shard.counters().addTo(totals));
+    hosts.forEach(host -> host.counters().addTo(totals));
+    sequencer.counters().addTo(totals);
+    return totals;
+  }
+
+  private void addShard(int address) {
+    Store store =
+        key -> {
+          StateKey name = StateKey.decode(key);
+          if (topology.ownerOf(name.key()) != address) {
+            throw new AssertionError("shard " + address + " does not own " + name);
+          }
+          return history.snapshot().get(name);
+        };
+    Shard shard = new Shard(context, address, store, CrashMarker.NONE);
+    shards.add(shard);
+    mailboxes.add(envelope -> shard.receive(envelope, nanos()));
+    turns.add(new Turns(() -> advance(shard, address)));
+  }
+
+  private long advance(Shard shard, int address) {
+    Shard.Output output = shard.advance(nanos());
+    send(output.envelopes(), output.reports());
+    output.answers().forEach(clients);
+    if (output.part() != null) {
+      links.send(
+          address,
+          topology.sequencer(),
+          () -> {
+            parts.add(output.part().changes());
+            turns.getLast().soon();
+          });
+    }
+    return output.wakeAtNanos();
+  }
+
+  /** The links of its two other threads have numbers that no actor has. */
+  private void addHost(int address) {
+    BatchHost host = new BatchHost(context, address, CrashMarker.NONE);
+    HostDecoder decoder = new HostDecoder(context);
+    HostEncoder encoder = new HostEncoder(context, address);
+    int helper = topology.sequencer() + 1;
+    hosts.add(host);
+    mailboxes.add(
+        envelope -> {
+          BatchHost.Input input = decoder.decode(envelope);
+          links.send(
+              helper,
+              address,
+              () -> {
+                host.receive(input);
+                turns.get(address).soon();
+              });
+        });
+    turns.add(
+        new Turns(
+            () -> {
+              BatchHost.Output output = host.advance(nanos());
+              if (!output.closed().isEmpty() || !output.envelopes().isEmpty()) {
+                links.send(
+                    address,
+                    helper,
+                    () -> {
+                      HostEncoder.Output encoded = encoder.encode(output);
+                      send(encoded.envelopes(), encoded.reports());
+                    });
+              }
+              return output.wakeAtNanos();
+            }));
+  }
+
+  /** A report may first wait for its input to reach the log, so reports keep no order. */
+  private void send(List<Envelope> envelopes, List<BatchReport> reports) {
+    for (Envelope envelope : envelopes) {
+      links.send(envelope.from(), envelope.to(), () -> deliver(envelope));
+    }
+    reports.forEach(report -> links.later(() -> reported(report)));
+  }
+
+  private void deliver(Envelope envelope) {
+    if (isTracing) {
+      new AsyncCodec(context.types())
+          .decode(envelope)
+          .forEach(message -> loop.trace(envelope.from() + " > " + envelope.to(), "" + message));
+    }
+    mailboxes.get(envelope.to()).accept(envelope);
+    turns.get(envelope.to()).soon();
+  }
+
+  private void reported(BatchReport report) {
+    sequencer.reported(report.firstPosition());
+    commits.reported(
+        report.firstPosition(),
+        report.sources(),
+        List.of(new Payload.InlinePayload(report.input())),
+        report.digest(),
+        0);
+    turns.getLast().soon();
+  }
+
+  private long advanceSequencer() {
+    if (parts != null
+        && parts.size() == shards.size()
+        && commits.settledPosition() >= cutPosition) {
+      history.commitSnapshot(cutPosition, parts);
+      shards.forEach(Shard::stored);
+      safeTotals = totalsAtCut;
+      parts = null;
+      nextCutMicros = loop.now() + cutPeriodMicros;
+    }
+    if (parts == null && loop.now() >= nextCutMicros && sequencer.allowsCut()) {
+      parts = new ArrayList<>();
+      totalsAtCut = totals();
+      cutPosition = sequencer.cut();
+    }
+    PositionSequencer.Output output =
+        sequencer.advance(MILLIS_IN_A_MILLI * loop.now() / EventLoop.MILLI, IdRules.NONE);
+    for (PositionSequencer.Range range : output.ranges()) {
+      commits.placed(range.batch(), range.endPosition());
+      if (range.isVoid()) {
+        commits.reported(range.batch().firstPosition(), new long[0], List.of(), 0, 0);
+      }
+    }
+    send(output.envelopes(), List.of());
+    commits.nextManifest().ifPresent(manifest -> links.later(() -> append(manifest)));
+    return parts == null && loop.now() < nextCutMicros ? 1_000 * nextCutMicros : AsyncContext.NEVER;
+  }
+
+  private void append(Manifest manifest) {
+    history.commit(manifest);
+    links.later(
+        () -> {
+          commits.committed();
+          sequencer.committed(
+              manifest.settledPosition(),
+              manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());
+          turns.getLast().soon();
+        });
+  }
+
+  private long nanos() {
+    return 1_000 * loop.now();
+  }
+}

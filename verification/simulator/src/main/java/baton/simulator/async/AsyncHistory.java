@@ -1,0 +1,138 @@
+package baton.simulator.async;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.format.Payload;
+import baton.engine.state.Change;
+import baton.engine.state.StateKey;
+import baton.simulator.batch.BatchSimulator;
+import baton.steps.Limits;
+import baton.steps.program.Program;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** What outlives a simulated generation: the committed batches, and the latest snapshot. */
+public final class AsyncHistory {
+  static final long FINGERPRINT_KEY = 0x5EED;
+
+  private final Program program;
+  private final TreeMap<Long, BatchSimulator.Logged> batches = new TreeMap<>();
+  private final Map<String, SubmissionReply> gapReplies = new HashMap<>();
+  private Map<StateKey, byte[]> snapshot = new HashMap<>();
+  private long snapshotPosition;
+  private long settledPosition;
+  private Batch next = new Batch(0, 0, 0, 0, Limits.DEFAULT);
+
+  public AsyncHistory(Program program) {
+    this.program = program;
+  }
+
+  public Program program() {
+    return program;
+  }
+
+  /** The settled batches from that position on, in order and with no gaps. */
+  public Collection<BatchSimulator.Logged> settledFrom(long position) {
+    return batches.subMap(position, settledPosition).values();
+  }
+
+  public boolean isCommitted(long position) {
+    return batches.floorEntry(position) instanceof Map.Entry<Long, BatchSimulator.Logged> below
+        && position < below.getValue().endPosition();
+  }
+
+  /** That of a wake or an answer which has been replayed, did nothing and so left no record. */
+  public Optional<SubmissionReply> gapReplyTo(String requestId) {
+    return Optional.ofNullable(gapReplies.get(requestId));
+  }
+
+  public Map<StateKey, byte[]> snapshot() {
+    return snapshot;
+  }
+
+  /** Whether the snapshot holds every position that was given out. */
+  public boolean isAllInSnapshot() {
+    return snapshotPosition == next.firstPosition();
+  }
+
+  void commit(Manifest manifest) {
+    for (Manifest.Listed listed : manifest.batches()) {
+      List<BatchPart> parts =
+          listed.parts().stream()
+              .map(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()))
+              .toList();
+      batches.put(
+          listed.firstPosition(),
+          new BatchSimulator.Logged(
+              manifest.batchOf(listed), listed.endPosition(), parts, listed.digest(), 0));
+    }
+    settledPosition = manifest.settledPosition();
+    next = manifest.next();
+  }
+
+  /** The parts must come to exactly what a replay up to that position gives. */
+  void commitSnapshot(long position, List<List<Change>> parts) {
+    Map<StateKey, byte[]> replayed = replayTo(position);
+    parts.forEach(part -> InOrderReplay.apply(part, snapshot));
+    snapshotPosition = position;
+    // The pages of an index depend on the order of changes, so it is judged by what it lists.
+    Stream.concat(replayed.keySet().stream(), snapshot.keySet().stream())
+        .filter(key -> !key.isIndex() && !Arrays.equals(replayed.get(key), snapshot.get(key)))
+        .findAny()
+        .ifPresent(
+            key -> {
+              throw new AssertionError(
+                  "the snapshot at " + position + " differs from a replay in " + key);
+            });
+  }
+
+  /** Voids what was given out and not committed, replays the rest, and returns where to go on. */
+  Batch recover() {
+    Batch before =
+        batches.floorEntry(settledPosition - 1)
+                instanceof Map.Entry<Long, BatchSimulator.Logged> last
+            ? last.getValue().batch()
+            : next.movedTo(0, 0, next.idRules());
+    while (settledPosition < next.firstPosition()) {
+      if (!batches.containsKey(settledPosition)) {
+        long end =
+            Objects.requireNonNullElse(batches.ceilingKey(settledPosition), next.firstPosition());
+        batches.put(
+            settledPosition,
+            new BatchSimulator.Logged(
+                before.movedTo(settledPosition, before.timeMillis(), before.idRules()),
+                end,
+                List.of(),
+                0,
+                0));
+      }
+      before = batches.get(settledPosition).batch();
+      settledPosition = batches.get(settledPosition).endPosition();
+    }
+    snapshot = replayTo(settledPosition);
+    snapshotPosition = settledPosition;
+    return next;
+  }
+
+  private Map<StateKey, byte[]> replayTo(long position) {
+    Map<StateKey, byte[]> state = new HashMap<>(snapshot);
+    new InOrderReplay(program, state, FINGERPRINT_KEY)
+        .run(
+            batches.subMap(snapshotPosition, position).values(),
+            (requestId, reply) -> {
+              if (reply.isGap()) {
+                gapReplies.put(requestId, reply);
+              }
+            });
+    return state;
+  }
+}

@@ -1,0 +1,34 @@
+package baton.simulator.async;
+
+import baton.engine.async.common.AsyncTuning;
+import java.util.random.RandomGenerator;
+
+/** Makes the async scheduler's constants so extreme that a short run meets every path. */
+public final class RandomAsyncTuning {
+  private RandomAsyncTuning() {}
+
+  public static AsyncTuning next(RandomGenerator random) {
+    AsyncTuning tuning =
+        AsyncTuning.DEFAULT
+            .with("heatSlotBits", random.nextInt(9))
+            .with("hotUses", random.nextBoolean() ? 1 << 20 : 2 << random.nextInt(5))
+            .with("idleMillis", 1 << random.nextInt(9))
+            .with("strikesBeforeOverdue", 1 + random.nextInt(4))
+            .with("strikesBeforeReserving", random.nextInt(4));
+    tuning = sometimes(tuning, "sealMicros", random.nextInt(3_000), random);
+    tuning = sometimes(tuning, "maxBatchSize", 1 + random.nextInt(8), random);
+    tuning = sometimes(tuning, "deadlineMicros", 500 + random.nextInt(6_000), random);
+    tuning = sometimes(tuning, "maxHops", 1 + random.nextInt(6), random);
+    tuning = sometimes(tuning, "maxLuggageBytes", random.nextInt(1_000), random);
+    tuning = sometimes(tuning, "maxTrials", random.nextInt(3), random);
+    tuning = sometimes(tuning, "largeBytes", 20 + random.nextInt(300), random);
+    tuning = sometimes(tuning, "hintMillis", random.nextInt(20), random);
+    tuning = sometimes(tuning, "firstLead", 1 + random.nextInt(16), random);
+    return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);
+  }
+
+  private static AsyncTuning sometimes(
+      AsyncTuning tuning, String name, int value, RandomGenerator random) {
+    return random.nextInt(4) == 0 ? tuning.with(name, value) : tuning;
+  }
+}
