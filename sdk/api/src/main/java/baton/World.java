@@ -2,6 +2,7 @@ package baton;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -59,6 +61,9 @@ public final class World {
 
   /** The runs that may fall due. The one that was woken last comes last, so that all get turns. */
   private final Set<Run<?>> watched = new LinkedHashSet<>();
+
+  /** The groups of indexes that have been written, by their encoded paths. */
+  private final Map<String, NavigableMap<String, Object>> indexes = new HashMap<>();
 
   private Executor threads;
 
@@ -247,8 +252,8 @@ public final class World {
   }
 
   /**
-   * Takes back the request's creations, deletions, timers and effects, but no change to a field.
-   * See {@link #canUndoRequest} too.
+   * Takes back the request's creations, deletions, timers, effects and changes to indexes, but no
+   * change to a field. See {@link #canUndoRequest} too.
    */
   public void undoRequest() {
     while (!undo.isEmpty()) {
@@ -289,6 +294,14 @@ public final class World {
     return List.copyOf(entities.values());
   }
 
+  /** Every group of an index that has entries. {@link IndexKeys#textOf} shows paths and keys. */
+  public Map<String, SortedMap<String, Object>> indexEntries() {
+    Map<String, SortedMap<String, Object>> groups = new TreeMap<>();
+    indexes.forEach((path, entries) -> groups.put(path, new TreeMap<>(entries)));
+    groups.values().removeIf(Map::isEmpty);
+    return groups;
+  }
+
   /** Takes back the creation of all but the oldest {@code count} entities. */
   public void keepOldest(int count) {
     entities().stream().skip(count).map(Name::of).forEach(entities::remove);
@@ -304,6 +317,20 @@ public final class World {
       throw new AlreadyExists(entity.toString());
     }
     undo.add(() -> entities.remove(name));
+  }
+
+  /** Only {@link #setEntry} may change them. */
+  NavigableMap<String, Object> entriesOf(String indexPath) {
+    refuseInACondition();
+    return indexes.getOrDefault(indexPath, Collections.emptyNavigableMap());
+  }
+
+  /** Null removes the key. */
+  void setEntry(String indexPath, String key, Object value) {
+    Map<String, Object> entries = indexes.computeIfAbsent(indexPath, path -> new TreeMap<>());
+    Object earlier = entries.get(key);
+    entries.compute(key, (same, present) -> value);
+    undo.add(() -> entries.compute(key, (same, present) -> earlier));
   }
 
   void wakeAt(Entity entity, long millis) {
@@ -457,7 +484,7 @@ public final class World {
     }
   }
 
-  private void refuseIfReadOnly() {
+  void refuseIfReadOnly() {
     refuseInACondition();
     if (isReadOnly) {
       throw aborting(new Unsupported(PROBLEM_WITH_READ));

@@ -1,5 +1,6 @@
 package baton.testkit;
 
+import baton.Entity;
 import baton.RunStatus;
 import baton.World;
 import baton.abi.values.RunnerThread;
@@ -9,12 +10,15 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
+import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -165,7 +169,12 @@ public final class CompiledTestkit extends Testkit {
   public SortedMap<String, String> state() {
     SortedMap<String, String> state = new TreeMap<>();
     Map<byte[], String> texts = new IdentityHashMap<>();
+    List<Entity> nodes = new ArrayList<>();
     for (Map.Entry<EntityName, byte[]> stored : cluster.stored().entrySet()) {
+      if (HiddenIndex.isNode(stored.getKey().type().name())) {
+        nodes.add(cluster.worker(0).decode(stored.getKey(), stored.getValue()));
+        continue;
+      }
       String text = textOfStored.get(stored.getValue());
       if (text == null) {
         text =
@@ -176,6 +185,7 @@ public final class CompiledTestkit extends Testkit {
       state.put(stored.getKey().toString(), text);
     }
     textOfStored = texts;
+    state.putAll(program.inspect(() -> IndexText.ofNodes(nodes)));
     return state;
   }
 

@@ -12,6 +12,7 @@ import baton.steps.PendingSummary;
 import baton.steps.calls.InternalCall;
 import baton.testkit.json.Arguments;
 import baton.testkit.json.Results;
+import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -295,6 +296,7 @@ final class PlainTestkit extends Testkit {
           StateText.of(
               entity, dueMillis, world.sentBy(entity).stream().map(World.Sent::id).toList()));
     }
+    state.putAll(IndexText.of(world.indexEntries()));
     return state;
   }
 }

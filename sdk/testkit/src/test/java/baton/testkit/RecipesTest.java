@@ -82,9 +82,9 @@ class RecipesTest {
     testkit.run(Call.of("Person", "arrive", "ann", "Ayr")).result();
     testkit.run(Call.of("Person", "arrive", "bo", "Bath")).result();
     testkit.run(Call.on("Person", "ann", "moveTo", "Bath")).result();
-    assertThat(testkit.run(Call.on("Town", "Bath", "residents")).json())
-        .isEqualTo("[\"ann\",\"bo\"]");
-    assertThat(testkit.state()).doesNotContainKey("Town/Ayr");
+    assertThat(testkit.run(Call.of("Person", "residents", "Bath", null)).json())
+        .isEqualTo("{\"values\":[\"ann\",\"bo\"],\"next\":null}");
+    assertThat(testkit.state()).doesNotContainKey("index peopleByTown/Ayr");
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import baton.conformance.corpus.TestRequest;
 import baton.conformance.differ.ComparisonReport;
 import baton.conformance.differ.DifferCampaign;
 import baton.conformance.differ.LimitCoverage;
+import baton.conformance.random.IndexPrograms;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.random.RunPrograms;
 import baton.conformance.random.SharingPrograms;
@@ -87,6 +88,9 @@ final class DifferCommand implements Callable<Integer> {
   @Option(names = "--runs", description = "Makes the random programs' entities runs, which wait.")
   private boolean runs;
 
+  @Option(names = "--indexes", description = "Makes the random programs use indexes.")
+  private boolean indexes;
+
   @Option(names = "--seed", description = "The seed of the first program. The others follow on.")
   private long seed = 1;
 
@@ -144,6 +148,8 @@ final class DifferCommand implements Callable<Integer> {
   private List<CorpusApplication> generate(long firstSeed, int count) {
     if (runs) {
       return RunPrograms.generate(firstSeed, count);
+    } else if (indexes) {
+      return IndexPrograms.generate(firstSeed, count);
     }
     return sharing
         ? SharingPrograms.generate(firstSeed, count)

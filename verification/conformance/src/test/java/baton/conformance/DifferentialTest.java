@@ -7,6 +7,7 @@ import baton.conformance.corpus.CorpusApplication;
 import baton.conformance.differ.ComparisonReport;
 import baton.conformance.differ.DifferCampaign;
 import baton.conformance.differ.LimitCoverage;
+import baton.conformance.random.IndexPrograms;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.random.RunPrograms;
 import baton.conformance.random.SharingPrograms;
@@ -46,6 +47,11 @@ class DifferentialTest {
   @TestFactory
   Stream<DynamicTest> randomRunsWaitAsUncompiled() {
     return compare(RunPrograms.generate(1, 8));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> randomProgramsUseIndexesAsUncompiled() {
+    return compare(IndexPrograms.generate(1, 4));
   }
 
   private static Stream<DynamicTest> compare(List<CorpusApplication> applications) {

@@ -103,6 +103,11 @@ class FaultCampaignTest {
   }
 
   @Test
+  void indexesHoldWhatTheSerialRunPutsThereUnderEveryFault() {
+    assertThat(new FaultCampaign().withIndexes().run(Seeds.first(30)).failures()).isEmpty();
+  }
+
+  @Test
   void timersThatWaitForAClockThatStandsStillKeepNoWorkerFromJoining() {
     assertThat(new FaultCampaign().withPending().run(Seeds.only(989)).failures()).isEmpty();
   }

@@ -79,7 +79,7 @@ public final class Export {
           for (SnapshotPart part : index.parts()) {
             List<Change> changes = snapshots.changes(index, part);
             changes.removeIf(
-                change -> change.isRequest() || StateKey.decode(change.key()).isIndex());
+                change -> change.isRequest() || !FeedLines.isShown(StateKey.decode(change.key())));
             store.write(changes);
           }
         });
@@ -92,7 +92,7 @@ public final class Export {
     SortedMap<String, Long> counts = new TreeMap<>();
     Map<String, OutputStream> files = new HashMap<>();
     try {
-      for (EntityType type : program.entityTypes()) {
+      for (EntityType type : program.declaredTypes()) {
         counts.put(type.name(), 0L);
         files.put(type.name(), newDraft(folder, type.name()));
       }

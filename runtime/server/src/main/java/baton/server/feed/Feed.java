@@ -158,7 +158,7 @@ public final class Feed {
   private void writeLine(Change change, FeedLines lines, LargeValues.Turn turn) throws IOException {
     StateKey name = StateKey.decode(change.key());
     if (!name.isRequest()) {
-      if (name.isEntity() && kinds.contains(Kind.CHANGE)) {
+      if (FeedLines.isShown(name) && kinds.contains(Kind.CHANGE)) {
         if (change.value() != null && LargeValues.mayBeLarge(change.value())) {
           turn.take();
         }

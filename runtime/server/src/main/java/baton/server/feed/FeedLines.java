@@ -5,6 +5,7 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.state.StateKey;
 import baton.server.archive.Mark;
 import baton.steps.UnreadableState;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import baton.steps.program.Program;
@@ -21,6 +22,11 @@ final class FeedLines {
   FeedLines(Program program) {
     states = program.newStateWriter();
     program.entityTypes().forEach(type -> types.put(type.name(), type));
+  }
+
+  /** Whether it is one of the application's entities, and not something of Baton's own. */
+  static boolean isShown(StateKey name) {
+    return name.isEntity() && !HiddenIndex.isNode(name.typeName());
   }
 
   static void mark(Mark mark, JsonWriter out) {

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.steps.Host;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.HiddenIndex;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,11 @@ public interface Program {
 
   /** The concrete entity classes, each at the index of its number. */
   List<EntityType> entityTypes();
+
+  /** Those of the {@link #entityTypes} that the application declares, which users may see. */
+  default List<EntityType> declaredTypes() {
+    return entityTypes().stream().filter(type -> !HiddenIndex.isNode(type.name())).toList();
+  }
 
   Runner newRunner(Host host);
 

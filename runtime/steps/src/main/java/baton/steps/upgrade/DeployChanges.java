@@ -16,6 +16,7 @@ import baton.steps.Limits;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.Member;
 import java.lang.reflect.Field;
@@ -164,7 +165,9 @@ public final class DeployChanges {
   }
 
   private static boolean isEntity(Class<?> type) {
-    return Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers());
+    return Entity.class.isAssignableFrom(type)
+        && !Modifier.isAbstract(type.getModifiers())
+        && !HiddenIndex.isNode(type);
   }
 
   private void compare(Class<?> type, Class<?> successor) {

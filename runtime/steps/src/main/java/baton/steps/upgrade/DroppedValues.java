@@ -6,6 +6,7 @@ import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.abi.util.PriorityQueue;
 import baton.abi.util.TreeMap;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
 import java.lang.reflect.Field;
@@ -57,7 +58,7 @@ final class DroppedValues {
   /** The stored names of what the next version lacks or has changed. */
   private final Set<String> excused = new HashSet<>();
 
-  DroppedValues(Version old, ClassMapping mapping, StoredTypes stored) {
+  DroppedValues(Version old, ClassMapping mapping, StoredTypes stored, IndexChanges indexes) {
     this.stored = stored;
     names = new TreeSet<>(old.history().inDroppedFields());
     Deque<DeclaredType> dropped = new ArrayDeque<>();
@@ -66,10 +67,15 @@ final class DroppedValues {
     }
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
-      if (successor != null && stored.hasInstances(type)) {
+      if (successor != null && stored.hasInstances(type) && !HiddenIndex.isNode(type)) {
         sortFields(type, StoredClasses.fieldsByAnyName(successor).keySet(), dropped);
       }
     }
+    // An index counts as a field. If it is gone but still has entries, the search finds them.
+    dropped.addAll(indexes.valuesOfRemoved());
+    indexes
+        .kept()
+        .forEach(index -> index.was().withArguments().forEach(each -> remaining.add(each.raw())));
     addContents(dropped);
     if (names.contains(VIEWS) || old.codecs().classes().stream().anyMatch(MapViews::mayBeKeptBy)) {
       names.add(VIEWS);

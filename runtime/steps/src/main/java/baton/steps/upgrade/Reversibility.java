@@ -3,6 +3,7 @@ package baton.steps.upgrade;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
 import java.util.ArrayDeque;
@@ -95,10 +96,14 @@ public final class Reversibility {
     return kinds;
   }
 
-  /** The types that the fields of entities name, and the fields of whatever fits those. */
+  /**
+   * The types that the fields of entities and the indexes name, and the fields of whatever fits
+   * those.
+   */
   private Set<Class<?>> typesInState() {
     Set<Class<?>> declared = new HashSet<>();
     Deque<DeclaredType> open = new ArrayDeque<>(List.of(DeclaredType.of(Entity.class)));
+    IndexChanges.declaredIn(next.codecs()).values().forEach(open::addAll);
     while (!open.isEmpty()) {
       DeclaredType each = open.remove();
       open.addAll(each.arguments());
@@ -106,7 +111,9 @@ public final class Reversibility {
         continue;
       }
       for (Class<?> type : next.codecs().classes()) {
-        if (each.raw().isAssignableFrom(type) && next.codecs().canStore(type)) {
+        if (each.raw().isAssignableFrom(type)
+            && next.codecs().canStore(type)
+            && !HiddenIndex.isNode(type)) {
           StoredClasses.fieldsOf(type)
               .forEach(
                   (name, field) -> {

@@ -2,6 +2,7 @@ package baton.steps.upgrade;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.upgrade.CodeGraph.Ref;
 import java.util.BitSet;
 import java.util.Collections;
@@ -67,7 +68,10 @@ public record SearchPlan(
         .findFirst()
         .map(
             kind ->
-                "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
-                    .formatted(kind.getValue(), entity));
+                entity.startsWith(HiddenIndex.NODE_TYPE + "/")
+                    ? "%s is gone, changed or no longer made, but an index holds one. Keep it as it was, or first take those entries out."
+                        .formatted(kind.getValue())
+                    : "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
+                        .formatted(kind.getValue(), entity));
   }
 }

@@ -49,6 +49,7 @@ public final class Upgrade {
   private final CodeChanges codeChanges;
   private final StoredTypes stored;
   private final Map<Class<?>, Class<?>> successors;
+  private final IndexChanges indexes;
   private final DroppedValues dropped;
   private final WaitChanges waits;
   private final Set<String> obstacles = new LinkedHashSet<>();
@@ -65,7 +66,8 @@ public final class Upgrade {
     stored = new StoredTypes(old.codecs(), storedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     successors = codeChanges.successorsOfValues(stored);
-    dropped = new DroppedValues(old, mapping, stored);
+    indexes = new IndexChanges(old.codecs(), next.codecs(), stored);
+    dropped = new DroppedValues(old, mapping, stored, indexes);
     waits = new WaitChanges(mapping, stored);
   }
 
@@ -99,7 +101,8 @@ public final class Upgrade {
             stored.classes().stream()
                 .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
                 .map(this::describeNewOrdinals),
-            waits.remarks().stream())
+            waits.remarks().stream(),
+            indexes.sentences().stream())
         .flatMap(sentences -> sentences)
         .toList();
   }
@@ -192,6 +195,7 @@ public final class Upgrade {
                   describe(type), codeChanges.hasDigestOf(type) ? "" : DEPLOY_UNCHANGED_FIRST));
     } else if (hasInstances
         && codeChanges.isNoLongerMade(type, successor)
+        && !indexes.isLeftBehind(type)
         && !dropped.excuse(type)) {
       obstacles.add(
           "%s is stored, but the new code never makes one, so its methods were left out. Keep a workflow that makes one."
@@ -257,9 +261,20 @@ public final class Upgrade {
         checkFields(type, successor);
       }
     }
+    indexes.kept().forEach(this::checkIndex);
     stored.arrayComponents().forEach(component -> checkSubtypes(component, "an array"));
     checkSubtypes(Comparator.class, "a sorted collection");
     old.codecs().classes().forEach(this::checkOptIns);
+  }
+
+  private void checkIndex(IndexChanges.Kept index) {
+    if (mapping.fits(index.was(), index.now())) {
+      checkContents(index.was(), index.now(), "the index " + index.name());
+    } else {
+      obstacles.add(
+          "The values of the index %s were %s and are now %s. Give the new index another name, and fill it with `baton each`."
+              .formatted(index.name(), index.was(), index.now()));
+    }
   }
 
   /** Decoding relies on these supertypes wherever the object lies, even in a dropped field. */

@@ -61,9 +61,7 @@ public final class StateText {
             : HiddenRun.of(entity).map(HiddenRun::status);
     status.ifPresent(known -> state.pending.push(() -> state.run(known)));
     state.fields(entity);
-    while (!state.pending.isEmpty()) {
-      state.pending.pop().run();
-    }
+    state.drain();
     if (dueMillis != PendingSummary.NONE && status.isEmpty()) {
       state.text.append(" wakes at ").append(dueMillis);
     }
@@ -71,6 +69,19 @@ public final class StateText {
       state.text.append(" awaits ").append(effectIds);
     }
     return state.text.toString();
+  }
+
+  static String ofValue(Object value) {
+    StateText state = new StateText();
+    state.value(value);
+    state.drain();
+    return state.text.toString();
+  }
+
+  private void drain() {
+    while (!pending.isEmpty()) {
+      pending.pop().run();
+    }
   }
 
   /** Says where two whole states first differ, if they do. */

@@ -38,7 +38,7 @@ public record ClassPath(
     Function<String, List<byte[]>> resources,
     int digest) {
   private static final List<String> API =
-      List.of("baton/Entity", "baton/Workflow", "baton/Request", "baton/Run");
+      List.of("baton/Entity", "baton/Workflow", "baton/Request", "baton/Run", "baton/Index");
 
   private ClassPath(
       SortedMap<String, byte[]> classFiles,

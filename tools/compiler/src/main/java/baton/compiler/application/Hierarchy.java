@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import baton.compiler.diagnostics.CompileFailed;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,9 +87,11 @@ public final class Hierarchy {
     return isEntity(name) || concreteSubtypes(name).stream().anyMatch(t -> isEntity(t.name));
   }
 
-  /** The concrete entity classes, in name order. */
+  /** The concrete entity classes in name order, but with that of the indexes' nodes last. */
   public List<ClassNode> entityClasses() {
-    return concreteSubtypes(ENTITY);
+    return concreteSubtypes(ENTITY).stream()
+        .sorted(Comparator.comparing(type -> type.name.equals(Substitutes.INDEX_NODE)))
+        .toList();
   }
 
   /** Every type is a subtype of itself. */

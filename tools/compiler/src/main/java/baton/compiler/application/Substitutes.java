@@ -15,6 +15,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.steps.calls.HiddenIndex;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -36,11 +37,19 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * Rewrites each class as it is read, to remove what exists only for threads. A request runs alone,
  * so locks are erased. Atomics, concurrent maps and loggers become the plain classes of {@code
  * baton.compiler.library}, which are then compiled and stored like any dependency's. So does a run,
- * which keeps its place on a thread only while it is uncompiled.
+ * which keeps its place on a thread only while it is uncompiled, and so does the store behind an
+ * index.
  */
 public final class Substitutes {
   /** The package that those classes have in an application. Stored state names it. */
   public static final String PACKAGE = "baton/library/";
+
+  /** The hidden entity class that every application has, for the entries of indexes. */
+  public static final String INDEX_NODE = HiddenIndex.NODE_CLASS.replace('.', '/');
+
+  /** These are copied from the API under their own names, and compiled like the substitutes. */
+  private static final Set<String> COPIED =
+      Set.of("baton/Index", "baton/Index$Range", "baton/Page");
 
   private static final String SOURCE_PACKAGE = "baton/compiler/library/";
   private static final String INTRINSICS = "kotlin/jvm/internal/Intrinsics";
@@ -76,6 +85,9 @@ public final class Substitutes {
     public String map(String name) {
       if (name.equals("baton/Run") || name.equals("baton/Answer")) {
         return name.equals("baton/Run") ? OptIns.RUN : OptIns.ANSWER;
+      }
+      if (name.equals("baton/IndexStore") || name.equals(SOURCE_PACKAGE + "IndexNode")) {
+        return name.equals("baton/IndexStore") ? PACKAGE + "IndexTree" : INDEX_NODE;
       }
       boolean isReplaced =
           name.startsWith(SOURCE_PACKAGE)
@@ -170,11 +182,12 @@ public final class Substitutes {
 
   /** The substitute of this name, or null. */
   static ClassNode find(String name, Application application) {
-    if (!name.startsWith(PACKAGE)) {
+    if (!name.startsWith(PACKAGE) && !COPIED.contains(name)) {
       return null;
     }
-    String file = "/" + SOURCE_PACKAGE + name.substring(PACKAGE.length()) + ".class";
-    try (InputStream in = Substitutes.class.getResourceAsStream(file)) {
+    String source =
+        name.replace(INDEX_NODE, PACKAGE + "IndexNode").replace(PACKAGE, SOURCE_PACKAGE);
+    try (InputStream in = Substitutes.class.getResourceAsStream("/" + source + ".class")) {
       ClassNode type = in == null ? null : read(in.readAllBytes(), false);
       if (type != null) {
         LoggingFacades.implement(type, application);

@@ -42,7 +42,11 @@ final class Offences {
           "start()V",
           OptIns.RUN,
           "ask(Lbaton/Effect;)L" + OptIns.ANSWER + ";",
-          OptIns.RUN);
+          OptIns.RUN,
+          "add(Ljava/lang/Object;Ljava/lang/Object;)V",
+          "baton/Index",
+          "put(Ljava/lang/Object;Ljava/lang/Object;)V",
+          "baton/Index");
 
   private final Application application;
   private final Hierarchy hierarchy;

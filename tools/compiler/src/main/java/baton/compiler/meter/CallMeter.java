@@ -123,7 +123,7 @@ final class CallMeter {
     Method target = hierarchy.resolve(call);
     if (target == null
         || application.contains(target.owner().name)
-        || target.owner().name.startsWith("baton/")) {
+        || (target.owner().name.startsWith("baton/") && !call.owner.equals("baton/IndexKeys"))) {
       return Optional.empty();
     }
     Type result = Type.getReturnType(call.desc);

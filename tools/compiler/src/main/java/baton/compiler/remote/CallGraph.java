@@ -56,6 +56,7 @@ public final class CallGraph {
 
   private static boolean isInert(String className) {
     return className.equals(Hierarchy.ENTITY)
+        || className.equals("baton/IndexKeys")
         || className.startsWith("baton/abi/run/")
         || className.startsWith("baton/abi/journal/")
         || className.startsWith("baton/abi/values/")

@@ -84,6 +84,10 @@ final class OneWorker implements Host {
     cells.values().stream()
         .filter(cell -> cell.entity != null)
         .forEach(cell -> stored.put(cell.toString(), runner.encode(cell.entity)));
+    cells.values().stream()
+        .filter(cell -> cell.entity == null)
+        .map(Cell::toString)
+        .forEach(stored::remove);
     cells.clear();
     return stored;
   }

@@ -33,6 +33,7 @@ final class CompiledWorkload implements SimulatedWorkload {
     USUAL,
     PENDING,
     RUNS,
+    INDEXES,
     RACES,
     READS,
     CALLBACKS
@@ -55,6 +56,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case USUAL -> isOnSale ? FaultApplications.TICKETS : FaultApplications.TANGLE;
           case PENDING -> FaultApplications.AUCTION;
           case RUNS -> FaultApplications.ERRANDS;
+          case INDEXES -> FaultApplications.REGISTRY;
           case RACES -> FaultApplications.RACES;
           case READS -> FaultApplications.CENSUS;
           case CALLBACKS -> FaultApplications.EXCHANGE;
@@ -64,6 +66,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case USUAL -> isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
           case PENDING -> Scenarios.auction(random);
           case RUNS -> Scenarios.errands(random);
+          case INDEXES -> Scenarios.registry(random);
           case RACES -> Scenarios.races(random);
           case READS -> Scenarios.census(random);
           case CALLBACKS -> Scenarios.exchange(random);

@@ -25,6 +25,9 @@ final class FaultApplications {
   static final List<PlainAndCompiled> ERRANDS =
       of(List.of(Resources.text("schedule/Errands.java")));
 
+  static final List<PlainAndCompiled> REGISTRY =
+      of(List.of(Resources.text("schedule/Registry.java")));
+
   static final List<PlainAndCompiled> RACES = of(List.of(Resources.text("schedule/Races.java")));
 
   static final List<PlainAndCompiled> CENSUS = of(List.of(Resources.text("schedule/Census.java")));

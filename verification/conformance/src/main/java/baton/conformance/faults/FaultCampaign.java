@@ -68,11 +68,21 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(names = "--indexes", description = "Runs an application with indexes.")
+  private boolean indexes;
+
+  public FaultCampaign withIndexes() {
+    indexes = true;
+    return this;
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
     } else if (runs) {
       return Traffic.RUNS;
+    } else if (indexes) {
+      return Traffic.INDEXES;
     }
     return pending
         ? Traffic.PENDING

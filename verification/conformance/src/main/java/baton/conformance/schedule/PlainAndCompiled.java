@@ -1,5 +1,6 @@
 package baton.conformance.schedule;
 
+import baton.Entity;
 import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.compiler.application.Application;
@@ -14,10 +15,12 @@ import baton.engine.state.StateKey;
 import baton.steps.Host;
 import baton.steps.PendingSummary;
 import baton.steps.Runner;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import baton.testkit.PlainApplication;
 import baton.testkit.Testkit;
+import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,15 +84,19 @@ public record PlainAndCompiled(PlainApplication plain, Program program) {
         program.entityTypes().stream().collect(Collectors.toMap(EntityType::name, type -> type));
     Runner runner = program.newRunner(new Nowhere());
     SortedMap<String, String> state = new TreeMap<>();
+    List<Entity> nodes = new ArrayList<>();
     stored.forEach(
         (name, bytes) -> {
-          if (name.isEntity()) {
+          if (HiddenIndex.isNode(name.typeName())) {
+            nodes.add(runner.decode(types.get(name.typeName()), name.key(), bytes));
+          } else if (name.isEntity()) {
             EntityType type = types.get(name.typeName());
             state.put(
                 name.toString(),
                 program.inspect(() -> StateText.of(runner.decode(type, name.key(), bytes))));
           }
         });
+    state.putAll(program.inspect(() -> IndexText.ofNodes(nodes)));
     requireExactIndex(stored);
     return state;
   }

@@ -67,6 +67,11 @@ public final class Scenarios {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Storm.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Registries {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Registry.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -231,6 +236,31 @@ public final class Scenarios {
           });
     }
     return numbered("census", Censuses.FORMS, calls);
+  }
+
+  /** Writers and readers of a few indexes, whose trees grow and shrink. */
+  public static Scenario registry(SplittableRandom random) {
+    int names = 1 + random.nextInt(8);
+    int groups = 1 + random.nextInt(random.nextBoolean() ? 2 : 12);
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, names).forEach(n -> calls.add(Call.of("Registry", "hire", "c" + n, n)));
+    for (int left = 10 + random.nextInt(120); left > 0; left--) {
+      int name = random.nextInt(names + 1);
+      int group = random.nextInt(groups);
+      int count = 1 + random.nextInt(1 << random.nextInt(9));
+      int key = random.nextInt(1_009);
+      calls.add(
+          switch (random.nextInt(20)) {
+            case 0, 1 -> Call.of("Registry", "hire", "d" + left, name);
+            case 2 -> Call.of("Registry", "retire", name);
+            case 3, 4, 5 -> Call.of("Registry", "shred", group, key / 4, count, key % 5 == 0);
+            case 6, 7, 8 -> Call.of("Registry", "browse", group, key, count);
+            case 9, 10, 11 -> Call.of("Registry", "enqueue", count);
+            case 12, 13 -> Call.of("Registry", "serve", count);
+            default -> Call.of("Registry", "file", name, group, count, key % 2 == 0 ? 1 : key);
+          });
+    }
+    return numbered("registry", Registries.FORMS, calls);
   }
 
   public static Scenario gallery(SplittableRandom random) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +47,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
 
   @Option(names = "--runs", description = "Run an application whose methods wait.")
   private boolean hasRuns;
+
+  @Option(names = "--indexes", description = "Run an application with indexes.")
+  private boolean hasIndexes;
 
   @Option(names = "--reads", description = "Run an application with read-only workflows.")
   private boolean hasReads;
@@ -92,9 +96,18 @@ public final class ScheduleCampaign implements Callable<Integer> {
   }
 
   public static CampaignResults<String> runWithReads(Seeds seeds, Consumer<String> trace) {
+    return runInEveryWay(Scenarios::census, seeds, trace);
+  }
+
+  public static CampaignResults<String> runWithIndexes(Seeds seeds, Consumer<String> trace) {
+    return runInEveryWay(Scenarios::registry, seeds, trace);
+  }
+
+  private static CampaignResults<String> runInEveryWay(
+      Function<SplittableRandom, Scenario> scenarios, Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> {
-          Scenario scenario = Scenarios.census(new SplittableRandom(~seed));
+          Scenario scenario = scenarios.apply(new SplittableRandom(~seed));
           return switch (Math.floorMod(seed, 3)) {
             case 0 -> SeededRun.run(scenario, seed, trace);
             case 1 -> SeededRun.runSteadily(scenario, seed, trace);
@@ -144,6 +157,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
     } else if (hasCallbacks) {
       return runWithCallbacks(seeds, trace)
           .print("bin/baton simulate schedule --callbacks --seed", seeds + ", no mismatch");
+    } else if (hasIndexes) {
+      return runWithIndexes(seeds, trace)
+          .print("bin/baton simulate schedule --indexes --seed", seeds + ", no mismatch");
     } else if (hasRuns) {
       return runWithRuns(seeds, trace)
           .print("bin/baton simulate schedule --runs --seed", seeds + ", no mismatch");

@@ -89,6 +89,11 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void indexesEqualTheSerialRun() {
+    assertThat(ScheduleCampaign.runWithIndexes(Seeds.first(60), null).failures()).isEmpty();
+  }
+
+  @Test
   void runsEqualTheSerialRun() {
     assertThat(ScheduleCampaign.runWithRuns(Seeds.first(100), null).failures()).isEmpty();
   }

@@ -167,7 +167,7 @@ public final class AdminRoutes {
             "workflows",
                 program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
             "deployPositions", backend.deployPositions(),
-            "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
+            "entityClasses", program.declaredTypes().stream().map(EntityType::name).toList(),
             "runClasses",
                 program.entityTypes().stream()
                     .map(EntityType::name)
@@ -208,7 +208,7 @@ public final class AdminRoutes {
   }
 
   static EntityType typeNamed(Program program, String className) {
-    return program.entityTypes().stream()
+    return program.declaredTypes().stream()
         .filter(type -> type.name().equals(className))
         .findAny()
         .orElseThrow(

@@ -9,12 +9,14 @@ import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
 
+import baton.Index;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.application.Substitutes;
 import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
@@ -427,13 +429,21 @@ public final class Reachability {
 
   /**
    * These are the user's enums and effects, and those of the user's classes that fit a field of an
-   * entity.
+   * entity, or the declared values of an index.
    */
   private void addStoredEarlier(List<ClassNode> own) {
+    // An earlier version may have used an index, and its nodes must stay readable for a later one.
+    instantiate(application.find(Substitutes.INDEX_NODE), Step.ROOT);
     Set<String> seen = new HashSet<>();
     Deque<TypeUse> types = new ArrayDeque<>();
     types.add(new TypeUse(Hierarchy.ENTITY, List.of()));
     types.add(new TypeUse(OptIns.EFFECT, List.of()));
+    own.stream()
+        .flatMap(type -> type.fields.stream().map(node -> new Field(type, node)))
+        .filter(field -> field.node().desc.equals(Type.getDescriptor(Index.class)))
+        .flatMap(field -> TypeUse.of(field).arguments().stream())
+        .filter(value -> application.contains(value.name()))
+        .forEach(types::add);
     while (!types.isEmpty()) {
       TypeUse use = types.remove();
       types.addAll(use.arguments());

@@ -154,7 +154,9 @@ public final class StaticsCheck {
     String owner = target == null ? call.owner() : target.owner().name;
     boolean looksUp = owner.equals(Hierarchy.ENTITY) && target != null && target.isStatic();
     boolean creates = call.name().equals("<init>") && hierarchy.isEntity(owner);
-    if (looksUp || creates || owner.equals("baton/Request")) {
+    boolean usesIndex =
+        owner.startsWith("baton/Index") && call.name().matches("find|add|put|remove|page|take");
+    if (looksUp || creates || usesIndex || owner.equals("baton/Request")) {
       findings.code(Rule.STATIC_INITIALISER, site, call + " is called by a static initialiser");
     }
   }
