@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ class TrailingSearchTest {
   void anEntityThatFailsTheKeyCheckSinceTheReviewPreventsTheSwitch() {
     addDelta(1);
     List<Ref> changed = List.of(new Ref(Kind.METHOD, "Email", "equals"));
-    SearchPlan plan = new SearchPlan(new TreeMap<>(), changed, 0);
+    SearchPlan plan = new SearchPlan(new TreeMap<>(), changed, Set.of(), 0);
 
     assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.empty())).isTrue();
     assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.of("two are equal")))
@@ -78,7 +79,8 @@ class TrailingSearchTest {
           searchedKeys.add(key);
           return new BitSet();
         };
-    return allowsSwitch(new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), 0), reader);
+    return allowsSwitch(
+        new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of(), 0), reader);
   }
 
   private boolean allowsSwitch(SearchPlan plan, Object reader) {

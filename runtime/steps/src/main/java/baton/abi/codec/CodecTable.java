@@ -92,9 +92,7 @@ public final class CodecTable {
     Stream.concat(Stream.of(String.class, Object.class), classes.stream())
         .forEach(this::addClassCodec);
     if (escapedHashes != null) {
-      classes.stream()
-          .filter(type -> !Entity.class.isAssignableFrom(type))
-          .forEach(this::addHashCode);
+      classes.forEach(this::addHashCode);
     }
     List<TypeCodec> own = ownCodecs();
     dictionary = inherited.with(own.stream().map(codec -> codec.description).toList());

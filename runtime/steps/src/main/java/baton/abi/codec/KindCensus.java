@@ -5,6 +5,7 @@ import baton.steps.bytes.ByteWriter;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,8 +27,19 @@ public final class KindCensus {
 
   private final Set<Object> droppedCollections = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Map<String, Object> values = new LinkedHashMap<>();
+  private final Map<String, Object> liveValues = new LinkedHashMap<>();
+  private boolean notesValues;
+
   private boolean sharesDroppedObject;
   boolean isInDroppedField;
+
+  /** One that also finds the {@link #liveValues}, which takes longer. */
+  public static KindCensus withValues() {
+    KindCensus census = new KindCensus();
+    census.notesValues = true;
+    return census;
+  }
 
   /** If a remaining field shares an object with a dropped one, any kind may be inside that. */
   public BitSet liveKinds() {
@@ -51,9 +63,27 @@ public final class KindCensus {
     return collections;
   }
 
-  void made(Object value, int bytesLeft) {
-    if (value instanceof Collection || value instanceof Map) {
+  /** The comparators and the application's objects that it holds, named in the same way. */
+  public Map<String, Object> liveValues() {
+    return sharesDroppedObject ? values : liveValues;
+  }
+
+  /** A collection without identity is a constant, which the new code makes afresh. */
+  void made(Object value, boolean hasIdentity, int bytesLeft) {
+    if (hasIdentity && (value instanceof Collection || value instanceof Map)) {
       addCollection(Integer.toString(bytesLeft), value);
+    }
+    if (notesValues
+        && value != null
+        && (value instanceof Comparator || StoredClasses.isOwn(value.getClass()))) {
+      addValue(Integer.toString(bytesLeft), value);
+    }
+  }
+
+  private void addValue(String place, Object value) {
+    values.put(place, value);
+    if (!isInDroppedField) {
+      liveValues.put(place, value);
     }
   }
 
@@ -81,9 +111,15 @@ public final class KindCensus {
     sharesDroppedObject |= !isInDroppedField && droppedObjects.get(object);
   }
 
+  /** One for a value that was written apart, to {@link #include} afterwards. */
+  KindCensus forPart() {
+    return notesValues ? withValues() : new KindCensus();
+  }
+
   /** Takes in what a value holds that was written apart. */
   void include(KindCensus other, String place) {
     other.collections.forEach((inner, each) -> addCollection(place + "/" + inner, each));
+    other.liveValues().forEach((inner, each) -> addValue(place + "/" + inner, each));
     droppedCollections.addAll(other.droppedCollections);
     sharesDroppedObject |= other.sharesDroppedObject;
     other.liveKinds().stream().forEach(kind -> met(Tags.FIRST_OWN + kind));

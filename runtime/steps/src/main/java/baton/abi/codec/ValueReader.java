@@ -137,7 +137,7 @@ public final class ValueReader {
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;
-    apart.census = census == null ? null : new KindCensus();
+    apart.census = census == null ? null : census.forPart();
     Object value = apart.readValue();
     if (apart.locks != null) {
       apart.locks.forEach(this::metLock);
@@ -297,6 +297,7 @@ public final class ValueReader {
 
   private Object readWhole(TypeCodec codec, long mark) {
     int number = seenCount;
+    int place = bytes.remaining();
     boolean hasIdentity = codec.hasIdentity;
     if (hasIdentity) {
       remember(null);
@@ -310,10 +311,9 @@ public final class ValueReader {
     if (hasIdentity) {
       seen[number] = value;
       MarkWord.set(value, mark);
-      // A constant has no identity here. The new code makes it afresh.
-      if (census != null) {
-        census.made(value, bytes.remaining());
-      }
+    }
+    if (census != null) {
+      census.made(value, hasIdentity, place);
     }
     boolean hasBody = codec.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {

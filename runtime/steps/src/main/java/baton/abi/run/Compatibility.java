@@ -109,7 +109,7 @@ public final class Compatibility {
     Upgrade upgrade = new Upgrade(versionOf(present), versionOf(next), storedKinds);
     List<String> obstacles = metered(next, upgrade::obstacles);
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
-    SearchPlan search = metered(next, () -> upgrade.searchPlan(snapshotNumber));
+    SearchPlan search = metered(next, () -> upgrade.searchPlan(snapshotNumber, consent));
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));

@@ -10,6 +10,7 @@ import baton.steps.upgrade.KeyCheck;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Runs a program's code on private copies of its entities, with no host and no request. */
 final class ProgramSandbox implements KeyCheck.Sandbox {
@@ -36,11 +37,22 @@ final class ProgramSandbox implements KeyCheck.Sandbox {
 
   @Override
   public Map<String, Object> collectionsIn(String typeName, String key, byte[] state) {
+    KindCensus census = new KindCensus();
+    return decode(typeName, key, state, census, entity -> census.liveCollections(codecs(), entity));
+  }
+
+  @Override
+  public Map<String, Object> valuesIn(String typeName, String key, byte[] state) {
+    KindCensus census = KindCensus.withValues();
+    return decode(typeName, key, state, census, _ -> census.liveValues());
+  }
+
+  private <T> T decode(
+      String typeName, String key, byte[] state, KindCensus census, Function<Entity, T> result) {
     if (hasFailed || ++entityCount % ENTITIES_FOR_AN_EXECUTION == 0) {
       execution = new Execution(program, null);
       execution.values.open(program.codecs());
     }
-    KindCensus census = new KindCensus();
     execution.values.countDecodedIn(census);
     execution.journal.clear();
     Context outer = begin();
@@ -49,7 +61,7 @@ final class ProgramSandbox implements KeyCheck.Sandbox {
       Entity entity = execution.stubs.stub(types.get(typeName), key);
       execution.values.decode(entity, state);
       hasFailed = false;
-      return census.liveCollections(program.codecs(), entity);
+      return result.apply(entity);
     } finally {
       Context.install(outer);
     }

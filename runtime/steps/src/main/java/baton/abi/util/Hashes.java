@@ -32,11 +32,15 @@ public final class Hashes {
 
   @Replaces(value = Objects.class, name = "hashCode")
   public static int of(Object value) {
-    if (value instanceof String || value instanceof Number || value instanceof Entity) {
+    if (value instanceof String || value instanceof Number) {
       return value.hashCode();
     }
     return switch (value) {
       case null -> 0;
+      case Entity entity -> {
+        HashEscapes.asked(entity);
+        yield entity.hashCode();
+      }
       case Enum<?> constant -> {
         HashEscapes.asked(constant);
         yield constant.name().hashCode();

@@ -53,9 +53,10 @@ final class TableKeys {
   }
 
   private static int ownHashOf(Object key) {
-    if (isOrdered(key)
-        || key instanceof Integer
-        || !(Context.current() instanceof Context context)) {
+    if (isOrdered(key) || key instanceof Integer) {
+      return key.hashCode();
+    }
+    if (!(Context.current() instanceof Context context)) {
       return Hashes.of(key);
     }
     int outer = HashEscapes.beginTable(context);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -15,10 +16,15 @@ import java.util.stream.IntStream;
  * that leaves this graph alone cannot change how stored keys hash or compare.
  *
  * @param nodes none in the jars of 0.2.0 and 0.2.1
+ * @param escapedOrders the classes whose objects may be compared by something other than the JDK's
+ *     sorts and sorted collections
  */
-public record CodeGraph(Map<Ref, Node> nodes) {
+public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
   public static final String RESOURCE = "META-INF/baton/code-graph";
   public static final String HASH_CODE = "hashCode";
+
+  /** Begins the name of a method that stands for the code which computes a kept hash code. */
+  public static final String WRITER = "baton$writer$";
 
   /** Stored as its ordinal, so only ever append. Only the first four have nodes. */
   public enum Kind {
@@ -83,6 +89,7 @@ public record CodeGraph(Map<Ref, Node> nodes) {
 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter();
+    writeNames(out, escapedOrders);
     nodes.forEach(
         (ref, node) -> {
           ref.write(out);
@@ -95,12 +102,26 @@ public record CodeGraph(Map<Ref, Node> nodes) {
 
   /** Null stands for a jar that has no graph. */
   public static CodeGraph fromBytes(byte[] bytes) {
+    if (bytes == null) {
+      return new CodeGraph(Map.of(), Set.of());
+    }
     Map<Ref, Node> nodes = new LinkedHashMap<>();
-    ByteReader in = new ByteReader(bytes == null ? new byte[0] : bytes);
+    ByteReader in = new ByteReader(bytes);
+    Set<String> escapedOrders = readNames(in);
     while (in.hasMore()) {
       nodes.put(Ref.read(in), new Node(Body.read(in), read(in), read(in)));
     }
-    return new CodeGraph(nodes);
+    return new CodeGraph(nodes, escapedOrders);
+  }
+
+  static void writeNames(ByteWriter out, Set<String> names) {
+    out.writeUnsigned(names.size());
+    new TreeSet<>(names).forEach(out::writeString);
+  }
+
+  static Set<String> readNames(ByteReader in) {
+    return new TreeSet<>(
+        IntStream.range(0, in.readCount()).mapToObj(_ -> in.readString()).toList());
   }
 
   static void write(ByteWriter out, List<Ref> refs) {

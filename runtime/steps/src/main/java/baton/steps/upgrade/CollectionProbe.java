@@ -207,7 +207,7 @@ final class CollectionProbe {
   }
 
   @SuppressWarnings("unchecked") // A key that does not fit throws, as it would in a request.
-  private static int compare(Comparator<?> order, List<?> keys, int first, int second) {
+  static int compare(Comparator<?> order, List<?> keys, int first, int second) {
     return order == null
         ? ((Comparable<Object>) keys.get(first)).compareTo(keys.get(second))
         : ((Comparator<Object>) order).compare(keys.get(first), keys.get(second));

@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.Entity;
 import baton.Renamed;
 import baton.abi.JdkNames;
 import baton.abi.MethodTest;
@@ -37,6 +38,7 @@ final class GraphChanges {
   private final ConstantChanges constants;
   private final Map<Ref, Node> old;
   private final Map<Ref, Node> next;
+  private final Set<String> nextEscapedOrders;
   private final boolean isSameBuild;
 
   /** For each pair that has been met, those that depend on it. */
@@ -49,6 +51,7 @@ final class GraphChanges {
     this.constants = constants;
     this.old = old.nodes();
     this.next = next.nodes();
+    nextEscapedOrders = next.escapedOrders();
     mapping = code.mapping();
     isSameBuild = code.isSameBuild();
     differences =
@@ -92,6 +95,8 @@ final class GraphChanges {
     Class<?> type = mapping.old().classNamed(className);
     if (JdkNames.isSubstitute(successor)) {
       return false;
+    } else if (Entity.class.isAssignableFrom(successor)) { // It hashes its package's name too.
+      return !successor.getName().equals(className);
     } else if (old.containsKey(root)) {
       return changed.contains(pairOf(root));
     } else if (!mapping.isOld(type)) { // It comes back, after a version that had no graph.
@@ -100,6 +105,14 @@ final class GraphChanges {
       return !allConstantsKeep(type, (was, now) -> was.name().equals(now.name()));
     }
     return old.isEmpty() && !isSameBuild && (hasOwnHashCode(type) || hasOwnHashCode(successor));
+  }
+
+  /** Whether that class of the next version has its hash code from a field that is filled early. */
+  boolean precomputesHashCode(Class<?> successor) {
+    return Stream.ofNullable(next.get(hashCodeOf(successor.getName())))
+        .flatMap(method -> method.callees().stream())
+        .flatMap(code -> next.get(code).callees().stream())
+        .anyMatch(callee -> callee.member().startsWith(CodeGraph.WRITER));
   }
 
   /**
@@ -116,7 +129,7 @@ final class GraphChanges {
         open.addAll(node.uses());
       }
     }
-    return new CodeGraph(nodes);
+    return new CodeGraph(nodes, nextEscapedOrders);
   }
 
   /** The class of the next version that takes the place of the one with this name, or null. */

@@ -2,7 +2,6 @@ package baton.steps.upgrade;
 
 import static baton.steps.upgrade.GenericTypes.nameOf;
 
-import baton.Entity;
 import baton.abi.codec.StoredTypes;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -30,11 +29,20 @@ public final class HashChanges {
   private final CodeGraph nextGraph;
 
   HashChanges(Version old, StoredTypes stored, GraphChanges changes, AcceptedLosses consent) {
+    Set<String> seen = new TreeSet<>(stored.escapedHashes());
+    // No constructor runs again, so a stored object would lack a hash code that is kept from now
+    // on.
+    for (Class<?> type : stored.classes()) {
+      if (changes.successorOf(type.getName()) instanceof Class<?> successor
+          && changes.precomputesHashCode(successor)) {
+        seen.add(type.getName());
+      }
+    }
     SortedSet<String> escaped = new TreeSet<>(old.escapedHashes());
-    escaped.addAll(stored.escapedHashes());
+    escaped.addAll(seen);
     if (!old.codecs().recordsEscapedHashes()) {
       old.codecs().classes().stream()
-          .filter(type -> !Entity.class.isAssignableFrom(type) && !ClassMapping.isNumbered(type))
+          .filter(type -> !ClassMapping.isNumbered(type))
           .forEach(type -> escaped.add(type.getName()));
     }
     List<String> gone = new ArrayList<>();
@@ -43,7 +51,7 @@ public final class HashChanges {
       if (successor == null) {
         gone.add(name);
       } else if (changes.changesHashCode(name, successor)) {
-        noteChange(successor, stored.escapedHashes().contains(name), consent);
+        noteChange(successor, seen.contains(name), consent);
       } else {
         handedOn.add(successor.getName());
       }

@@ -7,6 +7,7 @@ import baton.abi.codec.StoredClasses;
 import baton.steps.upgrade.CodeGraph.Ref;
 import baton.steps.upgrade.CollectionProbe.Fault;
 import baton.steps.upgrade.CollectionProbe.Findings;
+import baton.steps.upgrade.OrderProbe.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,9 @@ public final class KeyCheck {
      */
     Map<String, Object> collectionsIn(String typeName, String key, byte[] state);
 
+    /** The same, but it gives the comparators and the objects of the application's classes. */
+    Map<String, Object> valuesIn(String typeName, String key, byte[] state);
+
     /**
      * Runs the test within the limits of one request. The result is empty if it throws, or uses an
      * entity or the request.
@@ -48,12 +52,14 @@ public final class KeyCheck {
   private final Sandbox old;
   private final Sandbox next;
   private final Map<String, List<Ref>> changedByClass;
+  private final Set<String> escapedOrders;
 
   public KeyCheck(Sandbox old, Sandbox next, SearchPlan plan) {
     this.old = old;
     this.next = next;
     changedByClass =
         plan.changedCallbacks().stream().collect(Collectors.groupingBy(Ref::className));
+    escapedOrders = plan.escapedOrders();
   }
 
   /**
@@ -89,7 +95,17 @@ public final class KeyCheck {
                 .formatted(kindOf(each.getValue()), typeName, key, problem, ADVICE));
       }
     }
-    return Optional.empty();
+    return escapedOrders.isEmpty() ? Optional.empty() : obstacleAmongValues(typeName, key, state);
+  }
+
+  private Optional<String> obstacleAmongValues(String typeName, String key, byte[] state) {
+    Values now = new Values(next, next.valuesIn(typeName, key, state));
+    if (now.byPlace().size() < 2 || !wasReadable(typeName, key, state)) {
+      return Optional.empty();
+    }
+    Values was = new Values(old, old.valuesIn(typeName, key, state));
+    return new OrderProbe(was, now, parts -> changedClassIn(parts, Ref::maySort) != null)
+        .obstacleIn(typeName + "/" + key, escapedOrders);
   }
 
   /** The JDK's sets are stored as maps, so its class could mislead. */
@@ -147,7 +163,11 @@ public final class KeyCheck {
               case Queue<?> _, List<?> _ -> ref.maySort();
               default -> ref.isEquality() || ref.maySort();
             };
-    return ObjectGraph.from(old.codecs(), CollectionProbe.comparedPartsOf(collection)).stream()
+    return changedClassIn(CollectionProbe.comparedPartsOf(collection), matters);
+  }
+
+  private String changedClassIn(Object parts, Predicate<Ref> matters) {
+    return ObjectGraph.from(old.codecs(), parts).stream()
         .flatMap(
             part ->
                 part instanceof Enum<?> constant

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,14 +21,20 @@ import java.util.TreeMap;
  *     lie.
  * @param changedCallbacks the old version's methods that a collection may call, and that have
  *     changed. If there are any, every entity must pass the {@link KeyCheck}.
+ * @param escapedOrders the old version's types whose stored values must also pass the {@link
+ *     OrderProbe}
  * @param searchedThrough the number of the snapshot whose state was searched in the review
  */
 public record SearchPlan(
-    SortedMap<Integer, String> droppedKinds, List<Ref> changedCallbacks, long searchedThrough) {
+    SortedMap<Integer, String> droppedKinds,
+    List<Ref> changedCallbacks,
+    Set<String> escapedOrders,
+    long searchedThrough) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/search-plan";
 
-  public static final SearchPlan NONE = new SearchPlan(Collections.emptySortedMap(), List.of(), 0);
+  public static final SearchPlan NONE =
+      new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of(), 0);
 
   public boolean isEmpty() {
     return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
@@ -36,7 +43,8 @@ public record SearchPlan(
   /** Whether an entity that passes one search passes the other. */
   public boolean hasTargetsOf(SearchPlan other) {
     return droppedKinds.equals(other.droppedKinds)
-        && changedCallbacks.equals(other.changedCallbacks);
+        && changedCallbacks.equals(other.changedCallbacks)
+        && escapedOrders.equals(other.escapedOrders);
   }
 
   /** Null stands for a jar that no deploy has added to. */
@@ -48,15 +56,17 @@ public record SearchPlan(
     ByteReader in = new ByteReader(bytes);
     long searchedThrough = in.readLong();
     List<Ref> changedCallbacks = CodeGraph.read(in);
+    Set<String> escapedOrders = CodeGraph.readNames(in);
     while (in.hasMore()) {
       kinds.put(in.readBelow(Integer.MAX_VALUE), in.readString());
     }
-    return new SearchPlan(kinds, changedCallbacks, searchedThrough);
+    return new SearchPlan(kinds, changedCallbacks, escapedOrders, searchedThrough);
   }
 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeLong(isEmpty() ? 0 : searchedThrough);
     CodeGraph.write(out, changedCallbacks);
+    CodeGraph.writeNames(out, escapedOrders);
     droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));
     return out.toByteArray();
   }

@@ -18,6 +18,7 @@ import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.OldEffectNames;
+import baton.steps.upgrade.CodeGraph.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.BitSet;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -158,7 +160,7 @@ public final class Upgrade {
   }
 
   /** What {@link #obstacles} has let pass, since only the state itself can show it to be safe. */
-  public SearchPlan searchPlan(long snapshotNumber) {
+  public SearchPlan searchPlan(long snapshotNumber, AcceptedLosses consent) {
     SortedMap<Integer, String> names = new TreeMap<>();
     stored
         .namesByNumber()
@@ -168,8 +170,24 @@ public final class Upgrade {
                 names.put(kind, name);
               }
             });
-    return new SearchPlan(
-        names, graphChanges().changedCallbacks(ReachedClasses.of(old, stored)), snapshotNumber);
+    List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
+    Set<String> orders =
+        changed.stream().anyMatch(Ref::maySort) ? escapedOrders(consent) : Set.of();
+    return new SearchPlan(names, changed, orders, snapshotNumber);
+  }
+
+  /** The next version's uses count too, since it may search what the old one has only sorted. */
+  private Set<String> escapedOrders(AcceptedLosses consent) {
+    Set<String> families = new TreeSet<>();
+    for (Class<?> type : old.codecs().classes()) {
+      if (mapping.successor(type) instanceof Class<?> successor
+          && (old.graph().escapedOrders().contains(type.getName())
+              || nextVersion.graph().escapedOrders().contains(successor.getName()))
+          && !consent.allowsDropping(OrderProbe.consentFor(type))) {
+        families.add(OrderProbe.familyOf(type).getName());
+      }
+    }
+    return families;
   }
 
   /** What the next version must hand on to the reviews of later ones. */

@@ -46,7 +46,7 @@ public final class CodeGraphBuilder {
   }
 
   public CodeGraph graph() {
-    return new CodeGraph(nodes);
+    return new CodeGraph(nodes, EscapedOrders.of(originals));
   }
 
   /** The classes that declare a {@code hashCode} whose result may be kept in stored state. */

@@ -50,6 +50,15 @@ final class MethodUses {
   }
 
   static List<Ref> of(Method method, Originals originals) {
+    return afterReading(method, originals).finish();
+  }
+
+  /** The internal names of the types of the objects that the method can get at. */
+  static Set<String> typesTouchedBy(Method method, Originals originals) {
+    return afterReading(method, originals).touched;
+  }
+
+  private static MethodUses afterReading(Method method, Originals originals) {
     MethodUses finder = new MethodUses(method, originals);
     MethodNode node = method.node();
     finder.touch(node.signature, node.desc);
@@ -57,7 +66,7 @@ final class MethodUses {
       finder.addKeysOf(node);
     }
     node.instructions.forEach(instruction -> finder.add(method, instruction));
-    return finder.finish();
+    return finder;
   }
 
   /** The JDK compares what a key function returns. An erased one shows that in its calls. */

@@ -54,11 +54,11 @@ class KeyChangesTest {
   private static final String HASHED =
       "record K(int n) { public int hashCode() { return n + 1; } }";
 
-  private static String holding(String declarations, String type, String value, String shown) {
+  static String holding(String declarations, String type, String value, String shown) {
     return SHOP.formatted(declarations, type, value, shown);
   }
 
-  private static Deploys opened(String source) {
+  static Deploys opened(String source) {
     Deploys deploys = new Deploys(source);
     assertThat(deploys.write("open", "[]")).isEqualTo("null");
     return deploys;
@@ -122,6 +122,9 @@ class KeyChangesTest {
           final int[] h = {0}; K() {} public int hashCode() { if (h[0] == 0) h[0] = 7 + id.hashCode(); return h[0]; }
           final java.util.concurrent.atomic.AtomicInteger h = new java.util.concurrent.atomic.AtomicInteger(); K() {} public int hashCode() { if (h.get() == 0) h.set(7 + id.hashCode()); return h.get(); }
           final int h; K() { h = 7 + id.hashCode(); } public int hashCode() { return h; }
+          final int h; K() { h = 7 + id.hashCode(); } int hash() { return h; } public int hashCode() { return hash(); }
+          final long h; K() { h = 7 + id.hashCode(); } public int hashCode() { return Long.hashCode(h); }
+          final Integer h; K() { h = 7 + id.hashCode(); } public int hashCode() { return h; }
           """)
   void aHashCodeThatIsKeptInAFieldHasEscapedWithItsParts(String members) {
     String source =
@@ -144,6 +147,65 @@ class KeyChangesTest {
         edited(
             source,
             "/**/ => String note; && Other(int o) => Other(int o, int p) && Other(1) => Other(1, 0)"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          record K(int n, int h) { K(int n) { this(n, 7 + n); } MEMBERS }
+          record K(int n, int h) { K { h = 7 + n; } K(int n) { this(n, 0); } MEMBERS }
+          static class B { int n, h; MEMBERS } static class K extends B { K(int i) { n = i; h = 7 + i; } }
+          """)
+  void soHasOneThatIsComputedInAnotherConstructor(String declarations) {
+    String members =
+        "public int hashCode() { return h; } public boolean equals(Object o) { return o instanceof K k && k.n == n; } /**/";
+    String source =
+        holding(
+            declarations.replace("MEMBERS", members),
+            "Set<K>",
+            "new HashSet<>(List.of(new K(1)))",
+            "held.contains(new K(1))");
+    Deploys deploys = opened(source);
+
+    assertRefused(deploys.deploy(edited(source, "7 + => 8 +")), "K has changed its hash code");
+    assertAccepted(deploys, edited(source, "/**/ => int twice() { return 2 * n; }"));
+  }
+
+  @Test
+  void aStoredKeyMayNotBeginToPrecomputeItsHashCodeThoughItsDataMayBeComputed() {
+    String source =
+        holding(
+            """
+            static class K { final long n; K(int i) { n = 100L * i; }
+              public int hashCode() { return Long.hashCode(n); }
+              public boolean equals(Object o) { return o instanceof K k && k.n == n; } }
+            """,
+            "Set<K>",
+            "new HashSet<>(List.of(new K(1)))",
+            "held.contains(new K(1))");
+    Deploys deploys = opened(source);
+    String precomputed = "long n; => long n, h; && * i; => * i; h = n + 1; && Code(n) => Code(h)";
+
+    assertRefused(deploys.deploy(edited(source, precomputed)), "K has changed its hash code");
+    assertAccepted(deploys, edited(source, "100L * i => i * 100L && Code(n) => Code(n + 1)"));
+  }
+
+  @Test
+  void anEntityMayMoveUnlessItsHashCodeHasEscaped() {
+    String move =
+        "static class Player => interface Moved { class Player && key); }\n  } => key); } } } && import java.util.function.*; => import shop.Main.Moved.Player;";
+    String escaped = holding("", "int", "Player.named(\"p\").hashCode()", "held");
+    String inTable =
+        holding(
+            "record K(Player p) {}",
+            "Set<Object>",
+            "new HashSet<>(List.of(Player.named(\"p\"), new K(Player.named(\"q\"))))",
+            "held.contains(Player.named(\"p\"))");
+
+    assertRefused(opened(escaped).deploy(edited(escaped, move)), "Moved.Player.hashCode");
+    assertAccepted(opened(inTable), edited(inTable, move));
   }
 
   @ParameterizedTest(name = "{0}")

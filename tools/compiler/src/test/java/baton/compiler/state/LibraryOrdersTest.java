@@ -35,6 +35,16 @@ class LibraryOrdersTest {
           public int compare(Long a, Long b) { return Long.compare(new Rank().apply(a), new Rank().apply(b)); }
         }
         static class Flat extends Order { public int compare(Long a, Long b) { return 0; } }
+        public static class Span<C> {
+          final C low, high;
+          public Span(C low, C high) { this.low = low; this.high = high; }
+          public boolean has(C c) { return ((Comparable<C>) low).compareTo(c) < 0; }
+        }
+        public static class Ranges<C extends Comparable<C>> {
+          final List<Span<C>> spans;
+          public Ranges(C low, C high) { spans = List.of(new Span<>(low, high)); }
+          public boolean has(C c) { return spans.get(0).has(c); }
+        }
         public static class Sorted extends AbstractCollection<Long> {
           final List<Long> all = new ArrayList<>();
           final Order order = Order.ranked();
@@ -83,6 +93,28 @@ class LibraryOrdersTest {
 
     assertThat(String.join("\n", obstacles)).contains("how it compares");
     assertThat(deploys.deploy(() -> jarOf(grown, LIBRARY))).isEmpty();
+  }
+
+  /** These are like Guava's {@code Range} and {@code ImmutableRangeSet}, and are no collections. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Span", "Ranges"})
+  void soIsANewOrderForValuesThatItKeepsSortedFromOutside(String holder) {
+    String source =
+        APPLICATION
+            .formatted(
+                "new ArrayList<>(); %s<K> ranges = new %1$s<>(new K(1), new K(3)); boolean has() { return ranges.has(new K(2)); }"
+                    .formatted(holder))
+            .replace(
+                "/**/",
+                "record K(int n) implements Comparable<K> { public int compareTo(K k) { return n - k.n; } }");
+    Deploys deploys = new Deploys(jarOf(source, LIBRARY));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+
+    assertThat(
+            deploys.deploy(() -> jarOf(source.replace("n - k.n", "k.n - n"), LIBRARY)).toString())
+        .contains("--drop Main.K.compareTo");
+    assertThat(deploys.deploy(() -> jarOf(source.replace("n - k.n", "2 * (n - k.n)"), LIBRARY)))
+        .isEmpty();
   }
 
   private byte[] jarOf(String source, String library) {

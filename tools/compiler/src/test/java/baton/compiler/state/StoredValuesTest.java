@@ -149,6 +149,34 @@ class StoredValuesTest {
         edited(source, "class Main { => class Main { @Workflow public static void added() {}"));
   }
 
+  @ParameterizedTest(name = "{4}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          record Line(long c) {} static class Ls extends ArrayList<Line> {} | Ls | new Ls(); held.add(new Line(fee)) | held.get(0).c() | record Line => @Renamed("shop.Main$Line") record Line && Line> => Row> && Line( => Row(
+          interface R { long of(); } record Half() implements R { public long of() { return 2; } } | R | new Half() | held.of() | new Half() => null
+          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | return 2; => long two = 2; return two;
+          enum T { A, B } | ToLongFunction<T> | t -> switch (t) { case A -> 1; default -> 2; } | held.applyAsLong(T.A) | A, B => C, A, B
+          /**/ | ToLongFunction<java.time.Month> | m -> switch (m) { case MAY -> 1; default -> 2; } | held.applyAsLong(java.time.Month.MAY) | Item(String key, long => int f(java.time.Month m) { return switch (m) { case JULY -> 1; default -> 0; }; } Item(String key, long
+          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | rate() => factor()
+          `` | LongUnaryOperator | c -> c + fee | held.applyAsLong(1) | c + fee; => c + fee; List.of(1).forEach(n -> {});
+          record B(long a) {} | ToLongFunction<B> | B::a | held.applyAsLong(new B(4)) | long a => @Renamed("a") long z && B::a => B::z
+          enum T { BASIC, GOLD } | Set<T> | new TreeSet<>(List.of(T.values())) | held.contains(T.values()[0]) | BASIC => @Renamed("BASIC") USUAL
+          static final LongUnaryOperator FEE = c -> c + 1; | LongUnaryOperator | FEE | held.applyAsLong(1) | static final LongU => static final Runnable FIRST = () -> {}; static final LongU
+          static class M { final int c; M(int c) { this.c = c; } } static final M FEE = new M(9); | M | FEE | held.c | final int c; => final long c; String note = "n";
+          enum P { A(List.of("x")); final Set<String> s; P(List<String> l) { s = new HashSet<>(l); } } | Set<String> | P.A.s | held | final Set<String> s => @Renamed("s") final Set<String> t && { s = => { t = && A.s => A.t
+          static class Ls extends ArrayList<String> { public Object[] toArray() { return super.toArray(); } } static final Ls NONE = new Ls(); | Object | NONE | held | NONE; => NONE; fee++;
+          static final Map<Integer, long[]> BIG = new HashMap<>(); static { for (int i = 0; i < 5000; i++) BIG.put(i, null); } | Map<Integer, long[]> | BIG | held.size() | = BIG; => = BIG; fee++;
+          static class S {} static final S BASIC = new S(), GOLD = new S(), USUAL = BASIC; | S | USUAL | held == BASIC | USUAL = BASIC => USUAL = GOLD
+          """)
+  void aHarmlessChangeIsAccepted(
+      String declarations, String type, String value, String shown, String edits) {
+    String source = holding(declarations, type, value, shown);
+    assertAccepted(opened(source), edited(source, edits));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

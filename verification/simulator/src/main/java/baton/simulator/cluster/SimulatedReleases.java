@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
@@ -77,7 +78,7 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
       AcceptedLosses consent) {
     if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
       SearchPlan dropped =
-          new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), snapshotNumber);
+          new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of(), snapshotNumber);
       byte[] bytes = dropped.toBytes();
       byte[] logged = ByteBuffer.allocate(1 + bytes.length).put(nextCode[0]).put(bytes).array();
       return new Review(List.of(), List.of(), logged, dropped);

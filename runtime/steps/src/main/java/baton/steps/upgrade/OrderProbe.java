@@ -1,0 +1,132 @@
+package baton.steps.upgrade;
+
+import static baton.steps.upgrade.GenericTypes.nameOf;
+
+import baton.abi.codec.StoredClasses;
+import baton.steps.upgrade.KeyCheck.Sandbox;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Tries whether the values in one entity compare under the next version as they did, by their
+ * natural order and by each comparator that the entity holds. A list or a tree that is kept sorted
+ * from outside does not show that it is, so any two values count, wherever they lie.
+ */
+final class OrderProbe {
+  /** Stands for the place of a comparator where there is none. */
+  private static final String NATURAL = "";
+
+  /** One version's code, and the values that it has decoded, by their places in the stored form. */
+  record Values(Sandbox sandbox, Map<String, Object> byPlace) {
+    /**
+     * The sign of the comparison, which is zero if the order is for another class.
+     *
+     * @throws IllegalArgumentException if the code throws, or needs an entity or the request
+     */
+    private int compare(String order, String first, String second) {
+      List<Object> pair = List.of(byPlace.get(first), byPlace.get(second));
+      int[] sign = {0};
+      BooleanSupplier comparison =
+          () -> {
+            try {
+              sign[0] = CollectionProbe.compare((Comparator<?>) byPlace.get(order), pair, 0, 1);
+            } catch (ClassCastException ofAnotherClass) {
+              // They count as equal.
+            }
+            return true;
+          };
+      if (sandbox.attempt(comparison).isEmpty()) {
+        throw new IllegalArgumentException();
+      }
+      return Integer.signum(sign[0]);
+    }
+  }
+
+  private final Values old;
+  private final Values next;
+  private final Predicate<Object> hasChanged;
+
+  /** The test says whether the code that sorts by one of the old version's objects has changed. */
+  OrderProbe(Values old, Values next, Predicate<Object> hasChanged) {
+    this.old = old;
+    this.next = next;
+    this.hasChanged = hasChanged;
+  }
+
+  /**
+   * The type that brings {@link Comparable} to that class, if any does. Its subtypes compare with
+   * each other, so they are tried together.
+   */
+  static Class<?> familyOf(Class<?> type) {
+    return Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+        .filter(each -> StoredClasses.isOwn(each) && Comparable.class.isAssignableFrom(each))
+        .findFirst()
+        .<Class<?>>map(OrderProbe::familyOf)
+        .orElse(type);
+  }
+
+  /** What a deploy gives to {@code --drop} to change the order of that class regardless. */
+  static String consentFor(Class<?> type) {
+    return nameOf(familyOf(type)).replace('$', '.') + ".compareTo";
+  }
+
+  /** The obstacle, as a sentence, if two values of one of the named families compare otherwise. */
+  Optional<String> obstacleIn(String entity, Set<String> familyNames) {
+    Map<Class<?>, List<String>> families = new LinkedHashMap<>();
+    // Comparators that are made of the same classes run the same code, so one stands for all.
+    Map<List<?>, String> comparators = new LinkedHashMap<>();
+    for (String place : next.byPlace.keySet()) {
+      Object value = old.byPlace.get(place);
+      if (value instanceof Comparator) {
+        List<Object> parts = ObjectGraph.from(old.sandbox.codecs(), value);
+        comparators.putIfAbsent(parts.stream().map(Object::getClass).toList(), place);
+      } else if (value != null && familyNames.contains(familyOf(value.getClass()).getName())) {
+        families.computeIfAbsent(familyOf(value.getClass()), _ -> new ArrayList<>()).add(place);
+      }
+    }
+    for (Map.Entry<Class<?>, List<String>> family : families.entrySet()) {
+      for (String order :
+          Stream.concat(Stream.of(NATURAL), comparators.values().stream()).toList()) {
+        if (problemWith(order, family.getValue()) instanceof String problem) {
+          return Optional.of(
+              "The new code has changed how it compares the values of %s in %s: %s. They may have been kept in the old order, as for a binary search, a tree or a library's ranges. Leave the old code as it was, and add a new class. If nothing stored depends on that order, deploy with --drop %s."
+                  .formatted(
+                      nameOf(family.getKey()), entity, problem, consentFor(family.getKey())));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The end of a sentence, or null. */
+  private String problemWith(String order, List<String> places) {
+    Object[] compared =
+        Stream.concat(Stream.of(order), places.stream()).map(old.byPlace::get).toArray();
+    if (places.size() < 2
+        || (order.equals(NATURAL) && !(compared[1] instanceof Comparable))
+        || !hasChanged.test(compared)) {
+      return null;
+    }
+    try {
+      List<String> sorted = places.stream().sorted((a, b) -> old.compare(order, a, b)).toList();
+      for (int i = 1; i < sorted.size(); i++) {
+        String first = sorted.get(i - 1);
+        String second = sorted.get(i);
+        if (old.compare(order, first, second) != next.compare(order, first, second)) {
+          return "two of them are no longer in the same order";
+        }
+      }
+      return null;
+    } catch (IllegalArgumentException failed) {
+      return "the effect cannot be tried, since comparing throws, or needs an entity or the request";
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package baton.compiler.state;
+
+import static baton.compiler.state.KeyChangesTest.holding;
+import static baton.compiler.state.KeyChangesTest.opened;
+import static baton.compiler.state.StoredValuesTest.assertAccepted;
+import static baton.compiler.state.StoredValuesTest.edited;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A deploy keeps the order of values that something other than a sorted collection relies on. */
+class EscapedOrdersTest {
+  private static final String CLASSES =
+      """
+      record K(long n) implements Comparable<K> {
+        long rank() { return n; }
+        public int compareTo(K k) { return Long.compare(rank(), k.rank()); }
+      }
+      """;
+
+  private static final String TREE =
+      """
+      record Tree<E>(Comparator<E> by, E value, Tree<E> left) {
+        boolean has(E e) { int sign = by.compare(e, value); return sign == 0 || (sign < 0 && left != null && left.has(e)); }
+      }
+      static <E> Tree<E> tree(Comparator<E> by, E low, E high) { return new Tree<>(by, high, new Tree<>(by, low, null)); }
+      """;
+
+  private static final String THREE = "List.of(new K(1), new K(2), new K(3))";
+  private static final String FLIP = "return n; => return -n;";
+
+  @ParameterizedTest(name = "{1}: {3}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          `` | List<K> | new ArrayList<>(THREE) | Collections.binarySearch(held, new K(1))
+          `` | K[] | THREE.toArray(new K[0]) | Arrays.binarySearch(held, new K(1))
+          record Span(K low, K high) {} | Span | new Span(new K(1), new K(3)) | held.low().compareTo(new K(2)) < 0
+          record Span<C extends Comparable<C>>(C low, C high) { boolean has(C c) { return low.compareTo(c) < 0; } } | Span<K> | new Span<>(new K(1), new K(3)) | held.has(new K(2))
+          TREE | Tree<K> | tree(Comparator.naturalOrder(), new K(1), new K(2)) | held.has(new K(1))
+          TREE record V(K k) {} | Tree<V> | tree(Comparator.comparing(v -> v.k().rank()), new V(new K(1)), new V(new K(2))) | held.has(new V(new K(1)))
+          """)
+  void storedValuesMustCompareAsBefore(String more, String type, String value, String shown) {
+    String source =
+        holding(CLASSES + more.replace("TREE", TREE), type, value.replace("THREE", THREE), shown);
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, FLIP)))
+        .singleElement()
+        .asString()
+        .contains("Item/a", "no longer in the same order", ".compareTo");
+    assertAccepted(deploys, edited(source, "return n; => return 2 * n;"));
+  }
+
+  @Test
+  void soMustThoseOfAnEnumOrOfSeveralClasses() {
+    String source =
+        holding(
+            """
+            enum T { A, B }
+            interface Part extends Comparable<Part> { int size(); default int compareTo(Part p) { return size() - p.size(); } }
+            record Small() implements Part { public int size() { return 1; } }
+            record Large() implements Part { public int size() { return 2; } }
+            """,
+            "List<T> tiers = List.of(T.A, T.B); List<Part>",
+            "List.of(new Small(), new Large())",
+            "Collections.binarySearch(tiers, T.A) + Collections.binarySearch(held, new Small())");
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, "{ A, B => { B, A")).toString())
+        .contains("--drop Main.T.compareTo");
+    assertThat(deploys.deploy(edited(source, "return 1 => return 3")).toString())
+        .contains("--drop Main.Part.compareTo");
+    assertAccepted(deploys, edited(source, "{ A, B => { A, C, B && return 1 => return 0"));
+  }
+
+  @Test
+  void aSearchThatArrivesWithTheNewOrderCounts() {
+    String source = holding(CLASSES, "List<K>", THREE, "held.size()");
+    String searching = "held.size() => Collections.binarySearch(held, new K(1))";
+
+    assertThat(opened(source).deploy(edited(source, FLIP + " && " + searching))).isNotEmpty();
+  }
+
+  @Test
+  void aDeployThatNamesTheClassMayChangeItsOrder() {
+    String source = holding(CLASSES, "List<K>", THREE, "held.get(0).compareTo(new K(1))");
+
+    assertAccepted(opened(source), edited(source, FLIP), "Main.K.compareTo");
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          THREE             | held.stream().sorted().count() + new TreeSet<>(held).size()
+          THREE             | Collections.max(held) != null && "a".compareTo("b") < 0
+          List.of(new K(1)) | Collections.binarySearch(held, new K(1))
+          """)
+  void anOrderIsFreeIfItHasNotEscapedOrNoTwoValuesLieTogether(String value, String shown) {
+    String source = holding(CLASSES, "List<K>", value.replace("THREE", THREE), shown);
+
+    assertAccepted(opened(source), edited(source, FLIP));
+  }
+}
