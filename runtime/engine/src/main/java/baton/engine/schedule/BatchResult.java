@@ -4,6 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
+import baton.engine.replay.ReplayedCalls;
 import baton.steps.RequestLog;
 import java.util.List;
 
@@ -26,7 +27,7 @@ public record BatchResult(
     byte[] logPart,
     List<RequestLog> requestLogs,
     Totals totals,
-    List<Replayed> replayed) {
+    List<ReplayedCalls> replayed) {
   /**
    * Sums over all workers.
    *
@@ -41,31 +42,13 @@ public record BatchResult(
   public record Totals(
       long digest, int rounds, long memoryBytes, boolean needsSnapshot, long skippedPositions) {}
 
-  /**
-   * Some calls of the batch that begins at that position, as one host has run them again.
-   *
-   * @param firstRequestId and {@code firstPosition} are those of the earliest of the calls
-   */
-  public record Replayed(
-      long batchPosition, long digest, int callCount, long firstPosition, String firstRequestId) {
-    public Replayed plus(Replayed other) {
-      Replayed earlier = firstPosition < other.firstPosition ? this : other;
-      return new Replayed(
-          batchPosition,
-          digest + other.digest,
-          callCount + other.callCount,
-          earlier.firstPosition,
-          earlier.firstRequestId);
-    }
-  }
-
   static BatchResult ofReplay(
       Batch last,
       long endPosition,
       long digest,
       int rounds,
       boolean needsSnapshot,
-      List<Replayed> replayed) {
+      List<ReplayedCalls> replayed) {
     return new BatchResult(
         last,
         endPosition,

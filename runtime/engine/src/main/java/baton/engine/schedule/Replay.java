@@ -8,6 +8,9 @@ import baton.engine.batch.Submission;
 import baton.engine.grid.RoundCounts;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
+import baton.engine.replay.ReplayHost;
+import baton.engine.replay.ReplaySlot;
+import baton.engine.replay.ReplayedCalls;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.schedule.metrics.SchedulerCounter;
@@ -127,12 +130,12 @@ final class Replay {
   private final Queue<Change> changes = new ArrayDeque<>();
   private final Queue<ReplayHost.Recorded> records = new ArrayDeque<>();
   private long sliceDigest;
-  private final List<BatchResult.Replayed> replayed = new ArrayList<>();
+  private final List<ReplayedCalls> replayed = new ArrayList<>();
 
   // As a host.
   private List<BatchPart.LoggedCall> calls = new ArrayList<>();
   private final LongSet struckPositions = new LongOpenHashSet();
-  private List<ObjectSlot> loans = new ArrayList<>();
+  private List<ReplaySlot> loans = new ArrayList<>();
   private ReplayHost host;
   private long peakBytes;
 
@@ -199,12 +202,7 @@ final class Replay {
   void discard() {
     if (host instanceof ReplayHost unwanted) {
       host = null;
-      unwanted.cancel();
-      background.accept(
-          () -> {
-            unwanted.discard();
-            return () -> {};
-          });
+      unwanted.close(background);
     }
   }
 
@@ -287,13 +285,13 @@ final class Replay {
       case HINT -> hints.add(readNeed(in));
       case LOAN ->
           loans.add(
-              ObjectSlot.of(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
+              new ReplaySlot(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
       case WRITE_BACK ->
           changes.add(new Change(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
       case RECORD -> records.add(new ReplayHost.Recorded(in.readString(), in.readBytes()));
       case REPLAYED ->
           replayed.add(
-              new BatchResult.Replayed(
+              new ReplayedCalls(
                   in.readUnsigned(),
                   in.readLong(),
                   (int) in.readUnsigned(),
@@ -456,7 +454,7 @@ final class Replay {
               soleHost != ObjectSlot.NOBODY);
       calls = new ArrayList<>();
     }
-    List<ObjectSlot> arrived = loans;
+    List<ReplaySlot> arrived = loans;
     loans = new ArrayList<>();
     if (host instanceof ReplayHost running) {
       background.accept(
@@ -481,9 +479,9 @@ final class Replay {
     peakBytes = Math.max(peakBytes, host.peakBytes());
     space.counters().add(SchedulerCounter.ENTITY_CALLS, host.takeCallCount());
     switch (step) {
-      case ReplayHost.Waiting(List<ObjectSlot> wanted) -> {
+      case ReplayHost.Waiting(List<ReplaySlot> wanted) -> {
         space.counters().add(SchedulerCounter.REPLAY_MISSES, hasAllLoggedKeys ? 1 : 0);
-        for (ObjectSlot name : wanted) {
+        for (ReplaySlot name : wanted) {
           Kind kind = name == wanted.getFirst() ? Kind.NEED : Kind.HINT;
           ask(kind, outbox.self(), name.type.number(), name.key);
         }
@@ -497,14 +495,14 @@ final class Replay {
         } else {
           space.counters().increment(SchedulerCounter.REPLAY_SLICES);
         }
-        long ownDigest = slice.replayed().stream().mapToLong(BatchResult.Replayed::digest).sum();
+        long ownDigest = slice.replayed().stream().mapToLong(ReplayedCalls::digest).sum();
         finishHostsRound(0, soleHost == outbox.self() ? slice.endPosition() : 0, 0, ownDigest);
       }
     }
   }
 
   private void writeBack(ReplayHost.Slice slice) {
-    while (slice.changed().poll() instanceof ObjectSlot copy) {
+    while (slice.changed().poll() instanceof ReplaySlot copy) {
       byte[] stored = copy.storedOrNull();
       ByteWriter out = to(outbox.ownerOf(copy.key), Kind.WRITE_BACK, stored.length);
       ValueSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
@@ -512,7 +510,7 @@ final class Replay {
     while (slice.records().poll() instanceof ReplayHost.Recorded(String id, byte[] record)) {
       to(outbox.ownerOf(id), Kind.RECORD, record.length).writeString(id).writeBytes(record);
     }
-    for (BatchResult.Replayed each : slice.replayed()) {
+    for (ReplayedCalls each : slice.replayed()) {
       ByteWriter out = to(0, Kind.REPLAYED, 0).writeUnsigned(each.batchPosition());
       out.writeLong(each.digest()).writeUnsigned(each.callCount());
       out.writeUnsigned(each.firstPosition()).writeString(each.firstRequestId());

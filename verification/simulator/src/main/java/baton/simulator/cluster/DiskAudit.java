@@ -24,7 +24,7 @@ final class DiskAudit {
   /** The owners hold the serial run's state and a record for each ID, and the standbys the same. */
   static void checkDisks(SimulatedCluster cluster, LogOracle oracle) {
     Roster roster = oracle.roster().orElseThrow();
-    Map<StateKey, byte[]> owned = contents(cluster, roster, PartitionAssignment::owned);
+    Map<StateKey, byte[]> owned = owned(cluster, oracle);
     oracle.reference().checkState(owned);
     require(
         owned.keySet().stream()
@@ -43,6 +43,10 @@ final class DiskAudit {
           (key, value) ->
               require(Arrays.equals(value, spare.get(key)), "a standby differs on " + key));
     }
+  }
+
+  static Map<StateKey, byte[]> owned(SimulatedCluster cluster, LogOracle oracle) {
+    return contents(cluster, oracle.roster().orElseThrow(), PartitionAssignment::owned);
   }
 
   private static void checkZones(Roster roster) {

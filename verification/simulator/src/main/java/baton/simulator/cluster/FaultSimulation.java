@@ -32,6 +32,8 @@ public final class FaultSimulation {
 
   private static final int SEEDS_FOR_EACH_WITH_POISON_REQUESTS = 7;
 
+  private final long seed;
+  private final List<Program> releases;
   private final EventLoop eventLoop;
   private final SimulatedCluster cluster;
   private final BackgroundSlowness slowness;
@@ -45,9 +47,11 @@ public final class FaultSimulation {
    */
   public FaultSimulation(
       long seed, SimulatedWorkload workload, int workerCount, Consumer<String> trace) {
+    this.seed = seed;
+    releases = workload.releases();
     eventLoop = new EventLoop(seed, trace);
     int workers = workerCount > 0 ? workerCount : drawWorkerCount(eventLoop.random);
-    List<Program> programs = new ArrayList<>(workload.releases());
+    List<Program> programs = new ArrayList<>(releases);
     cluster =
         new SimulatedCluster(
             eventLoop, drawSettings(eventLoop.random, workers), new SimulatedReleases(programs));
@@ -112,6 +116,8 @@ public final class FaultSimulation {
     }
     recover();
     oracle.checkReads();
+    new ReplayAudit(seed, eventLoop, oracle.fingerprintKey())
+        .check(oracle.stretches(), releases, DiskAudit.owned(cluster, oracle));
     cluster.machines.forEach(SimulatedMachine::stop);
     String overBudget = CrashExposure.REPLAYS_OVER_BUDGET;
     require(

@@ -54,6 +54,7 @@ final class LogOracle {
   private final List<Read> reads = new ArrayList<>();
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
   private final TreeMap<Long, Runnable> unsettled = new TreeMap<>();
+  private final List<ReplayAudit.Stretch> stretches = new ArrayList<>();
 
   /** By position, what was run on the reference, so that another can be taken to any point. */
   private final TreeMap<Long, Consumer<SimulatedWorkload.Reference>> history = new TreeMap<>();
@@ -135,6 +136,15 @@ final class LogOracle {
 
   boolean hasRun(int someRelease) {
     return releasesRun.contains(someRelease);
+  }
+
+  /** Every settled batch so far. */
+  List<ReplayAudit.Stretch> stretches() {
+    return stretches;
+  }
+
+  long fingerprintKey() {
+    return snapshot.fingerprintKey();
   }
 
   long snapshotNumber() {
@@ -250,6 +260,15 @@ final class LogOracle {
 
   private void take(Batch batch, Manifest.Listed listed) {
     digest += listed.digest();
+    List<byte[]> parts = listed.parts().stream().map(this::bytesOf).toList();
+    if (stretches.isEmpty() || stretches.getLast().release() != release) {
+      stretches.add(new ReplayAudit.Stretch(release, new ArrayList<>()));
+    }
+    List<Payload> inline = parts.stream().<Payload>map(Payload.InlinePayload::new).toList();
+    stretches
+        .getLast()
+        .batches()
+        .add(new LoggedBatch(batch, listed.endPosition(), inline, digest, listed.memoryBytes()));
     batches.put(batch.firstPosition(), batch);
     require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
@@ -257,8 +276,7 @@ final class LogOracle {
     require(batch.idRules().horizonMillis() >= horizonMillis, "the horizon went back");
     horizonMillis = batch.idRules().horizonMillis();
     List<BatchPart.LoggedCall> calls =
-        BatchPart.effectiveCalls(
-            listed.parts().stream().map(payload -> BatchPart.decode(bytesOf(payload))).toList());
+        BatchPart.effectiveCalls(parts.stream().map(BatchPart::decode).toList());
     for (BatchPart.LoggedCall logged : calls) {
       require(logged.position() >= position, "two calls have one position");
       require(logged.position() < listed.endPosition(), "a call lies beyond its batch");

@@ -1,13 +1,10 @@
 package baton.engine.cluster.batching;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.BatchPart;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.ReplayInput;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.admission.AdmissionQueue;
-import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.Log;
@@ -17,11 +14,11 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.replay.InputReader;
 import baton.engine.schedule.BatchResult;
 import baton.engine.schedule.BatchScheduler;
 import baton.steps.RequestLog;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -38,8 +35,6 @@ final class BatchQueue {
 
   /** No further replay is read while this much is held, since a few workers may read for many. */
   private static final int BYTES_READ_AHEAD = 4 << 20;
-
-  private static final int READS_IN_A_BUDGET = 4;
 
   private sealed interface Item {}
 
@@ -307,12 +302,8 @@ final class BatchQueue {
 
   /** About this worker's share. */
   private long bytesToRead(LoggedBatches logged) {
-    return logged.replay.parts().stream().mapToLong(BatchQueue::bytesInTheLog).sum()
+    return logged.replay.parts().stream().mapToLong(InputReader::bytesInTheLog).sum()
         / channel.roster().size();
-  }
-
-  private static long bytesInTheLog(Payload part) {
-    return part instanceof BlobRef blobRef ? blobRef.length() : 0;
   }
 
   /**
@@ -334,26 +325,10 @@ final class BatchQueue {
       return;
     }
     jobs.insist(
-        _ -> read(own, new ReplayInput(firstPosition, endPosition, budgetBytes)),
+        _ -> InputReader.read(log, own, firstPosition, endPosition, budgetBytes),
         input -> {
           logged.input = input;
           advance();
         });
-  }
-
-  /** It blocks. A few parts are read at a time, since all may not fit. */
-  private ReplayInput read(List<Payload> parts, ReplayInput input) {
-    List<Payload> some = new ArrayList<>();
-    long bytes = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      some.add(parts.get(i));
-      bytes += bytesInTheLog(parts.get(i));
-      if (bytes >= budgetBytes / READS_IN_A_BUDGET || i + 1 == parts.size()) {
-        Blobs.readPayloads(log, some).forEach(part -> input.add(BatchPart.decode(part)));
-        some.clear();
-        bytes = 0;
-      }
-    }
-    return input;
   }
 }

@@ -1,4 +1,4 @@
-package baton.engine.schedule;
+package baton.engine.replay;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
@@ -9,7 +9,6 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
-import baton.engine.schedule.objects.ObjectSlot;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.Runner;
@@ -23,35 +22,37 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Runs one worker's share of a {@link Replay}: logged calls, in order, on copies of their objects.
- * A call that lacks an object waits where it is, and carries on once that has arrived.
+ * Runs one worker's share of a replay: logged calls, in order, on copies of their objects. A call
+ * that lacks an object waits where it is, and carries on once that has arrived.
  *
  * <p>It counts what it holds. Only one request's own needs, and the largest object, may take it
  * beyond its budget, as in the first run. One thread at a time may use it, and only one thread may
- * ever call {@link #advance} and {@link #discard}.
+ * ever call {@link #advance}.
  */
-final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
+public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   /** Why {@link #advance} has returned. */
-  sealed interface Step {}
+  public sealed interface Step {}
 
   /** It cannot go on without the first of these objects, and is likely to need the others. */
-  record Waiting(List<ObjectSlot> wanted) implements Step {}
+  public record Waiting(List<ReplaySlot> wanted) implements Step {}
 
   /** The budget is spent, and it may not write back before the other hosts have ended. */
-  record TooLarge() implements Step {}
+  public record TooLarge() implements Step {}
 
   /** The effects of its calls up to that position, since the last slice. It has kept nothing. */
-  record Slice(
+  public record Slice(
       long endPosition,
-      Queue<ObjectSlot> changed,
+      Queue<ReplaySlot> changed,
       Queue<Recorded> records,
-      List<BatchResult.Replayed> replayed)
+      List<ReplayedCalls> replayed)
       implements Step {}
 
   /** An encoded {@link RequestRecord}. */
-  record Recorded(String requestId, byte[] record) {}
+  public record Recorded(String requestId, byte[] record) {}
 
   /** The rest of the budget is for the loans of one round. */
   private static final int FULL_PERCENT = 75;
@@ -72,28 +73,28 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
   private long peakBytes;
 
   // The slice.
-  private final SlotTable<ObjectSlot> copies = new SlotTable<>();
+  private final SlotTable<ReplaySlot> copies = new SlotTable<>();
 
   /** What was lent, for each copy that has been written. */
-  private final Map<ObjectSlot, byte[]> originals = new LinkedHashMap<>();
+  private final Map<ReplaySlot, byte[]> originals = new LinkedHashMap<>();
 
   private Queue<Recorded> records = new ArrayDeque<>();
   private int firstCall;
-  private List<BatchResult.Replayed> replayed = new ArrayList<>();
+  private List<ReplayedCalls> replayed = new ArrayList<>();
   private long heldBytes;
   private long largestBytes;
 
   // The call in progress.
-  private final List<ObjectSlot> written = new ArrayList<>();
+  private final List<ReplaySlot> written = new ArrayList<>();
   private Outcome.Call waiting;
 
   /** The copy that was entered last, and its size before that decoded it. */
-  private ObjectSlot uncounted;
+  private ReplaySlot uncounted;
 
   private long uncountedBytes;
 
   /** The calls are in order, and all come before the end position. */
-  ReplayHost(
+  public ReplayHost(
       Program program,
       List<Batch> batches,
       List<BatchPart.LoggedCall> calls,
@@ -113,8 +114,8 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
   }
 
   /** Takes the loans out of the list, and runs as far as it can. */
-  Step advance(List<ObjectSlot> loans) {
-    for (ObjectSlot copy : loans) {
+  public Step advance(List<ReplaySlot> loans) {
+    for (ReplaySlot copy : loans) {
       if (copies.find(copy.type, copy.key) == null) {
         copies.add(copy);
         heldBytes += copy.memoryBytes();
@@ -136,38 +137,41 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
     return endSlice();
   }
 
-  /** Any thread may call it. The call in progress is the last. */
-  void cancel() {
+  /**
+   * Any thread may call it. The call in progress is the last, and what it has parked is then freed
+   * on the thread that advances this.
+   */
+  public void close(Consumer<Supplier<Runnable>> thatThread) {
     isCancelled = true;
-  }
-
-  /** Frees what a call that has not ended has parked. */
-  void discard() {
-    parking.clear();
+    thatThread.accept(
+        () -> {
+          parking.clear();
+          return () -> {};
+        });
   }
 
   /** The most that it has held as a call began, leaving out the largest object. */
-  long peakBytes() {
+  public long peakBytes() {
     return peakBytes;
   }
 
   /** The calls of entity methods since the last time. */
-  long takeCallCount() {
+  public long takeCallCount() {
     long count = executor.callCount() - countedCalls;
     countedCalls += count;
     return count;
   }
 
   @Override
-  public ObjectSlot enter(EntityType type, String key, boolean creates) {
+  public ReplaySlot enter(EntityType type, String key, boolean creates) {
     countDecoded();
-    ObjectSlot copy = copies.find(type, key);
-    if (copy != null && copy.lastUser() == ObjectSlot.NOBODY) {
+    ReplaySlot copy = copies.find(type, key);
+    if (copy != null && !copy.isUsed) {
       // A worker with more memory may have run this call, and must then replay it too.
       if (!isSoleHost && isFull() && !isAwaited(copy)) {
         return null;
       }
-      copy.use(0);
+      copy.isUsed = true;
       scout.noteUse();
       uncounted = copy;
       uncountedBytes = copy.memoryBytes();
@@ -176,7 +180,7 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
   }
 
   @Override
-  public void wrote(ObjectSlot slot, int fromMark, int toMark) {
+  public void wrote(ReplaySlot slot, int fromMark, int toMark) {
     written.add(slot);
     if (!originals.containsKey(slot)) {
       originals.put(slot, slot.storedOrNull());
@@ -184,7 +188,7 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
     }
   }
 
-  private boolean isAwaited(ObjectSlot copy) {
+  private boolean isAwaited(ReplaySlot copy) {
     return waiting != null && copy.hasName(waiting.type(), waiting.key());
   }
 
@@ -255,7 +259,7 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
     Undo undo = executor.undo();
     if (hasCommitted) {
-      written.forEach(ObjectSlot::keepWrites);
+      written.forEach(ReplaySlot::keepWrites);
     } else {
       undo.revert(0, undo.mark());
     }
@@ -282,8 +286,8 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
   }
 
   private void addToDigest(BatchPart.LoggedCall logged, Outcome outcome) {
-    BatchResult.Replayed own =
-        new BatchResult.Replayed(
+    ReplayedCalls own =
+        new ReplayedCalls(
             batchOf(logged).firstPosition(),
             OutcomeDigest.of(logged.position(), outcome),
             1,
@@ -301,20 +305,20 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
     waiting = null;
   }
 
-  private List<ObjectSlot> wanted() {
+  private List<ReplaySlot> wanted() {
     if (isFull()) {
       dropUnused(); // One call may wait many times, and guesses must not pile up meanwhile.
     }
     return scout.find(
-        new ObjectSlot(waiting.type(), waiting.key()),
+        new ReplaySlot(waiting.type(), waiting.key()),
         executor.usage().turns(),
         calls.subList(nextCall, calls.size()));
   }
 
   private void dropUnused() {
     for (int i = copies.size() - 1; i >= 0; i--) {
-      ObjectSlot copy = copies.get(i);
-      if (copy.lastUser() == ObjectSlot.NOBODY) {
+      ReplaySlot copy = copies.get(i);
+      if (!copy.isUsed) {
         copies.remove(copy.type, copy.key);
         heldBytes -= copy.memoryBytes();
       }
@@ -323,19 +327,19 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
 
   /** Null if the object is not here. */
   private byte[] lentValueOf(EntityType type, String key) {
-    ObjectSlot copy = copies.find(type, key);
+    ReplaySlot copy = copies.find(type, key);
     return copy == null ? null : originals.getOrDefault(copy, copy.storedOrNull());
   }
 
   private Slice endSlice() {
     copies.clear();
-    Queue<ObjectSlot> changed = new ArrayDeque<>();
+    Queue<ReplaySlot> changed = new ArrayDeque<>();
     for (var each = originals.entrySet().iterator(); each.hasNext() && waiting == null; ) {
-      Map.Entry<ObjectSlot, byte[]> entry = each.next();
-      ObjectSlot copy = entry.getKey();
+      Map.Entry<ReplaySlot, byte[]> entry = each.next();
+      ReplaySlot copy = entry.getKey();
       byte[] stored = executor.encode(copy);
       if (!ValueSlot.isSameValue(stored, entry.getValue())) {
-        changed.add(ObjectSlot.of(copy.type, copy.key, stored));
+        changed.add(new ReplaySlot(copy.type, copy.key, stored));
       }
       each.remove();
     }

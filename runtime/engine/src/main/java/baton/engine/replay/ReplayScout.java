@@ -1,4 +1,4 @@
-package baton.engine.schedule;
+package baton.engine.replay;
 
 import baton.abi.EntityType;
 import baton.engine.batch.BatchPart;
@@ -7,7 +7,6 @@ import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.run.VisitFailure;
-import baton.engine.schedule.objects.ObjectSlot;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -36,7 +35,7 @@ final class ReplayScout {
   private final long roomBytes;
   private final BiFunction<EntityType, String, byte[]> lentValues;
   private final Function<BatchPart.LoggedCall, Facts> facts;
-  private RunAhead<ObjectSlot> runAhead;
+  private RunAhead<ReplaySlot> runAhead;
   private int usesSinceMiss;
 
   // Of the call in progress.
@@ -53,10 +52,10 @@ final class ReplayScout {
     roomBytes = Math.max(MIN_ROOM_BYTES, budgetBytes / LOOKS_IN_A_BUDGET);
     this.lentValues = lentValues;
     this.facts = facts;
-    runAhead = new RunAhead<>(program.entityTypes().size(), ObjectSlot::new);
+    runAhead = new RunAhead<>(program.entityTypes().size(), ReplaySlot::new);
   }
 
-  void offerSample(ObjectSlot copy) {
+  void offerSample(ReplaySlot copy) {
     runAhead.offerSample(copy.type, copy.storedOrNull());
   }
 
@@ -76,8 +75,8 @@ final class ReplayScout {
    * The names to fetch, with the missing one first. The first of the calls is waiting for that,
    * after so many turns. Looking ahead repeats it, so along a chain that is done ever more rarely.
    */
-  List<ObjectSlot> find(ObjectSlot missing, long turns, List<BatchPart.LoggedCall> calls) {
-    SlotTable<ObjectSlot> wanted = new SlotTable<>();
+  List<ReplaySlot> find(ReplaySlot missing, long turns, List<BatchPart.LoggedCall> calls) {
+    SlotTable<ReplaySlot> wanted = new SlotTable<>();
     wanted.add(missing);
     boolean hasPaid = usesSinceMiss > EAGER_MISSES + useCount / 8;
     if (++missCount <= EAGER_MISSES || Integer.bitCount(missCount) == 1 || hasPaid) {
@@ -87,20 +86,20 @@ final class ReplayScout {
       } catch (VisitFailure onAStateThatNeverWas) {
         runAhead =
             new RunAhead<>(
-                program.entityTypes().size(), ObjectSlot::new); // Only the guesses are lost.
+                program.entityTypes().size(), ReplaySlot::new); // Only the guesses are lost.
       }
     }
     usesSinceMiss = 0;
     return wanted.inOrder();
   }
 
-  private final class Look implements StepExecutor.Scope<ObjectSlot> {
-    private final SlotTable<ObjectSlot> wanted;
-    private final SlotTable<ObjectSlot> scratch = new SlotTable<>();
+  private final class Look implements StepExecutor.Scope<ReplaySlot> {
+    private final SlotTable<ReplaySlot> wanted;
+    private final SlotTable<ReplaySlot> scratch = new SlotTable<>();
     private final StepExecutor guesser = new StepExecutor(program, 0);
     private long heldBytes;
 
-    Look(SlotTable<ObjectSlot> wanted) {
+    Look(SlotTable<ReplaySlot> wanted) {
       this.wanted = wanted;
     }
 
@@ -117,7 +116,7 @@ final class ReplayScout {
         runAhead.finish(
             (type, key, _) -> {
               if (lentValues.apply(type, key) == null) {
-                wanted.findOrAdd(type, key, ObjectSlot::new);
+                wanted.findOrAdd(type, key, ReplaySlot::new);
               }
             });
       }
@@ -136,13 +135,13 @@ final class ReplayScout {
     }
 
     @Override
-    public ObjectSlot enter(EntityType type, String key, boolean creates) {
+    public ReplaySlot enter(EntityType type, String key, boolean creates) {
       heldBytes += guesser.takeDecodedBytes();
-      if (scratch.find(type, key) instanceof ObjectSlot known) {
+      if (scratch.find(type, key) instanceof ReplaySlot known) {
         return known;
       } else if (heldBytes < roomBytes && lentValues.apply(type, key) instanceof byte[] stored) {
         heldBytes += ValueSlot.memoryBytesOf(stored);
-        return scratch.add(ObjectSlot.of(type, key, stored));
+        return scratch.add(new ReplaySlot(type, key, stored));
       }
       return runAhead.standIn(type, key, creates, scratch.size(), guesser);
     }
@@ -153,6 +152,6 @@ final class ReplayScout {
     }
 
     @Override
-    public void wrote(ObjectSlot slot, int fromMark, int toMark) {}
+    public void wrote(ReplaySlot slot, int fromMark, int toMark) {}
   }
 }

@@ -1,0 +1,39 @@
+package baton.engine.replay;
+
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.ReplayInput;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.port.Log;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the parts of logged batches, a few at a time, since all may not fit. */
+public final class InputReader {
+  private static final int READS_IN_A_BUDGET = 4;
+
+  private InputReader() {}
+
+  /** Blocks. It keeps the earliest calls from the first position on that fit the budget. */
+  public static ReplayInput read(
+      Log log, List<Payload> parts, long firstPosition, long endPosition, long budgetBytes) {
+    ReplayInput input = new ReplayInput(firstPosition, endPosition, budgetBytes);
+    List<Payload> some = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      some.add(parts.get(i));
+      bytes += bytesInTheLog(parts.get(i));
+      if (bytes >= budgetBytes / READS_IN_A_BUDGET || i + 1 == parts.size()) {
+        Blobs.readPayloads(log, some).forEach(part -> input.add(BatchPart.decode(part)));
+        some.clear();
+        bytes = 0;
+      }
+    }
+    return input;
+  }
+
+  public static long bytesInTheLog(Payload part) {
+    return part instanceof BlobRef blobRef ? blobRef.length() : 0;
+  }
+}

@@ -1,0 +1,88 @@
+package baton.engine.replay;
+
+import baton.abi.EntityType;
+import baton.engine.pending.PendingIndex;
+import baton.engine.run.ValueSlot;
+import baton.engine.state.Overlay;
+import baton.engine.state.StateKey;
+import baton.steps.PendingSummary;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * An owner's part in a {@link SerialReplay}: it sends copies of its objects, and stores what comes
+ * back. Nothing else may use the overlay until the replay has ended, except to cut it at a pause.
+ */
+public final class ReplayOwner {
+  private final List<EntityType> types;
+  private final Overlay overlay;
+  private final PendingIndex pending;
+  private final BooleanSupplier isFull;
+
+  /**
+   * @param isFull whether it holds so many changes that a snapshot must come before any more
+   */
+  public ReplayOwner(
+      List<EntityType> types, Overlay overlay, PendingIndex pending, BooleanSupplier isFull) {
+    this.types = types;
+    this.overlay = overlay;
+    this.pending = pending;
+    this.isFull = isFull;
+  }
+
+  /** Returns the answer, if that message has one. */
+  public Optional<byte[]> answer(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    return switch (in.readByte()) {
+      case ReplayMessages.FETCH -> Optional.of(fetch(in));
+      case ReplayMessages.WRITE_BACK -> {
+        while (in.hasMore()) {
+          write((int) in.readSigned(), in.readString(), ValueSlot.readStored(in));
+        }
+        yield Optional.empty();
+      }
+      case ReplayMessages.END_OF_SLICE -> {
+        pending.flush();
+        ByteWriter applied = ReplayMessages.begin(ReplayMessages.APPLIED);
+        yield Optional.of(applied.writeBoolean(isFull.getAsBoolean()).toByteArray());
+      }
+      default -> throw new IllegalStateException("not for an owner: " + message[0]);
+    };
+  }
+
+  private byte[] fetch(ByteReader in) {
+    ByteWriter out = ReplayMessages.begin(ReplayMessages.VALUES);
+    long roomBytes = in.readUnsigned();
+    for (boolean isNeeded = in.readBoolean(); in.hasMore() && roomBytes >= 0; isNeeded = false) {
+      EntityType type = types.get((int) in.readSigned());
+      String key = in.readString();
+      byte[] found = overlay.read(new StateKey(type.name(), key));
+      byte[] stored = found == null ? ValueSlot.ABSENT : found;
+      roomBytes -= isNeeded ? 0 : ValueSlot.memoryBytesOf(stored);
+      if (roomBytes >= 0) {
+        ReplayMessages.writeValue(out, type.number(), key, stored);
+      }
+    }
+    return out.toByteArray();
+  }
+
+  private void write(int typeNumber, String key, byte[] stored) {
+    if (typeNumber == ReplayMessages.RECORD) {
+      overlay.write(StateKey.ofRequest(key), stored);
+      return;
+    }
+    EntityType type = types.get(typeNumber);
+    StateKey name = new StateKey(type.name(), key);
+    if (type.hasPending()) {
+      pending.update(name, PendingSummary.in(overlay.read(name)), PendingSummary.in(stored));
+    }
+    if (stored == ValueSlot.ABSENT) {
+      overlay.delete(name);
+    } else {
+      overlay.write(name, stored);
+    }
+  }
+}
