@@ -48,12 +48,15 @@ final class LogOracle {
   /** Told of each roster, which is logged with each snapshot and each new generation. */
   Runnable rosterObserver = () -> {};
 
+  /** A committed batch that cannot run on the reference yet, and the checks that wait for that. */
+  private record Unsettled(Batch batch, Manifest.Listed listed, List<Runnable> checks) {}
+
   private record Read(int index, SubmissionReply reply) {}
 
   private final EventLoop eventLoop;
   private final List<Read> reads = new ArrayList<>();
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
-  private final TreeMap<Long, Runnable> unsettled = new TreeMap<>();
+  private final TreeMap<Long, Unsettled> unsettled = new TreeMap<>();
   private final List<ReplayAudit.Stretch> stretches = new ArrayList<>();
 
   /** By position, what was run on the reference, so that another can be taken to any point. */
@@ -161,12 +164,30 @@ final class LogOracle {
 
   /** The reference has moved on by now, so the result waits for {@link #checkReads}. */
   void noteRead(int readIndex, SubmissionReply reply) {
-    require(reply.position() < position, "a read is as of a position that does not count");
+    require(isCommitted(reply.position()), "a read is as of a position that does not count");
     reads.add(new Read(readIndex, reply));
+  }
+
+  /** Whether a committed manifest has listed the batch with that position. */
+  boolean isCommitted(long some) {
+    return some < position
+        || (unsettled.floorEntry(some) != null
+            && some < unsettled.floorEntry(some).getValue().listed.endPosition());
+  }
+
+  /** Runs the check as soon as the reference has passed that committed position. */
+  void onceSettled(long some, Runnable check) {
+    if (some < position) {
+      check.run();
+    } else {
+      eventLoop.count("replies_above_the_settled_position", 1);
+      unsettled.floorEntry(some).getValue().checks.add(check);
+    }
   }
 
   /** Each must equal the serial run through the position that it is as of. */
   void checkReads() {
+    require(unsettled.isEmpty(), "a committed batch was never settled");
     SimulatedWorkload.Reference again = workload.newReference();
     long next = 0;
     reads.sort(Comparator.comparingLong(read -> read.reply.position()));
@@ -247,11 +268,13 @@ final class LogOracle {
       require(
           listed.endPosition() <= nextPosition, "a batch has positions that were not given out");
       require(listed.timeMillis() <= manifest.next().timeMillis(), "a time was not given out");
-      Runnable settle = () -> take(manifest.batchOf(listed), listed);
-      require(unsettled.put(listed.firstPosition(), settle) == null, "a batch is listed twice");
+      Unsettled batch = new Unsettled(manifest.batchOf(listed), listed, new ArrayList<>());
+      require(unsettled.put(listed.firstPosition(), batch) == null, "a batch is listed twice");
     }
     while (!unsettled.isEmpty() && unsettled.firstKey() < manifest.settledPosition()) {
-      unsettled.pollFirstEntry().getValue().run();
+      Unsettled first = unsettled.pollFirstEntry().getValue();
+      take(first.batch, first.listed);
+      first.checks.forEach(Runnable::run);
     }
     require(position == manifest.settledPosition(), "a settled position is in no batch");
     require(digest == manifest.settledDigest(), "the settled digest is not the sum");

@@ -190,6 +190,19 @@ final class SimulatedClients {
       require(!request.wasAnswered, "a look-up missed " + id + ", which had been answered");
       return;
     }
+    require(oracle.isCommitted(reply.position()), id + " was answered before it was durable");
+    oracle.onceSettled(reply.position(), () -> compareWithTheLog(id, reply));
+    SubmissionReply first = firstReplies.computeIfAbsent(id, _ -> reply);
+    require(Arrays.equals(first.body(), reply.body()), "a retry of " + id + " got another reply");
+    if (request.submission instanceof Submission.Call) {
+      require(
+          reply.position() > request.mustFollowPosition,
+          id + " is ordered before a request that was answered before it was sent");
+      highestAnsweredPosition = Math.max(highestAnsweredPosition, reply.position());
+    }
+  }
+
+  private void compareWithTheLog(String id, SubmissionReply reply) {
     LogOracle.Verdict verdict =
         oracle
             .verdictOn(id)
@@ -201,14 +214,6 @@ final class SimulatedClients {
         reply.timeMillis() == verdict.facts().timeMillis(),
         id + " has another time than in the log");
     require(verdict.isRight().test(reply), id + " has another result than the serial run");
-    SubmissionReply first = firstReplies.computeIfAbsent(id, _ -> reply);
-    require(Arrays.equals(first.body(), reply.body()), "a retry of " + id + " got another reply");
-    if (request.submission instanceof Submission.Call) {
-      require(
-          reply.position() > request.mustFollowPosition,
-          id + " is ordered before a request that was answered before it was sent");
-      highestAnsweredPosition = Math.max(highestAnsweredPosition, reply.position());
-    }
   }
 
   private void maybeAskAgain(SentRequest answered) {
