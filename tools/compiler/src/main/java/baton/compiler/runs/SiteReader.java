@@ -99,7 +99,7 @@ final class SiteReader {
               operands.size() - Type.getArgumentCount(condition.desc), operands.size());
     }
     if (kind.hasCondition() && (condition == null || !captures.stream().allMatch(Recipe::exists))) {
-      refuse(
+      refuseUnnamed(
           call,
           "the condition of this wait is not a lambda written in place, or a method reference on a variable",
           "Write it in place, as in () -> answer.isReady(), since it is made again on resuming.");
@@ -142,7 +142,7 @@ final class SiteReader {
       refuse(call, "this may be a wait of another run", "A run can only wait in its own code.");
     }
     if (!pending.stream().allMatch(Recipe::exists)) {
-      refuse(
+      refuseUnnamed(
           call,
           "a part of this expression is computed before the wait, and has no name to be stored under",
           "Put the wait in a statement of its own, with its result in a variable.");
@@ -169,13 +169,8 @@ final class SiteReader {
     for (int slot : slots.stream().toArray()) {
       if (recipes.variableAt(call, slot) instanceof LocalVariableNode variable) {
         variables.add(new Variable(fieldNameOf(variable, call), variable));
-      } else if (recipes.variableAt(call, 0) == null) {
-        refuse(
-            call,
-            "a variable lives across this wait, but the class file has no names of variables",
-            "Compile with javac -g, as Maven and Gradle do.");
       } else {
-        refuse(
+        refuseUnnamed(
             call,
             "a value with no name lives across this wait, as in a for-each loop or a finally block",
             "Loop with an index, and wait after the try statement or in a catch block.");
@@ -217,6 +212,18 @@ final class SiteReader {
     return IntStream.range(0, frame.getStackSize())
         .mapToObj(i -> frame.getStack(i).type())
         .toList();
+  }
+
+  /** In a class file without debugging information, no variable has a name. */
+  private void refuseUnnamed(MethodInsnNode call, String what, String fix) {
+    if (recipes.variableAt(call, 0) == null) {
+      refuse(
+          call,
+          "a value lives across this wait, but the class file has no names of variables",
+          "Compile with javac -g, as Maven and Gradle do.");
+    } else {
+      refuse(call, what, fix);
+    }
   }
 
   private void refuse(MethodInsnNode call, String what, String fix) {

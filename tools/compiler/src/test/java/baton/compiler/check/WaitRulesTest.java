@@ -1,13 +1,19 @@
 package baton.compiler.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Rule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -137,6 +143,29 @@ class WaitRulesTest {
 
     assertThat(refusal(SOURCE.formatted("sleep(\"a\", NOW);", "") + subclass))
         .hasMessageContaining("Job.run waits, so only Baton may call it");
+  }
+
+  @Test
+  void classFilesWithoutTheNamesOfVariablesAreRefusedWithTheCure(@TempDir Path folder)
+      throws IOException {
+    String waiting = "int least = count; await(\"a\", () -> count > least);";
+    Path source = Files.writeString(folder.resolve("Job.java"), SOURCE.formatted(waiting, ""));
+    String classes = folder.resolve("classes").toString();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    "-d",
+                    classes,
+                    source.toString()))
+        .isZero();
+
+    assertThatThrownBy(() -> Compiler.compile(Path.of(classes))).hasMessageContaining("javac -g");
   }
 
   private static CompileFailed refusal(String source) {
