@@ -18,7 +18,7 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | [failover](failover/README.md) | faults and overload under load | [guarantees](../../docs/guarantees.md) |
 | [independent-check](independent-check) | each fault, stall and verdict of the fourth independent check | [the journal](../../journal/46-independent-check-last.md) |
 | [independent-check-0.2.0](independent-check-0.2.0) | each fault, silence and verdict of the check of 0.2.0 | [the journal](../../journal/94-independent-check-0.2.0.md) |
-| [promise-checks](promise-checks/README.md) | each fault and verdict of the checks of the numbered promises since 0.2.0 | [the promises](../../docs/promises.md) |
+| [promise-checks](promise-checks/README.md) | each fault and verdict of the checks of the numbered promises since 0.2.0 | [the promises](../../benchmarks/faults/promises.md) |
 | [fault-scenarios](fault-scenarios/README.md) | the fault scenarios that CI does not run, on 0.2.1 | [the fault harness](../../benchmarks/README.md#the-fault-harness) |
 | [scheduling](scheduling/README.md) | the rounds and work of each of the first scheduler's policies, counted | [the journal](../../journal/25-scheduling.md) |
 | [libraries](libraries/README.md) | applications with libraries against their plain runs, the console in a browser, metrics and spans | [the journal](../../journal/56-libraries.md), [on traces](../../journal/65-seeing-it-run.md) |

@@ -1,7 +1,7 @@
 # Checks of the promises
 
 Each run started a real cluster, with a process, a network namespace and a disk for each node, and recorded what clients sent and got back while
-nodes failed. The record was then judged against [the numbered promises](../../../docs/promises.md). The checker was written from the documents alone, and is
+nodes failed. The record was then judged against [the numbered promises](../../../benchmarks/faults/promises.md). The checker was written from the documents alone, and is
 not part of this repository. Whoever ran it wrote none of the fixes, and changed no plan or limit.
 
 Every run is listed. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
