@@ -6,8 +6,9 @@ hardware and the command. Runs that failed or were overtaken are kept, since the
 | folder | holds | read it with |
 | --- | --- | --- |
 | [speed](speed) | 0.2.0 and the steps towards it: one host, 12 and 128 machines, 1,000 workers, zones and faults | [performance](../../docs/performance.md), [the journal](../../journal/92-a-quicker-hot-path.md) |
-| [cost-of-0.2.1.txt](cost-of-0.2.1.txt) | the main job, `onsale` and restarts, before and after the fixes of 0.2.1 | [the changelog](../../CHANGELOG.md#what-the-fixes-cost) |
+| [cost-of-0.2.1.txt](cost-of-0.2.1.txt) | the main job, `onsale` and restarts, before and after the fixes of 0.2.1 | [the summary](cost-of-0.2.1.md) |
 | [bug-scripts-0.2.1.txt](bug-scripts-0.2.1.txt) | the verdicts on 0.2.1 of the scripts that first showed the bugs of 0.2.0 | [the journal](../../journal/README.md#bugs) |
+| [performance-0.2.0.md](performance-0.2.0.md) | the page on performance as it was for 0.2.0, with its targets, commits and comparisons with earlier code | |
 | [first-scheduler.md](first-scheduler.md) | the page on performance as it was for the first scheduler | |
 | [deferral](deferral) | the present scheduler, when it was new, beside the first: mixes, the main job and faults, on 1 to 128 machines | [performance](../../docs/performance.md), [the journal](../../journal/71-two-schedulers.md) |
 | [known-bugs](known-bugs) | large entities, floods of TLS handshakes, and requests that fill heaps | [hostile batches](../../journal/66-hostile-batches.md), [hostile clients](../../journal/53-hostile-http-clients.md), [quarantine](../../journal/67-quarantine.md) |

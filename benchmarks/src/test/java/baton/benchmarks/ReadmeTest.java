@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadmeTest {
   private static final Path HOME = Path.of(System.getProperty("baton.home"));
   private static final int HANG_MINUTES = 10;
+  private static final int SCREEN_LINES = 24;
 
   @TempDir Path folder;
 
@@ -29,19 +30,31 @@ class ReadmeTest {
     assertThat(Files.readString(source)).contains(firstBlock("java").indent(2));
   }
 
+  /** The second command is not run here, since it is what runs this test. */
   @Test
-  void itsTwoCommandsSellTicketsAndPassTheirAudits() throws Exception {
+  void itsFirstScreenHasOneCommandThatSellsTicketsAndOneThatTests() throws Exception {
     List<String> commands = firstBlock("sh").lines().toList();
 
     assertThat(commands).hasSize(2);
+    assertThat(readme().lines().limit(SCREEN_LINES)).containsAll(commands);
     assertThat(outputOf(commands.get(0))).contains("/console", "Audit   passed");
-    assertThat(outputOf(commands.get(1))).contains("/console", "Killed worker-", "Audit   passed");
+    assertThat(commands.get(1)).matches("bin/test +#.*");
+  }
+
+  @Test
+  void itsSaleOnAClusterLosesAWorkerAndPassesItsAudit() throws Exception {
+    Matcher command = Pattern.compile("`(bin/baton demo [^`]+)`").matcher(readme());
+
+    assertThat(command.find()).as("a second demo").isTrue();
+    assertThat(outputOf(command.group(1))).contains("/console", "Killed worker-", "Audit   passed");
+  }
+
+  private static String readme() throws IOException {
+    return Files.readString(HOME.resolve("README.md"));
   }
 
   private static String firstBlock(String language) throws IOException {
-    Matcher block =
-        Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$")
-            .matcher(Files.readString(HOME.resolve("README.md")));
+    Matcher block = Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$").matcher(readme());
     assertThat(block.find()).as("a block of %s", language).isTrue();
     return block.group(1);
   }
