@@ -76,7 +76,7 @@ hottest keys are now counted before anything is lent.
 
 ## On a machine of its own
 
-With [`failover.sh`](../benchmarks/failover.sh) and the workers' own timings, at 115,000 and 140,000 requests a second
+With `benchmarks/failover.sh` and the workers' own timings, at 115,000 and 140,000 requests a second
 ([the numbers](results/failover/README.md)). From the first suspicion:
 
 | step | took |

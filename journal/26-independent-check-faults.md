@@ -23,7 +23,7 @@ the cluster for good. That and two smaller faults were fixed by the checker, so 
 | A full disk or a damaged file gives a clear error, and the node rebuilds or steps aside | **broken at first: findings 1, 2 and 4** |
 | Joins, leaves and deploys change no answer | each with a worker killed in the middle |
 
-There were two applications: Kestrel's on-sale, and the new [bazaar](../benchmarks/faults/bazaar), whose accounts hash
+There were two applications: Kestrel's on-sale, and the new bazaar (`benchmarks/faults/bazaar`), whose accounts hash
 every change in order. It has hot objects, frames that wait inside loops, calls back into the caller, 9% aborts and
 racing creations. As a control, we deleted one payment from a record of 53,923 requests: 64 replies then failed.
 

@@ -27,7 +27,7 @@ The commits were `c9745cc` and `faf6098`, which adds one small fix to the schedu
 | A stopped cluster's log folders are a backup, and later IDs are free again after a restore | the documented commands, once, with no load | yes |
 | `baton dev` is durable | four kills | yes |
 
-The new application is [the freight yard](../benchmarks/faults/freight). It has hot objects, frames that wait with aliases
+The new application is the freight yard (`benchmarks/faults/freight`). It has hot objects, frames that wait with aliases
 into their own state while the callee calls back, caught and uncaught exceptions (about 12% abort), racing creations, keys
 computed from a hot counter, and a workflow with 100 keys. As a control, we deleted one request from a record of 318,708,
 and 183,874 replies then failed.

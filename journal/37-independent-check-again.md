@@ -29,7 +29,7 @@ stale answer. No run was repeated to make it pass, and none is left out.
 | A node on an empty or old disk catches up first | wiped and stale workers and log nodes, also in blackouts | yes |
 | A slow worker is replaced; a log node that is slow, or cut from the workers, is worked round | the stalls below | yes |
 
-The new applications are a grocer and a mutual insurer, in [one town](../benchmarks/faults/town). They have hot shelves,
+The new applications are a grocer and a mutual insurer, in one town (`benchmarks/faults/town`). They have hot shelves,
 tills and pools with customers around them, refunds that come back late, loops over small lists, and a catalogue whose
 fields are all final in one edition and not in the next. It is read while it is being created, withdrawn and repriced. The
 traffic changes its mix, skew and rate every few seconds. In each run 62 to 80% of requests were in batches of 300 or more,

@@ -13,7 +13,7 @@ run was repeated to make it pass, and none is left out. [The raw output](results
 
 ## How
 
-The applications are [an arcade and a ferry](../benchmarks/faults/arcade). Thousands of transactions in a batch meet at a
+The applications are an arcade and a ferry (`benchmarks/faults/arcade`). Thousands of transactions in a batch meet at a
 few hot objects of 1 to 200 KB, and each brings a player and a card of its own. They change collections of seven kinds,
 create entities, race to create them, and abort after writing (8 to 20% of requests). Every hot object folds each visit
 into a digest that its replies show, so one lost or moved effect spoils all that follow. The mix changes every 8 s. The

@@ -12,7 +12,7 @@ There were three causes.
 - At 16,384 connections we refused the newcomer, so silent connections locked everyone out.
 - Bodies were parsed on the network thread, and the JDK reads a long number in quadratic time.
 
-Writing [the attacks](../benchmarks/hostile_http.py) showed a fourth: unfinished headers were not counted at all. 8,000
+Writing the attacks (`benchmarks/hostile_http.py`) showed a fourth: unfinished headers were not counted at all. 8,000
 connections with no token, each with 3,000 tiny headers, ended a worker with `OutOfMemoryError`.
 
 ## What we chose

@@ -84,7 +84,7 @@ before every fault had struck, so each of the first nine workloads also has a ru
 | trip, without probing; rivals, with random numbers | 3 | 60,000 | 42 | 400 | workers | 13 of 13 | 61,260 |
 | trip; duplicates | 4 | 40,000 | 32 | 445 | all | 7 of 9 | 40,906 |
 
-The workloads up to `tariff` are in [benchmarks/mixes](../benchmarks/mixes). The others were written for this check, and are not kept:
+The workloads up to `tariff` are in `benchmarks/mixes`. The others were written for this check, and are not kept:
 
 - **trip** has four hot objects and 2,000 cold ones, each of which hashes all that is done to it. It takes keys from counters, from hot
   hashes, from `Request.id()` and from `Request.time()`. It races to create keys, reads only absences, creates one key only if another is

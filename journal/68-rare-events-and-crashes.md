@@ -25,5 +25,5 @@ garbage. Leaving out allocation cured four of them. The fifth needed one entity 
 ## The golden file
 
 `bin/baton study` runs every profile and mix on five simulated workers with no clock, and `GoldenCountsTest` compares the counts
-with [the file](../benchmarks/rounds-and-deferrals.txt). It takes about 30 s of CPU. At 2,000 requests the populations are small, so few requests
+with the file (`benchmarks/rounds-and-deferrals.txt`). It takes about 30 s of CPU. At 2,000 requests the populations are small, so few requests
 stand and the counts say little about speed. They are there to make a change visible.

@@ -64,6 +64,12 @@
       <version>1.11.0-alpha</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark-ext-gfm-tables</artifactId>
+      <version>0.28.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

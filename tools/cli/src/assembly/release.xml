@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The archive that bin/release builds. It holds this module, the log node and what they depend on, and nothing else. -->
+<!-- The archive that bin/release builds. It holds this module, the log node, what they depend on, and the manual. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats><format>tar.gz</format></formats>
@@ -26,13 +26,23 @@
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>CHANGELOG.md</include>
+        <include>*.md</include>
         <include>LICENSE</include>
-        <include>README.md</include>
         <include>bin/jdk.sh</include>
         <include>bin/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/*</include>
+        <!-- The manual links to these. ReleaseTest fails on a link to a file that is not listed. -->
+        <include>journal/**</include>
+        <include>benchmarks/README.md</include>
+        <include>benchmarks/faults/promises.md</include>
+        <include>benchmarks/leaving.py</include>
+        <include>examples/kestrel/payments/*.py</include>
+        <include>examples/kestrel/src/main/**</include>
+        <include>runtime/steps/src/main/resources/baton/abi/util/overrides.txt</include>
+        <include>tools/compiler/src/main/resources/baton/compiler/check/library.txt</include>
+        <include>tools/compiler/src/main/resources/baton/compiler/meter/costs.txt</include>
+        <include>tools/compiler/src/main/resources/baton/compiler/meter/prices.txt</include>
       </includes>
       <excludes>
         <exclude>deploy/Dockerfile*</exclude>

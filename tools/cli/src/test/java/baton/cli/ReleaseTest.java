@@ -25,6 +25,8 @@ class ReleaseTest {
     assertThat(run("ls release/lib"))
         .contains("baton-server")
         .doesNotContain("simulator", "benchmarks", "conformance", "workloads", "jmh");
+    assertThat(folder.resolve("release/docs/tutorial.md")).exists();
+    assertThat(DeadLinks.in(folder.resolve("release"))).isEmpty();
 
     run("mkdir failing; ln -s /bin/false failing/mvn");
     String baton = "PATH=$PWD/failing:$PATH release/bin/baton ";
