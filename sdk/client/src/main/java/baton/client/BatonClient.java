@@ -45,6 +45,11 @@ public final class BatonClient implements AutoCloseable {
         .handleAsync((reply, error) -> resultOf(call, reply, error), ForkJoinPool.commonPool());
   }
 
+  /** Like {@link #submit}, but it gives the whole reply, as {@link #replyTo} does. */
+  public CompletableFuture<Reply> submitForReply(Call<?> call) {
+    return deliver(call).whenCompleteAsync((reply, error) -> {}, ForkJoinPool.commonPool());
+  }
+
   /** Waits for the whole reply, with its position and time. An abort is a reply like any other. */
   public Reply replyTo(Call<?> call) {
     try {

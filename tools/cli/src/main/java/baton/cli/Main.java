@@ -13,6 +13,7 @@ import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.CancelCommand;
 import baton.cli.remote.DeployCommand;
+import baton.cli.remote.EachCommand;
 import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       PendingCommand.class,
       AnswerCommand.class,
       RunsCommand.class,
+      EachCommand.class,
       CancelCommand.class,
       ListCommand.class,
       FeedCommand.class,

@@ -1,6 +1,9 @@
 package baton.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +22,15 @@ public final class TextFiles {
     if (Files.isDirectory(file)) {
       throw new UsageException(file + " is a folder, and must be a file.");
     }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     try {
-      return Files.readString(file).replace(BYTE_ORDER_MARK, "");
+      return UTF_8.newDecoder().decode(bytes).toString().replace(BYTE_ORDER_MARK, "");
     } catch (CharacterCodingException e) {
-      throw new UsageException(file + " is not UTF-8 text; save it with that encoding.", e);
+      long line = new String(bytes.array(), 0, bytes.position() + 1, UTF_8).lines().count();
+      throw new UsageException(
+          "%s is not UTF-8 text, as line %d shows; save it with that encoding."
+              .formatted(file, line),
+          e);
     }
   }
 }

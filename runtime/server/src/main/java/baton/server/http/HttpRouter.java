@@ -107,6 +107,11 @@ final class HttpRouter {
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.batch(exchange)),
         post(
+            "v1/check",
+            CALLERS,
+            CallRoutes.MAX_BATCH_BYTES,
+            (exchange, _) -> calls.check(exchange)),
+        post(
             "v1/call/*/*",
             CALLERS,
             CallRoutes.MAX_CALL_BYTES,

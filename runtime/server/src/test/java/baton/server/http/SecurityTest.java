@@ -63,6 +63,7 @@ class SecurityTest extends ServerFixture {
     List<String> forCallers =
         List.of(
             "POST /v1/batch",
+            "POST /v1/check",
             "POST /v1/call/*/*",
             "POST /v1/call/*/*/*",
             "GET /v1/requests/*",

@@ -10,17 +10,7 @@ import baton.client.Reply;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.engine.state.DatedIds;
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,21 +40,6 @@ public final class CallCommand implements Callable<Integer> {
 
   private static final Pattern WORKFLOW =
       Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)", Pattern.DOTALL);
-
-  /** In a class of its own, since every command is loaded at every start. */
-  private static final class Exact {
-    static final ObjectMapper JSON =
-        JsonMapper.builder(
-                JsonFactory.builder()
-                    .streamReadConstraints(
-                        StreamReadConstraints.builder().maxNumberLength(Integer.MAX_VALUE).build())
-                    .build())
-            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
-  }
 
   @Parameters(
       index = "0",
@@ -139,7 +114,7 @@ public final class CallCommand implements Callable<Integer> {
           http.sendAsync(lookUp, BodyHandlers.ofByteArray())
               .get(patience.toMillis(), TimeUnit.MILLISECONDS)
               .body();
-      long horizonMillis = Exact.JSON.readTree(body).path("horizon").asLong();
+      long horizonMillis = JsonArguments.JSON.readTree(body).path("horizon").asLong();
       return horizonMillis > DatedIds.millisOf(newId)
           ? DatedIds.of(horizonMillis + HORIZON_MARGIN_MILLIS, UUID.randomUUID())
           : newId;
@@ -155,34 +130,7 @@ public final class CallCommand implements Callable<Integer> {
     if (!name.matches()) {
       throw new UsageException("Name the workflow as Class.method or Class/key.method.");
     }
-    List<JsonNode> values = arguments.stream().map(CallCommand::parseArgument).toList();
-    return Call.named(
-        name.group(1), name.group(2), name.group(3), Exact.JSON.createArrayNode().addAll(values));
-  }
-
-  private static JsonNode parseArgument(String text) {
-    if (text.isBlank() || !isJson(text)) {
-      return new TextNode(text);
-    }
-    try {
-      return Exact.JSON.readTree(text);
-    } catch (JacksonException | NumberFormatException e) {
-      throw new UsageException(
-          "An argument is JSON that cannot be sent as it is, such as an object with one name twice.",
-          e);
-    }
-  }
-
-  private static boolean isJson(String text) {
-    try (JsonParser json = Exact.JSON.createParser(text)) {
-      json.nextToken();
-      json.skipChildren();
-      return json.nextToken() == null;
-    } catch (StreamConstraintsException tooDeep) {
-      return true;
-    } catch (IOException notJson) {
-      return false;
-    }
+    return Call.named(name.group(1), name.group(2), name.group(3), JsonArguments.of(arguments));
   }
 
   private static String describe(JsonNode error) {

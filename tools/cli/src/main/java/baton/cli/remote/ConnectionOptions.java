@@ -50,6 +50,11 @@ final class ConnectionOptions {
   }
 
   ClientSettings settings(String tokenVariable) throws IOException {
+    return settings(tokenFile, tokenVariable);
+  }
+
+  /** The token's file may be null. */
+  ClientSettings settings(Path fileOfToken, String tokenVariable) throws IOException {
     ClientSettings settings;
     try {
       settings =
@@ -57,7 +62,7 @@ final class ConnectionOptions {
     } catch (IllegalArgumentException e) {
       throw new UsageException(e.getMessage() + ".", e);
     }
-    List<String> tokens = TokenFiles.read(tokenFile, tokenVariable);
+    List<String> tokens = TokenFiles.read(fileOfToken, tokenVariable);
     settings = tokens.isEmpty() ? settings : settings.withToken(tokens.getFirst());
     return trusted == null ? settings : settings.withTrusted(trusted);
   }

@@ -12,9 +12,26 @@ final class PrintedText {
     boolean isPlain =
         !key.isEmpty()
             && !key.startsWith("\"")
-            && key.strip().equals(key)
+            && withoutBlanksAround(key).equals(key)
             && key.codePoints().noneMatch(PrintedText::needsEscape);
     return isPlain ? key : ofJson(new TextNode(key));
+  }
+
+  /** A blank may also be a no-break space, which pasted text often ends with. */
+  static String withoutBlanksAround(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isBlank(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isBlank(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  private static boolean isBlank(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
   }
 
   static String ofJson(JsonNode json) {
@@ -29,7 +46,8 @@ final class PrintedText {
     return switch (Character.getType(codePoint)) {
       case Character.CONTROL, Character.SURROGATE -> true;
       case Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR -> true;
-      default -> codePoint == 0xFFFD; // Commands refuse it as an argument.
+      // Commands refuse the first as an argument, and leave the second out of a file.
+      default -> codePoint == 0xFFFD || codePoint == 0xFEFF;
     };
   }
 }

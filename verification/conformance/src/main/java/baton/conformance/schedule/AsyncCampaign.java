@@ -12,6 +12,7 @@ public enum AsyncCampaign {
   STEADY(Scenarios::market),
   PENDING(Scenarios::auction),
   RUNS(Scenarios::errands),
+  INDEXES(Scenarios::registry),
   READS(Scenarios::census),
   RACES(Scenarios::races),
   CALLBACKS(Scenarios::exchange),

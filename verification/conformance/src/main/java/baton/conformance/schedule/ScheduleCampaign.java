@@ -126,6 +126,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
             Map.entry(hasReads, AsyncCampaign.READS),
             Map.entry(hasCallbacks, AsyncCampaign.CALLBACKS),
             Map.entry(hasRuns, AsyncCampaign.RUNS),
+            Map.entry(hasIndexes, AsyncCampaign.INDEXES),
             Map.entry(hasPending, AsyncCampaign.PENDING),
             Map.entry(hasRaces, AsyncCampaign.RACES),
             Map.entry(isSteady, AsyncCampaign.STEADY))

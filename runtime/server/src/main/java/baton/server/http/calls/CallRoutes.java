@@ -85,6 +85,24 @@ public final class CallRoutes {
         CallRoutes::array);
   }
 
+  /** Reads a batch, runs none of it, and lists the entries that fit no workflow. */
+  public void check(HttpExchange exchange) {
+    exchange.id = null;
+    Catalogue catalogue = runnableProgram().catalogue();
+    exchange.parse(
+        () -> BatchReader.read(catalogue, exchange, _ -> true),
+        entries -> {
+          JsonWriter json = new JsonWriter().mark('[');
+          for (int i = 0; i < entries.size(); i++) {
+            if (entries.get(i).refusal() instanceof Refusal refusal) {
+              json.ascii(json.size() > 1 ? ",{\"entry\":" : "{\"entry\":").number(i);
+              json.ascii(",\"problem\":").string(refusal.getMessage()).mark('}');
+            }
+          }
+          exchange.respond(Response.json(200, json.mark(']')));
+        });
+  }
+
   private void requireRoom() {
     if (!backend.hasRoom()) {
       throw turnAway(1); // Counting its entries would take the time that this saves.

@@ -1,0 +1,184 @@
+package baton.cli.remote;
+
+import baton.client.BatonClient;
+import baton.client.ClientSettings;
+import baton.command.Launcher;
+import baton.command.TokenFiles;
+import baton.command.UsageException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code baton each}. */
+@Command(
+    name = "each",
+    description =
+        "Calls a workflow on every entity of a class, or for every line of a file. The same command resumes, and runs nothing twice.")
+public final class EachCommand implements Callable<Integer> {
+  private static final int CHECK_ENTRIES = 10_000;
+
+  /** In UTF-8 that is at most three times as many bytes, so it fits a batch with one more line. */
+  private static final int CHECK_CHARACTERS = 1 << 20;
+
+  @Parameters(index = "0", paramLabel = "Class.method")
+  String workflow;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "ARG",
+      description = "An argument of every call: a JSON value, or else a string.")
+  List<String> arguments = new ArrayList<>();
+
+  @Option(
+      names = "--job",
+      required = true,
+      paramLabel = "JOB",
+      description =
+          "Names this work; request IDs are made from it. Use a UUIDv7 on a cluster that expires IDs.")
+  String name;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Make at most N calls a second.")
+  Double rate;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FILE",
+      description =
+          "Make one call for each line: a key, or for a static workflow its JSON arguments.")
+  Path file;
+
+  @Option(
+      names = "--admin-token-file",
+      paramLabel = "FILE",
+      description = "Holds the token for listing a class. Or set BATON_ADMIN_TOKEN.")
+  Path adminTokenFile;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+  private CommandSpec spec;
+
+  /** Or an argument such as "-hello" would be taken for -h. */
+  @Spec
+  void setSpec(CommandSpec spec) {
+    this.spec = spec;
+    spec.parser().posixClusteredShortOptionsAllowed(false);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String[] names = workflow.split("\\.", -1);
+    if (names.length != 2 || workflow.contains("/")) {
+      throw new UsageException("Name the workflow as Class.method.");
+    } else if (name.isBlank()) {
+      throw new UsageException("--job needs a name.");
+    } else if (rate != null && !(rate >= 1e-6 && rate < Double.POSITIVE_INFINITY)) {
+      throw new UsageException("--rate must be a number above zero.");
+    }
+    ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE);
+    AdminClient cluster = new AdminClient(connection, settings);
+    Job job;
+    try {
+      job = new Job(name, names[0], names[1], items(cluster, names[0], names[1]));
+    } catch (OutOfMemoryError tooMany) {
+      throw new UsageException(
+          "Nothing was run. The job does not fit this command's memory: give it a file of under 1 GB, or more heap with BATON_JAVA_OPTS=-Xmx.",
+          tooMany);
+    }
+    check(job, cluster);
+    JobRunner.Earlier earlier = findEarlierRun(job, cluster);
+    PrintWriter out = spec.commandLine().getOut();
+    try (BatonClient client = new BatonClient(settings.withDeadline(cluster.timeout()))) {
+      JobRunner runner =
+          new JobRunner(job, client, earlier, rate, out, spec.commandLine().getErr());
+      return runner.run() ? 0 : Launcher.FAILED;
+    }
+  }
+
+  private List<Job.Item> items(AdminClient cluster, String className, String method)
+      throws IOException, InterruptedException {
+    JsonNode paths = JsonArguments.read(cluster.get("/v1/openapi.json")).path("paths");
+    if (paths.has("/v1/call/%s/{key}/%s".formatted(className, method))) {
+      String json = PrintedText.ofJson(JsonArguments.of(arguments));
+      check(new Job(name, className, method, List.of(new Job.Item(0, "", json))), cluster);
+      return file == null ? listed(className, json) : new JobFile(file).keys(json);
+    } else if (!paths.has("/v1/call/%s/%s".formatted(className, method))) {
+      throw new UsageException("There is no workflow " + workflow + ".");
+    } else if (file == null || !arguments.isEmpty()) {
+      throw new UsageException(
+          workflow
+              + " is static, so give it no ARG, and --from a file with each call's arguments.");
+    }
+    return new JobFile(file).arguments();
+  }
+
+  /** The list is whole before any call is made, so it has nothing that the calls create. */
+  private List<Job.Item> listed(String className, String argumentsJson)
+      throws IOException, InterruptedException {
+    spec.commandLine().getErr().println("baton: listing " + className);
+    ClientSettings settings = connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE);
+    KeyLister lister = new KeyLister(new AdminClient(connection, settings), className);
+    List<Job.Item> items = new ArrayList<>();
+    while (lister.hasMore()) {
+      lister.next(Long.MAX_VALUE).forEach(key -> items.add(new Job.Item(0, key, argumentsJson)));
+    }
+    return items;
+  }
+
+  /** A worker reads the calls as it would to run them, so what it accepts here it accepts then. */
+  private void check(Job job, AdminClient cluster) throws InterruptedException {
+    String start =
+        "{\"id\":\"check\",\"class\":%s,\"method\":%s"
+            .formatted(new TextNode(job.className()), new TextNode(job.method()));
+    List<Job.Item> items = job.items();
+    for (int first = 0, next = 0; first < items.size(); first = next) {
+      StringBuilder batch = new StringBuilder();
+      while (next < Math.min(items.size(), first + CHECK_ENTRIES)
+          && (next == first
+              || batch.length() + items.get(next).argumentsJson().length() < CHECK_CHARACTERS)) {
+        Job.Item item = items.get(next++);
+        batch.append(batch.isEmpty() ? '[' : ',').append(start);
+        if (item.key() != null) {
+          batch.append(",\"key\":").append(new TextNode(item.key()));
+        }
+        batch.append(",\"args\":").append(item.argumentsJson()).append('}');
+      }
+      byte[] body = batch.append(']').toString().getBytes(StandardCharsets.UTF_8);
+      JsonNode refusal = JsonArguments.read(cluster.post("/v1/check", body)).path(0);
+      if (refusal.isObject()) {
+        Job.Item item = items.get(first + refusal.path("entry").asInt());
+        throw new UsageException(
+            "Nothing was run. %s: %s."
+                .formatted(
+                    item.line() > 0 ? file + ", " + item : workflow,
+                    refusal.path("problem").asText()));
+      }
+    }
+  }
+
+  /** Calls are sent in order, so a binary search finds roughly where an earlier run stopped. */
+  private static JobRunner.Earlier findEarlierRun(Job job, AdminClient cluster)
+      throws InterruptedException {
+    long position = -1;
+    int low = 0;
+    for (int high = job.items().size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      Optional<Long> found = cluster.positionOf(job.idOf(job.items().get(middle)));
+      position = Math.max(position, found.orElse(position));
+      low = found.isPresent() ? middle + 1 : low;
+      high = found.isPresent() ? high : middle;
+    }
+    return new JobRunner.Earlier(low, position);
+  }
+}

@@ -1,0 +1,66 @@
+package baton.cli.remote;
+
+import baton.client.Call;
+import baton.engine.state.DatedIds;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+
+/** The calls that one {@code baton each} makes, with request IDs that are the same every time. */
+record Job(String name, String className, String method, List<Item> items) {
+  /** So a job can be resumed for a week, however soon the cluster expires IDs. */
+  private static final Duration DATED_AHEAD = Duration.ofDays(7);
+
+  private static final int ID_BYTES = 16;
+
+  /**
+   * One call.
+   *
+   * @param line in the file, counted from 1, or zero if the key was listed
+   * @param key null for a static workflow
+   */
+  record Item(int line, String key, String argumentsJson) {
+    @Override
+    public String toString() {
+      return line > 0 ? "line " + line : "the key " + PrintedText.ofKey(key);
+    }
+  }
+
+  Call<JsonNode> callOf(Item item) {
+    return Call.named(className, item.key(), method, JsonArguments.read(item.argumentsJson()))
+        .withId(idOf(item));
+  }
+
+  /** Later versions must give the same IDs, or they would run a resumed job again. */
+  String idOf(Item item) {
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    long millis = DatedIds.millisOf(lowerCase);
+    boolean isDated = millis != DatedIds.UNDATED;
+    String subject = item.key() == null ? "line " + item.line() : "key " + item.key();
+    ByteBuffer digest = digestOf(name.length() + " " + (isDated ? lowerCase : name) + subject);
+    return isDated
+        ? DatedIds.of(millis + DATED_AHEAD.toMillis(), withVariant(digest))
+        : "each-" + HexFormat.of().formatHex(digest.array(), 0, ID_BYTES);
+  }
+
+  private static UUID withVariant(ByteBuffer bits) {
+    return new UUID(bits.getLong(), bits.getLong() >>> 2 | Long.MIN_VALUE);
+  }
+
+  /** Of its characters, since an encoder would make all lone surrogates the same. */
+  private static ByteBuffer digestOf(String text) {
+    ByteBuffer characters = ByteBuffer.allocate(Character.BYTES * text.length());
+    characters.asCharBuffer().put(text);
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(characters.array()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
