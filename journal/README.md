@@ -3,16 +3,16 @@
 One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
 [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
 
-The pages are numbered in the order that they were written, with none from 82 to 89, and are listed here by subject. They are not kept up to date. One that
+The pages are numbered roughly in the order that they were written, with gaps, and are listed here by subject. They are not kept up to date. One that
 a later decision has replaced says so at its top, and older ones use [older names](76-names.md) for classes and ideas.
 
 Each page begins with the command that repeats it, or says that there is none. A command measures the code that is checked out, so an old figure
-needs the commit that its page names. Many figures come from a busy machine. Run `source bin/jdk.sh` before `mvn`.
+needs the commit that its page names. Many figures come from a busy machine. Run `source bin/jdk.sh` before `mvn`. [The raw output](results/README.md) of past runs is kept too.
 
 ## Bugs
 
 A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it. Reproductions of one bug share a page.
-Those that are still open are in [the known issues](../docs/known-issues.md).
+[One page](changes-in-0.2.1.md) lists every change of 0.2.1. The bugs that are still open are in [the known issues](../docs/known-issues.md).
 
 - [The log served without records that were only behind damage](bug-log-1-records-behind-damage.md)
 - [An empty, old or damaged replica led, and the good ones were cut to match](bug-log-1-short-replica-leads.md)
@@ -148,6 +148,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md).
 | 52 | [A price for every JDK call](52-pricing-the-jdk.md) |
 | 56 | [Compiling an application with its libraries](56-libraries.md) |
 | 57 | [The first project, and the release](57-first-project.md) |
+| 106 | [What happens to a copy is told to its owner](106-what-happens-to-a-copy-is-told-to-its-owner.md) |
+| 107 | [`==` on strings is refused](107-strings-have-no-identity.md) |
+| 108 | [A stored lock gets its ID as it is decoded](108-ids-for-stored-locks.md) |
+| 135 | [Methods that wait](135-runs.md) |
 
 ## Scheduling and speed
 
@@ -214,6 +218,14 @@ Those that are still open are in [the known issues](../docs/known-issues.md).
 | 95 | [Planted bugs and the judges](95-planted-bugs-and-the-judges.md) |
 | 96 | [Verdicts on what 0.2.0 admitted](96-verdicts-on-old-admissions.md) |
 | 97 | [Attempts to break the fixes of 0.2.1](97-attempts-to-break-the-fixes.md) |
+| 100 | [A deploy may change any hash code that has not escaped](100-escaped-hash-codes.md) |
+| 101 | [A deploy tries stored collections under the new code](101-trying-stored-collections.md) |
+| 103 | [A jar of an earlier compiler runs no new call](103-outdated-jars.md) |
+| 104 | [Saying that a deploy cannot be undone](104-deploys-that-cannot-be-undone.md) |
+| 110 | [Dates that no retention time expires](110-dates-that-no-retention-expires.md) |
+| 111 | [Only `init` founds a cluster](111-only-init-founds-a-cluster.md) |
+| 112 | [A lone worker asks the log for the time](112-a-lone-worker-asks-the-log-for-the-time.md) |
+| 130 | [Formats that can grow](130-formats-that-can-grow.md) |
 
 ## The ways in
 
@@ -230,6 +242,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md).
 | 69 | [A deploy that edits a constant](69-parts-of-constants.md) |
 | 70 | [Reads that are not logged](70-reads.md) |
 | 81 | [A log and a backup that every later version must read](81-kept-log-and-backup.md) |
+| 102 | [A reply names the order of a sorted result](102-the-order-of-a-result.md) |
+| 115 | [No text is read as something else](115-text-read-as-something-else.md) |
+| 116 | [A mark is one token](116-a-mark-is-one-token.md) |
+| 117 | [What leaves a worker unasked](117-transient-fields-and-exposure.md) |
 
 ## Reading the code
 
@@ -239,3 +255,4 @@ Those that are still open are in [the known issues](../docs/known-issues.md).
 | 77 | [Modules, settings and constructors](77-structure.md) |
 | 90 | [A newcomer follows a checkout, and adds a command](90-a-newcomer.md) |
 | 91 | [A second reading of the tests](91-second-reading-of-the-tests.md) |
+| 140 | [The tests, side by side](140-tests-side-by-side.md) |
