@@ -67,6 +67,9 @@ class TopicOnKafkaTest {
   void onBatonsOwnLogNodes() throws Exception {
     start("");
     aWorkerWaitsForTheTopicAndDoesNotCreateIt();
+    assertThatThrownBy(() -> Topic.prepareUnlessBesideAnother(settings("mistyped")))
+        .hasMessageContainingAll("no topic mistyped", "the topic baton", "baton init");
+    Topic.prepareUnlessBesideAnother(nodes.settings());
 
     for (String change :
         List.of("retention.ms=60000", "retention.bytes=1", "cleanup.policy=compact")) {
@@ -119,7 +122,10 @@ class TopicOnKafkaTest {
     for (String topic : List.of("upgraded", "new")) {
       try (KafkaLog log = new KafkaLog(settings(topic))) {
         Writers.patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
+        long written = topic.equals("new") ? 0 : 1;
+        assertThat(log.expirableEnds()).startsWith(written, written, 0);
         log.finishUpgrade();
+        assertThat(log.expirableEnds()).startsWith(written, written, 0);
         Writers.patiently(() -> log.append(Streams.CODE, List.of(new byte[1])));
       }
       nodes.configure(topic, "retention.ms", "1");

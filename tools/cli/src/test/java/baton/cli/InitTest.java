@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.cluster.control.ControlLogState;
 import baton.server.filelog.FileLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitTest {
   @TempDir Path folder;
@@ -27,6 +30,23 @@ class InitTest {
   void anApplicationThatIsMissingLeavesNoLog() {
     assertThat(init(folder.resolve("typo"), folder.resolve("data"))).contains("typo");
     assertThat(folder.resolve("data")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log0", "log0,log1,log2", "log0:9092,log1"})
+  void hostsWithoutTheirPortsAreNotTakenForAFolder(String hosts) throws IOException {
+    assertThat(init(Bank.writeSource(folder, "one"), Path.of(hosts))).contains("HOST:PORT");
+    assertThat(Path.of(hosts)).doesNotExist();
+  }
+
+  @Test
+  void norIsAClustersFolderTakenForThatOfDev() throws IOException {
+    Path cluster = Files.createDirectory(folder.resolve("cluster"));
+    Files.writeString(cluster.resolve("cluster.json"), "{}");
+
+    assertThat(init(Bank.writeSource(folder.resolve("one"), "one"), cluster))
+        .contains("the folder of a cluster", "HOST:PORT");
+    assertThat(cluster.resolve("log")).doesNotExist();
   }
 
   private static String init(Path application, Path data) {

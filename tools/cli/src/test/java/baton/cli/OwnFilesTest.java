@@ -112,11 +112,17 @@ class OwnFilesTest {
     Path tokens = write("tokens");
     Path application = Bank.writeSource(folder.resolve("app"), "one");
     Path cluster = folder.resolve("cluster");
+    int port = FreePorts.run(1_000);
     String up =
         "cluster up %s --dir %s --port %d --workers 1 --worker-memory 700"
-            .formatted(application, cluster, FreePorts.run(1_000));
+            .formatted(application, cluster, port);
+    String init =
+        "init %s --log 127.0.0.1:%d --topic shop --peer-cert %s.pem --peer-key %<s.key --peer-ca %<s.pem"
+            .formatted(application, port + 990, cluster.resolve("cluster-secrets/peer"));
     try {
       assertThat(run(up + " --log-only -- --topic shop --call-token-file " + tokens)).isEmpty();
+      assertThat(run(up)).as("as after a restore that failed").contains("the log is empty");
+      assertThat(run(init)).isEmpty();
       assertThat(run(up)).isEmpty();
 
       assertThat(cluster.resolve("cluster.json")).content().contains("\"shop\"", "--peer-cert");

@@ -60,6 +60,7 @@ public final class BackupRestorer {
   private final List<Chunk> unwritten = new ArrayList<>();
   private final List<SnapshotPart> parts = new ArrayList<>();
   private Log log;
+  private long generation;
   private int appendCount;
   private Snapshot.Base base = Snapshot.Base.EMPTY;
   private Snapshot written;
@@ -126,7 +127,8 @@ public final class BackupRestorer {
     log = new SteppedLog(empty);
     Timeline timeline = folder.timelineOf(listing);
     readUnusedLog();
-    Restored restored = new Restored(writeCode(), listing.format());
+    // It begins at once, or the log would pass for empty, and a cluster could be founded in it.
+    ControlLogState begun = begin(new Restored(writeCode(), listing.format()));
     writeBase();
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
     for (BackupListing.Segment segment : point.deltas()) {
@@ -137,7 +139,7 @@ public final class BackupRestorer {
     List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
     last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
-    commit(restored, input, last);
+    commit(begun, input, last);
     return wantedEnd - 1;
   }
 
@@ -261,33 +263,39 @@ public final class BackupRestorer {
     return logState;
   }
 
-  /** These are the records of a generation that has no members. */
-  private void commit(Restored first, List<LoggedBatch> input, List<ControlEntry> last)
-      throws BackupRefused {
+  /** Starts a generation that has no members. Returns the log's state after its first record. */
+  private ControlLogState begin(Restored first) throws BackupRefused {
     ClusterMember self = new ClusterMember("restore", "restore:1", "", epochMicros);
     ControlLogState logState = readUnusedLog();
     logState = appendAndRead(new ControlRecord.Claim(logState.generation(), self), logState);
     if (!logState.isFreshlyClaimedBy(self) || logState.snapshot().isPresent()) {
       throw usedMeanwhile();
     }
-    long generation = logState.generation();
-    List<List<? extends ControlEntry>> records = new ArrayList<>(List.of(List.of(first)));
+    generation = logState.generation();
+    return append(List.of(first), logState);
+  }
+
+  private void commit(ControlLogState begun, List<LoggedBatch> input, List<ControlEntry> last)
+      throws BackupRefused {
+    ControlLogState logState = begun;
     List<Manifest> manifests = input.stream().map(Manifest::of).toList();
-    records.addAll(TransferSteps.of(manifests, BackupRestorer::bytesOf, RECORD_BYTES));
-    records.add(last);
-    for (List<? extends ControlEntry> entries : records) {
-      if (logState.generation() != generation) {
-        throw usedMeanwhile();
-      }
-      logState =
-          appendAndRead(
-              new ControlRecord.LeaderAppend(
-                  generation, logState.lastCommitted(), List.copyOf(entries)),
-              logState);
+    for (List<Manifest> some : TransferSteps.of(manifests, BackupRestorer::bytesOf, RECORD_BYTES)) {
+      logState = append(some, logState);
     }
+    logState = append(last, logState);
     if (logState.snapshot().filter(latest -> latest.clusterId() == clusterId).isEmpty()) {
       throw usedMeanwhile();
     }
+  }
+
+  private ControlLogState append(List<? extends ControlEntry> entries, ControlLogState before)
+      throws BackupRefused {
+    if (before.generation() != generation) {
+      throw usedMeanwhile();
+    }
+    return appendAndRead(
+        new ControlRecord.LeaderAppend(generation, before.lastCommitted(), List.copyOf(entries)),
+        before);
   }
 
   /** A second copy of the record is ignored. */

@@ -1,6 +1,7 @@
 package baton.server.files;
 
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
 
 /**
  * A log whose trimmed records can be made to leave its files, which trimming alone does not
@@ -12,6 +13,14 @@ public interface PurgeableLog extends Log {
    * serves calls it.
    */
   default void finishUpgrade() throws InterruptedException {}
+
+  /**
+   * For each stream, the end of the records that a retention time could expire, since an earlier
+   * release wrote them. It is zero if there are none.
+   */
+  default long[] expirableEnds() throws InterruptedException {
+    return new long[Streams.COUNT];
+  }
 
   /**
    * Keeps later records out of the files that hold those so far. Returns an offset for each stream,

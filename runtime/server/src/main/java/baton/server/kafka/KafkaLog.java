@@ -175,6 +175,11 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     }
   }
 
+  @Override
+  public long[] expirableEnds() throws InterruptedException {
+    return RecordDates.expirableEnds(admin(), settings);
+  }
+
   /** Kafka deletes only whole segments. */
   @Override
   public long[] beginNewFiles() throws InterruptedException {

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
@@ -109,16 +111,41 @@ final class RecordDates {
 
   /** A date that begins a new segment in every stream, whatever earlier purges have written. */
   static long ofNewSegments(Admin admin, KafkaSettings settings) throws InterruptedException {
-    Map<TopicPartition, OffsetSpec> streams = new HashMap<>();
-    for (int stream = 0; stream < Streams.COUNT; stream++) {
-      streams.put(new TopicPartition(settings.topic(), stream), OffsetSpec.maxTimestamp());
-    }
+    long latestMillis =
+        find(admin, settings, OffsetSpec.maxTimestamp()).stream()
+            .mapToLong(ListOffsetsResultInfo::timestamp)
+            .reduce(USUAL_MILLIS, Math::max);
+    return latestMillis + 2 * SEGMENT_MILLIS;
+  }
+
+  /**
+   * For each stream, the offset of its first record of the usual date, or else its end. It is zero
+   * if nothing lies before that. Kafka expires segments in order, so it stops at that record's.
+   */
+  static long[] expirableEnds(Admin admin, KafkaSettings settings) throws InterruptedException {
+    // The ends come first, so that whatever lies before them is searched.
+    var ends = find(admin, settings, OffsetSpec.latest());
+    var lasting = find(admin, settings, OffsetSpec.forTimestamp(USUAL_MILLIS));
+    var starts = find(admin, settings, OffsetSpec.earliest());
+    return IntStream.range(0, Streams.COUNT)
+        .mapToLong(
+            stream -> {
+              long end = (lasting.get(stream).offset() < 0 ? ends : lasting).get(stream).offset();
+              return end > starts.get(stream).offset() ? end : 0;
+            })
+        .toArray();
+  }
+
+  /** Returns Kafka's answer for each stream, in order. */
+  private static List<ListOffsetsResultInfo> find(
+      Admin admin, KafkaSettings settings, OffsetSpec wanted) throws InterruptedException {
+    List<TopicPartition> streams =
+        IntStream.range(0, Streams.COUNT)
+            .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
+            .toList();
     try {
-      long latestMillis =
-          admin.listOffsets(streams).all().get().values().stream()
-              .mapToLong(ListOffsetsResultInfo::timestamp)
-              .reduce(USUAL_MILLIS, Math::max);
-      return latestMillis + 2 * SEGMENT_MILLIS;
+      var questions = streams.stream().collect(Collectors.toMap(stream -> stream, _ -> wanted));
+      return streams.stream().map(admin.listOffsets(questions).all().get()::get).toList();
     } catch (ExecutionException failure) {
       throw new LogUnavailable("Cannot read the log's dates: " + failure.getMessage(), failure);
     }

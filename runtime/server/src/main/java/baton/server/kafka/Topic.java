@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -54,6 +56,10 @@ public final class Topic {
   private static final Map<String, Integer> AT_LEAST =
       Map.of("min.insync.replicas", 2, "max.message.bytes", 1_000_000);
 
+  private interface Lookup {
+    TopicDescription find(Admin admin) throws ExecutionException, InterruptedException;
+  }
+
   private Topic() {}
 
   /**
@@ -61,12 +67,27 @@ public final class Topic {
    * within two minutes.
    */
   public static void prepare(KafkaSettings settings) throws InterruptedException {
-    open(settings, true);
+    open(settings, true, admin -> describeOrCreate(admin, settings));
+  }
+
+  /**
+   * Like {@link #prepare}, for a caller that was not told to begin a cluster. It creates no topic
+   * beside the log of another, whose name may have been meant.
+   */
+  public static void prepareUnlessBesideAnother(KafkaSettings settings)
+      throws InterruptedException {
+    open(
+        settings,
+        true,
+        admin -> {
+          requireNoOtherIfMissing(admin, settings);
+          return describeOrCreate(admin, settings);
+        });
   }
 
   /** Waits for Kafka and for the topic for as long as it takes, and returns the topic's ID. */
   public static String await(KafkaSettings settings) throws InterruptedException {
-    return open(settings, false);
+    return open(settings, false, admin -> describe(admin, settings));
   }
 
   /** Whether Kafka answers, and says that it has no such topic. */
@@ -79,15 +100,13 @@ public final class Topic {
     }
   }
 
-  private static String open(KafkaSettings settings, boolean creates) throws InterruptedException {
+  private static String open(KafkaSettings settings, boolean creates, Lookup lookup)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     try (Admin admin = Admin.create(settings.forAdmin())) {
       for (long reminded = startNanos; ; Thread.sleep(RETRY_MILLIS)) {
         try {
-          return checked(
-              admin,
-              settings,
-              creates ? describeOrCreate(admin, settings) : describe(admin, settings));
+          return checked(admin, settings, lookup.find(admin));
         } catch (ExecutionException failure) {
           Throwable cause = failure.getCause();
           boolean isEmpty = !creates && cause instanceof UnknownTopicOrPartitionException;
@@ -104,6 +123,37 @@ public final class Topic {
       }
     } catch (KafkaException misconfigured) {
       throw cannotUse(settings, misconfigured);
+    }
+  }
+
+  private static void requireNoOtherIfMissing(Admin admin, KafkaSettings settings)
+      throws ExecutionException, InterruptedException {
+    Set<String> names = admin.listTopics().names().get();
+    if (names.contains(settings.topic())) {
+      return;
+    }
+    for (TopicDescription topic : admin.describeTopics(names).allTopicNames().get().values()) {
+      var other =
+          new KafkaSettings(settings.bootstrapServers(), topic.name(), settings.overrides());
+      if (topic.partitions().size() == Streams.COUNT && syncsEachAppend(admin, other)) {
+        throw new FatalException(
+            ("There is no topic %s, but %s may hold a cluster. Give that --topic to serve it, or run"
+                    + " `baton init` to begin another cluster.")
+                .formatted(settings.topic(), other));
+      }
+    }
+  }
+
+  /** Few topics but Baton's do. One whose settings may not be read is somebody else's. */
+  private static boolean syncsEachAppend(Admin admin, KafkaSettings settings)
+      throws ExecutionException, InterruptedException {
+    try {
+      return valueOf(configOf(admin, settings), "flush.messages").equals("1");
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof AuthorizationException) {
+        return false;
+      }
+      throw failure;
     }
   }
 

@@ -92,8 +92,7 @@ final class PurgeSchedule implements Runnable {
     }
     boolean isLeader = status.members().getFirst().equals(self);
     if (isLeader && !isLogUpgraded) {
-      purger.finishUpgrade();
-      isLogUpgraded = true;
+      isLogUpgraded = purger.finishUpgrade();
     }
     if (System.nanoTime() - startNanos < periodFor(0).toNanos() / PERIOD_IN_WARM_UPS) {
       return;

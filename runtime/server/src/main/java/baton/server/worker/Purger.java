@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Removes the old copies of entities, calls and replies from the log's files and from this
@@ -89,8 +90,23 @@ final class Purger {
     droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
   }
 
-  void finishUpgrade() throws InterruptedException {
+  /**
+   * Asks for a base while the state rests on records that a retention time could expire, and
+   * returns whether that is over. The input and the control stream need nothing, since recovery
+   * reads them only from the latest snapshot on.
+   */
+  boolean finishUpgrade() throws InterruptedException {
     log.finishUpgrade();
+    long[] ends = log.expirableEnds();
+    List<Long> needed = reader.head().snapshot().base().streamOffsets();
+    boolean isSafe =
+        IntStream.range(0, Streams.COUNT)
+            .filter(Streams::isRestored)
+            .allMatch(stream -> needed.get(stream) >= ends[stream]);
+    if (!isSafe) {
+      engine.post(worker -> worker.renewLog(ends, true));
+    }
+    return isSafe;
   }
 
   /** The horizon of request IDs moves only with a batch, and an idle cluster has none. */

@@ -8,6 +8,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.server.archive.LogHead;
@@ -16,6 +17,7 @@ import baton.server.archive.Mark;
 import baton.server.filelog.FileLog;
 import baton.server.files.SyncedFiles;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -242,6 +244,29 @@ class BackupHistoryTest {
     new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted);
 
     assertThat(ControlLogState.read(interrupted).batches()).hasSize(1);
+  }
+
+  @Test
+  void aLogIsNotEmptyOnceARestoreHasBegunToCopyTheState() throws IOException {
+    backUp(old.batch(10, 2).cut());
+    FileLog log = newLog();
+    Log interrupted =
+        (Log)
+            Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("append") && Streams.isRestored((int) arguments[0])) {
+                    throw new IllegalStateException("killed");
+                  }
+                  return method.invoke(log, arguments);
+                });
+    BackupRestorer restorer = new BackupRestorer(backup, OptionalLong.empty());
+    assertThatThrownBy(() -> restorer.fill(interrupted)).hasMessage("killed");
+
+    assertThat(Founding.attempt(log, new byte[1], 7)).isFalse();
+    new BackupRestorer(backup, OptionalLong.empty()).fill(log);
+    assertThat(ControlLogState.read(log).snapshot()).isPresent();
   }
 
   @Test

@@ -38,11 +38,16 @@ public record ClusterFolder(Path path) {
 
   /** The same for {@code baton dev}. */
   public static void requireNoCluster(Path path) throws IOException {
-    if (hasCluster(path) && !hasDevLog(path)) {
+    if (holdsOnlyACluster(path)) {
       throw new UsageException(
           path
               + " has the data of a cluster, which `baton cluster up` serves. Give another --dir.");
     }
+  }
+
+  /** Whether the folder is a cluster's, and has no log of {@code baton dev}. */
+  public static boolean holdsOnlyACluster(Path path) throws IOException {
+    return hasCluster(path) && !hasDevLog(path);
   }
 
   private static boolean hasCluster(Path path) {

@@ -35,6 +35,13 @@ record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
     DurableFiles.replace(mark(), "");
   }
 
+  /** Leaves the founding to {@code baton init} or {@code baton restore}. */
+  void end() throws IOException {
+    if (Files.deleteIfExists(mark())) {
+      DurableFiles.sync(mark().getParent());
+    }
+  }
+
   boolean isUnfinished() {
     return Files.exists(mark());
   }
@@ -43,15 +50,14 @@ record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
   boolean finish(KafkaSettings kafka, Path jar) throws IOException, InterruptedException {
     boolean hasFounded;
     try {
-      Topic.prepare(kafka);
+      Topic.prepareUnlessBesideAnother(kafka);
       try (KafkaLog log = new KafkaLog(kafka)) {
         hasFounded = Founder.foundIfEmpty(log, Files.readAllBytes(jar));
       }
     } catch (LogUnavailable failure) {
       throw new UsageException("Cannot use " + kafka + ": " + failure.getMessage(), failure);
     }
-    Files.deleteIfExists(mark());
-    DurableFiles.sync(mark().getParent());
+    end();
     return hasFounded;
   }
 
@@ -67,7 +73,7 @@ record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
     }
   }
 
-  /** After {@code --log-only} others may have filled the log, so the mark is lost with that. */
+  /** Others may have filled the log after an interruption, so the mark is lost with that. */
   private Path mark() {
     return (hasOwnLog ? folder.dataOf("log-0") : folder.path()).resolve(MARK);
   }

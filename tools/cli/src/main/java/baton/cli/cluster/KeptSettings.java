@@ -64,8 +64,10 @@ final class KeptSettings {
     Path file = folder.path().resolve(FILE);
     if (!Files.exists(file)) {
       settings.takeFromListing(folder.nodes());
+      settings.takeShapeOf(folder.nodes());
     } else if (!settings.readIsWhole(file)) {
       settings.takeWhatWasNotKept(folder.nodes());
+      settings.takeShapeOf(folder.nodes());
     }
     return settings;
   }
@@ -117,6 +119,33 @@ final class KeptSettings {
       Map<String, String> given = givenTo(node, nodes);
       given.keySet().removeIf(key -> isFile(key) || key.equals(TOPIC) || key.equals("--listen"));
       given.forEach(values::putIfAbsent);
+    }
+  }
+
+  /** Those versions kept no flag of {@code cluster up} itself, but the listing shows these. */
+  private void takeShapeOf(List<NodeEntry> nodes) {
+    List<NodeEntry> workers =
+        nodes.stream().filter(node -> node.name().matches("worker-\\d+")).toList();
+    if (workers.isEmpty()) {
+      return;
+    }
+    NodeEntry first = workers.getFirst();
+    String count = Integer.toString(workers.size());
+    values.put(UP + "--workers", count);
+    values.put(UP + "--host", Address.parse(first.address()).host());
+    values.put(UP + "--first-worker", first.name().substring("worker-".length()));
+    first.valueOf("--port").ifPresent(port -> values.put(UP + "--port", port));
+    first
+        .valueOf("--expect-workers")
+        .filter(total -> !total.equals(count))
+        .ifPresent(total -> values.put(UP + "--total-workers", total));
+    // A zone that follows the name was given after --, and not to `cluster up`.
+    if (first.arguments().indexOf("--zone") < first.arguments().indexOf("--name")) {
+      nodes.stream()
+          .flatMap(node -> node.valueOf("--zone").stream())
+          .distinct()
+          .reduce((earlier, later) -> earlier + "," + later)
+          .ifPresent(zones -> values.put(UP + "--zone", zones));
     }
   }
 

@@ -80,6 +80,11 @@ record NodeEntry(
     }
   }
 
+  /** The argument after the first that is this flag. */
+  Optional<String> valueOf(String flag) {
+    return arguments.stream().dropWhile(word -> !word.equals(flag)).skip(1).findFirst();
+  }
+
   boolean hasRole(String wanted) {
     return role.equals(wanted);
   }

@@ -144,7 +144,9 @@ final class UpCommand implements Callable<Integer> {
       compiled = CompiledApplication.in(folder.path(), application);
       nodes = stopUnwanted(wanted, processes);
       firstStart = new FirstStart(folder, remoteLog == null);
-      if (isNew && !joinsAnotherHost()) {
+      if (isLogOnly) {
+        firstStart.end(); // Or a restore that failed would be followed by an empty cluster.
+      } else if (isNew && !joinsAnotherHost()) {
         firstStart.begin();
       }
       settings.save();

@@ -31,6 +31,11 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (log.isBareNewName()) {
+      throw new UsageException(
+          "Give --log as HOST:PORT,..., or as ./%s for a new folder of `baton dev`."
+              .formatted(log.where));
+    }
     byte[] code = CompiledApplication.compile(application);
     if (!log.write(empty -> Founder.foundIfEmpty(empty, code))) {
       throw new UsageException(

@@ -1,5 +1,6 @@
 package baton.cli.data;
 
+import baton.cli.cluster.ClusterFolder;
 import baton.command.Flags;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
@@ -74,9 +75,13 @@ final class LogOptions {
           return work.to(log);
         }
       }
-      if (!Files.exists(Path.of(where)) && where.matches(".*(://.*|:\\d+[,/ ]*)")) {
+      if (!Files.exists(Path.of(where)) && where.matches("[^/]*[,:].*|.*:\\d+[,/ ]*")) {
         throw new UsageException(
             where + " is neither HOST:PORT,... nor a likely name for a new folder.");
+      }
+      if (ClusterFolder.holdsOnlyACluster(logFolder().getParent())) {
+        throw new UsageException(
+            where + " is the folder of a cluster. Give --log its log nodes, as HOST:PORT,...");
       }
       try (Closeable _ = FolderLock.take(logFolder().getParent());
           FileLog log = new FileLog(logFolder())) {
@@ -85,6 +90,11 @@ final class LogOptions {
     } catch (LogUnavailable failure) {
       throw unusable(failure);
     }
+  }
+
+  /** Such a word names a new folder, but may be a host whose port was left out. */
+  boolean isBareNewName() {
+    return !isKafka() && !where.contains("/") && !Files.exists(Path.of(where));
   }
 
   private boolean isKafka() {

@@ -43,8 +43,14 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupRestorer restorer =
         new BackupRestorer(
             folder, position == null ? OptionalLong.empty() : OptionalLong.of(position));
+    boolean mayMeanAHost = log.isBareNewName();
     long restored = log.write(restorer::fill);
     spec.commandLine().getOut().println(restored);
+    if (mayMeanAHost) {
+      spec.commandLine()
+          .getErr()
+          .printf("Restored into a new folder, which `baton dev --dir %s` serves.%n", log.where);
+    }
     noteMark();
     return 0;
   }

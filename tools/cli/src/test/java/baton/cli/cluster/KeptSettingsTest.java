@@ -240,6 +240,22 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aFolderOfVersion021KeepsItsShape() throws IOException {
+    String words = "worker --log a:1 --zone east --name worker-0 --port 9000 --expect-workers 8";
+    folder.list(List.of(worker(words.split(" "))));
+    writeSettings("{\"served\": \"true\"}");
+
+    assertThat(KeptSettings.of(folder).takeOwn(Map.of()))
+        .containsOnly(
+            Map.entry("--workers", "1"),
+            Map.entry("--host", "a"),
+            Map.entry("--port", "9000"),
+            Map.entry("--first-worker", "0"),
+            Map.entry("--total-workers", "8"),
+            Map.entry("--zone", "east"));
+  }
+
+  @Test
   void aFolderOfVersion020KeepsAVariableFromItsFirstStartOn() throws IOException {
     folder.list(List.of(worker("worker", "--log", "a:1")));
     up(null, Map.of("BATON_CALL_TOKEN", "t"));

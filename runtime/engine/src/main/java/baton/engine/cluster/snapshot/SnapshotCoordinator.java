@@ -188,7 +188,7 @@ public final class SnapshotCoordinator {
    * Lets later trims reach those offsets, even in a stream that nobody writes any more.
    *
    * @param ends for each stream, an offset that it has reached
-   * @param needsBase whether to write a base, however little has changed, unless one is under way
+   * @param needsBase whether to write a base, however little has changed, unless one is coming
    */
   public void renewLog(long[] ends, boolean needsBase) {
     for (int stream = 0; stream < Streams.COUNT; stream++) {
@@ -196,7 +196,7 @@ public final class SnapshotCoordinator {
         streamOffsets.noteEnd(stream, ends[stream]);
       }
     }
-    if (needsBase && base == null) {
+    if (needsBase && base == null && latest.base().number() >= wantedBaseNumber) {
       // A snapshot under way has taken its stream offsets already.
       wantedBaseNumber = latest.number() + (draft == null ? 1 : 2);
     }
