@@ -93,6 +93,7 @@ class TopicOnKafkaTest {
             .formatted(AnyChange.class.getName()));
     noRetentionTimeExpiresARecordOfThisReleaseOrTheLast();
     aPurgeStillBeginsNewFiles();
+    knownIssueARetentionTimeExpiresAClosedSegmentOfTheLastReleasesCode();
 
     // The status port of this address is closed, and the clients go to the real brokers.
     Properties real = new Properties();
@@ -141,6 +142,26 @@ class TopicOnKafkaTest {
     for (int stream : WRITTEN) {
       assertThat(firstOffset("upgraded", stream)).isZero();
       assertThat(firstOffset("new", stream)).isZero();
+    }
+  }
+
+  /** Later deploys and backups read all code that has ever run, and nothing writes it anew. */
+  private void knownIssueARetentionTimeExpiresAClosedSegmentOfTheLastReleasesCode()
+      throws Exception {
+    writeAsTheLastReleaseDid("closed");
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(client(), bytes, bytes)) {
+      // A later date closes the segment, as 64 MB of code would.
+      producer.send(new ProducerRecord<>("closed", Streams.CODE, 5_000L, null, new byte[1])).get();
+    }
+    Topic.await(settings("closed"));
+    try (KafkaLog log = new KafkaLog(settings("closed"))) {
+      log.finishUpgrade();
+    }
+
+    nodes.configure("closed", "retention.ms", "86400000");
+    while (firstOffset("closed", Streams.CODE) == 0) {
+      Thread.sleep(100);
     }
   }
 
