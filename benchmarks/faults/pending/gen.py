@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints holds and payments for `baton faults run examples/kestrel/src/main/java --requests FILE`."""
+"""Prints holds and payments for `run.py requests timers`."""
 import argparse
 import json
 import random

@@ -9,8 +9,9 @@ from contextlib import contextmanager, nullcontext
 from arcade.application import Arcade
 from harness import faults
 from harness.cluster import sized_like_cluster_up
+from harness.host import KESTREL
+from harness.recording import Recording
 from harness.trial import attempt, run_trial
-from kestrel.checkout import Checkout
 
 WORKERS = 4
 WORKER_MEGABYTES = 2000
@@ -95,7 +96,8 @@ def main(flags):
             windows.append((start, time.monotonic()))
 
     seconds = SPREAD_SECONDS + 5 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)
-    application = Arcade(flags) if flags.app == "arcade" else Checkout(flags, seconds)
+    checkout = ["--profile", "checkout", "--rate", flags.rate, "--count", seconds * flags.rate]
+    application = Arcade(flags) if flags.app == "arcade" else Recording(flags, KESTREL, checkout)
     passed = run_trial(flags, application, schedule, workers=WORKERS, disks="slow", timeout_seconds=TIMEOUT_SECONDS,
                        sizes=sized_like_cluster_up(WORKERS, WORKER_MEGABYTES), begins_restarted=True)
     if flags.app == "checkout":

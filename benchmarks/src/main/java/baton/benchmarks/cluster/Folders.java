@@ -23,14 +23,6 @@ public final class Folders {
     Files.deleteIfExists(folder);
   }
 
-  /** Makes {@code to} hold what {@code from} holds, and nothing else. */
-  public static void copy(Path from, Path to) throws IOException {
-    delete(to);
-    for (Path path : tree(from)) {
-      Files.copy(path, to.resolve(from.relativize(path)));
-    }
-  }
-
   private static List<Path> tree(Path folder) throws IOException {
     if (!Files.exists(folder)) {
       return List.of();

@@ -43,10 +43,6 @@ public final class LocalCluster implements TargetCluster {
     return new LocalCluster(folder.toAbsolutePath(), () -> {});
   }
 
-  public Path folder() {
-    return folder;
-  }
-
   @Override
   public List<NodeProcess> nodes() throws IOException {
     var listed = HttpEncoding.JSON.readTree(Files.readAllBytes(listing())).get("nodes");

@@ -24,16 +24,11 @@ public record NodeProcess(String name, String role, long pid, String data, URI h
     return pid > 0 && ProcessHandle.of(pid).isPresent() && !status("State:").startsWith("Z");
   }
 
-  /** Gives it no chance to tidy up. */
-  public void signalKill() {
+  /** Gives it no chance to tidy up, and returns once it is gone. */
+  public void kill() throws InterruptedException {
     if (isAlive()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
     }
-  }
-
-  /** Returns once it is gone. */
-  public void kill() throws InterruptedException {
-    signalKill();
     while (isAlive()) {
       Thread.sleep(5);
     }

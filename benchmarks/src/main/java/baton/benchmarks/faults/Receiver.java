@@ -33,8 +33,9 @@ final class Receiver implements AutoCloseable {
 
   /**
    * @param answers each as {@code Class=JSON}, where <code>{n}</code> is the delivery's number
+   * @param port zero for any that is free
    */
-  Receiver(List<String> answers, long seed) throws IOException {
+  Receiver(List<String> answers, int port, long seed) throws IOException {
     for (String answer : answers) {
       String[] parts = answer.split("=", 2);
       if (parts.length < 2 || !isJson(parts[1].replace("{n}", "0"))) {
@@ -43,7 +44,8 @@ final class Receiver implements AutoCloseable {
       answersByType.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
     }
     random = new SplittableRandom(seed);
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
+    server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), BACKLOG);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::serve);
     server.start();

@@ -2,25 +2,21 @@ package baton.benchmarks.faults;
 
 import baton.benchmarks.cluster.ClusterOptions;
 import baton.benchmarks.cluster.HttpGets;
-import baton.benchmarks.cluster.LocalCluster;
 import baton.benchmarks.cluster.TargetCluster;
 import baton.benchmarks.drive.SendOptions;
 import baton.command.UsageException;
 import baton.workloads.WorkloadSize;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,9 +27,9 @@ import picocli.CommandLine.Spec;
     name = "run",
     sortOptions = false,
     description =
-        "Drives an empty cluster through faults, records every reply, and checks the record.")
+        "Drives an empty cluster, records every reply, and checks the record. `benchmarks/faults/run.py requests` adds the faults.")
 final class RunCommand implements Callable<Integer> {
-  private static final int SECONDS_FOR_EACH_FAULT = 20;
+  private static final int USUAL_LOAD_SECONDS = 20;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   @Spec CommandSpec spec;
@@ -54,12 +50,10 @@ final class RunCommand implements Callable<Integer> {
   List<String> answers = List.of();
 
   @Option(
-      names = "--faults",
-      split = ",",
-      paramLabel = "NAME",
-      description =
-          "kill, pause, wipe, stale, those four after log-, wipe-all, blackout; all or none (default: all on this host, else none).")
-  List<String> faultNames;
+      names = "--receiver-port",
+      paramLabel = "P",
+      description = "Receive effects on this port of loopback, for workers that others start.")
+  int receiverPort;
 
   @Option(
       names = "--rate",
@@ -70,7 +64,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Load requests of a profile (default: 20 s for each fault).")
+      description = "Load requests of a profile (default: enough for 20 s).")
   int count;
 
   @Option(
@@ -89,17 +83,20 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--seed",
       paramLabel = "N",
-      description = "Decides the requests and the faults (default: a new one).")
+      description = "Decides the requests (default: a new one).")
   long seed = new SecureRandom().nextLong(1L << 48);
 
   @Option(names = "--record-only", description = "Leave the checking to `baton faults check`.")
   boolean recordOnly;
 
+  @Option(
+      names = "--wait-after-load",
+      description = "Read nothing back until the standard input is closed, so that faults can end.")
+  boolean waitsAfterLoad;
+
   @Mixin ClusterOptions where;
 
   private PrintWriter console;
-  private List<NemesisFault> faults;
-  private int struck;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -109,16 +106,17 @@ final class RunCommand implements Callable<Integer> {
     if (batchSize < 1 || rate < 0 || count < 0) {
       throw new UsageException("--batch must be above 0, and --rate and --count not below.");
     }
-    if (!answers.isEmpty() && !(where.isLocalCluster() && where.startsItsOwn())) {
+    if (!answers.isEmpty()
+        && receiverPort == 0
+        && !(where.isLocalCluster() && where.startsItsOwn())) {
       throw new UsageException(
-          "--answer needs a cluster that this command starts, with --workers.");
+          "--answer needs a cluster that this command starts, with --workers, or --receiver-port.");
     }
     console = spec.commandLine().getOut();
-    faults = chooseFaults();
     Script script = script();
-    console.printf("Seed %d, faults %s. Opening the cluster.%n", seed, faults);
+    console.printf("Seed %d. Opening the cluster.%n", seed);
     Files.createDirectories(application.history.toAbsolutePath().getParent());
-    try (Receiver receiver = new Receiver(answers, seed)) {
+    try (Receiver receiver = new Receiver(answers, receiverPort, seed)) {
       where.addWorkerFlags(receiver.workerFlags());
       record(script, receiver);
     }
@@ -130,14 +128,12 @@ final class RunCommand implements Callable<Integer> {
     try (TargetCluster cluster = where.open(application.app());
         Recorder recorder = new Recorder(cluster.urls(), application.history, batchSize, seed)) {
       HttpGets.awaitReady(cluster.urls(), START_TIMEOUT);
-      Nemesis nemesis =
-          cluster instanceof LocalCluster local ? new Nemesis(local, seed, console) : null;
       if (!application.mayHaveWakesOrAnswers()) {
-        play(script, recorder, nemesis);
+        play(script, recorder);
         return;
       }
       try (FeedFollower feed = new FeedFollower(cluster.urls(), recorder::record)) {
-        play(script, recorder, nemesis);
+        play(script, recorder);
         console.println("Waiting for the timers and effects that are due");
         JsonNode last = recorder.latest();
         recorder.record(Map.of("kind", "settled", "position", last.path("position").longValue()));
@@ -149,46 +145,26 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private List<NemesisFault> chooseFaults() {
-    List<String> names =
-        faultNames != null ? faultNames : List.of(where.isLocalCluster() ? "all" : "none");
-    List<NemesisFault> chosen =
-        new ArrayList<>(names.stream().flatMap(name -> NemesisFault.named(name).stream()).toList());
-    if (!chosen.isEmpty() && !where.isLocalCluster()) {
-      throw new UsageException(
-          "Only a cluster on this host can be harmed. Cause the faults yourself, while this records.");
-    }
-    Collections.shuffle(chosen, new Random(seed));
-    return chosen;
-  }
-
   private Script script() throws IOException {
     if (requests != null) {
       return Script.read(requests);
     }
-    int usual = Math.max(1_000, rate) * SECONDS_FOR_EACH_FAULT * Math.max(1, faults.size());
+    int usual = Math.max(1_000, rate) * USUAL_LOAD_SECONDS;
     int chosen = count > 0 ? count : usual;
     return Script.of(application.profile.workload(WorkloadSize.of(seed, scale, chosen)), chosen);
   }
 
   /** Stops early if requests go unanswered, which the check will then report. */
-  private void play(Script script, Recorder recorder, Nemesis nemesis)
-      throws IOException, InterruptedException {
+  private void play(Script script, Recorder recorder) throws IOException, InterruptedException {
     long loadsLeft = script.parts().stream().filter(Script.Part::isLoad).count();
     for (Script.Part part : script.parts()) {
-      console.println("Sending: " + part.name());
-      CompletableFuture<Long> unanswered = recorder.send(part, part.isLoad() ? rate : 0);
-      while (part.isLoad() && !faults.isEmpty() && !unanswered.isDone()) {
-        nemesis.strike(faults.get(struck++ % faults.size()));
-      }
-      if (unanswered.join() > 0) {
+      console.println((part.isLoad() ? "Sending the load: " : "Sending: ") + part.name());
+      if (recorder.send(part, part.isLoad() ? rate : 0).join() > 0) {
         return;
       }
-      if (part.isLoad() && --loadsLeft == 0 && struck < faults.size()) {
-        console.println("The load has ended, so the other faults strike an idle cluster.");
-        while (struck < faults.size()) {
-          nemesis.strike(faults.get(struck++));
-        }
+      if (part.isLoad() && --loadsLeft == 0 && waitsAfterLoad) {
+        console.println("The load has ended. The rest follows once the standard input is closed.");
+        System.in.transferTo(OutputStream.nullOutputStream());
       }
     }
     console.println("Sending: every request again");
