@@ -21,7 +21,7 @@ A purge works as before, with a date two seconds past the latest.
 in the same change that allows late dates. Once a leader serves, it appends a mark to each stream and sets 1,000 again. The topic's own setting says which step is due, so a crash repeats it.
 The marks wait for a leader because a record in a log that has gone back could outrank a whole copy.
 
-**What stays exposed** on a Kafka that is not Baton's: segments of 0.2 that were already closed, until a purge trims them, and any limit on bytes or compaction.
+**What stays exposed** on a Kafka that is not Baton's: [old code in segments of 0.2 that were already closed](154-attempts-on-the-log.md), and any limit on bytes or compaction.
 Baton's log nodes have `log.retention.ms=-1`, and `RetentionPolicy` refuses all three changes.
 
 **Not run:** any Kafka but 4.4, and a topic that workers may not alter.

@@ -21,3 +21,4 @@ So there is no new record, a founding that is interrupted leaves an empty log, a
 A new folder with `--log` and a mistyped topic still founds a cluster, if it has the first worker. Hosts with `--first-worker` above 0 never do.
 
 **A surprise.** Two simulated tests failed once founding drew other random numbers. Their fixture counted a retry as unanswered before the client had sent it, which fails 22 of 199 seeds on 0.2.1 too.
+[Later attempts](154-attempts-on-the-log.md) narrowed that, and ended founding after `--log-only`.

@@ -246,7 +246,8 @@ class LogNodeTest {
     KafkaSettings unsafe = nodes.settings("unsafe", new Properties());
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", unsafe.bootstrapServers()))) {
       NewTopic topic =
-          new NewTopic("unsafe", Streams.COUNT, (short) 1).configs(Map.of("flush.messages", "9"));
+          new NewTopic("unsafe", Streams.COUNT, (short) 1)
+              .configs(Map.of("flush.messages", "9", "retention.ms", "604800000"));
       admin.createTopics(List.of(topic)).all().get();
     }
     assertThatThrownBy(() -> Topic.prepare(unsafe))
