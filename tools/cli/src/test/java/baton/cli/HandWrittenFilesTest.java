@@ -36,6 +36,9 @@ class HandWrittenFilesTest {
     assertThat(tokens(text)).containsExactly(TOKEN, "p@ss#w0rd!");
     assertThat(tokens("/a+b9==\nwhsec_QUJD0w==")).containsExactly("/a+b9==", "whsec_QUJD0w==");
     assertThat(tokens("old\nnew")).containsExactly("old", "new");
+    assertThat(tokens("old1\nnew2")).containsExactly("old1", "new2");
+    assertThat(tokens(TOKEN + "\n9f3b1c7e52aa04d8")).hasSize(2);
+    assertThatThrownBy(() -> tokens("production\nhunter2")).hasMessageStartingWith("Line 1 ");
   }
 
   @ParameterizedTest
@@ -49,6 +52,10 @@ class HandWrittenFilesTest {
         "v2:",
         "=====",
         "production",
+        "prod2",
+        "k8s",
+        "production-eu-west-1",
+        "2031-05-06",
         "TOKEN=s3cret",
         "\"s3cret\"",
         "s3cret,0ther",
@@ -90,6 +97,7 @@ class HandWrittenFilesTest {
   void plugInsAndListenersHaveSettingsOfTheirOwn() throws IOException {
     assertThat(settings("config.providers=f\nconfig.providers.f.class=F\nlinger.ms=${f:x}"))
         .hasSize(3);
+    assertThat(settings("metric.reporters=shop.Reporter\nshop.reporter.client.id=a")).hasSize(2);
     Path broker =
         write(
             """
@@ -104,6 +112,8 @@ class HandWrittenFilesTest {
   @ValueSource(
       strings = {
         "security.protocl=SSL",
+        "metric.reporters=shop.Reporter\nsecurity.protcool=SSL",
+        "metric.reporters=shop.Reporter\nspring.kafka.security.protocol=SSL",
         "SECURITY_PROTOCOL=SSL",
         "export security.protocol=SSL",
         "\u200Bsecurity.protocol=SSL",

@@ -3,8 +3,10 @@ package baton.command;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;
@@ -28,6 +30,9 @@ public final class KafkaProperties {
   private static final Pattern LISTENER_PREFIX =
       Pattern.compile(
           "^listener\\.name\\.[a-z0-9_-]+\\.([a-z0-9-]+\\.(?=sasl\\.|connections\\.))?");
+
+  /** Two letters that are swapped count as two. */
+  private static final int MOST_TYPOS = 2;
 
   private final Path file;
   private final Map<String, ConfigKey> known = new HashMap<>();
@@ -71,6 +76,9 @@ public final class KafkaProperties {
       } else if (!hasPlugIn || !name.matches("[\\w-]+(\\.[\\w-]+)+")) {
         // A plug-in reads settings of its own, which Kafka does not list.
         throw refusal("Kafka has no setting '" + name + "'; a comment begins with #");
+      } else if (meantBy(name) instanceof String meant) {
+        throw refusal(
+            "Kafka has no setting '%s', which looks like a slip for '%s'".formatted(name, meant));
       }
     }
     requireNoneJoined(text.lines().toList());
@@ -98,6 +106,35 @@ public final class KafkaProperties {
 
   private ConfigKey definitionOf(String name) {
     return known.get(LISTENER_PREFIX.matcher(name).replaceFirst(""));
+  }
+
+  /**
+   * The setting of Kafka's that a name is a slip for, or null. That is a misspelling, or the
+   * protocol under another product's prefix, as in {@code spring.kafka.security.protocol}.
+   */
+  private String meantBy(String name) {
+    String bare = LISTENER_PREFIX.matcher(name).replaceFirst("").toLowerCase(Locale.ROOT);
+    return known.keySet().stream()
+        .filter(each -> !settings.containsKey(each))
+        .filter(
+            each ->
+                isWithinEdits(bare, each, MOST_TYPOS)
+                    || (each.startsWith("security.") && bare.endsWith("." + each)))
+        .sorted()
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isWithinEdits(String first, String second, int edits) {
+    int at = Arrays.mismatch(first.toCharArray(), second.toCharArray());
+    if (at < 0 || edits == 0) {
+      return at < 0;
+    }
+    String firstRest = first.substring(Math.min(at + 1, first.length()));
+    String secondRest = second.substring(Math.min(at + 1, second.length()));
+    return isWithinEdits(firstRest, secondRest, edits - 1)
+        || isWithinEdits(firstRest, second.substring(at), edits - 1)
+        || isWithinEdits(first.substring(at), secondRest, edits - 1);
   }
 
   private void requireValid(String name, ConfigKey definition) {

@@ -20,8 +20,15 @@ public final class TokenFiles {
   private static final Pattern BARE_TOKEN =
       Pattern.compile("(?!//|--|/\\*|[A-Za-z_]+=[^=])[\\w+/-][^\"',]*(?<![:;])");
 
-  /** Beside random tokens, this is a heading, and must not become a password. */
-  private static final Pattern WORD = Pattern.compile("[A-Za-z_.-]{1,31}");
+  /**
+   * What a heading looks like, the most guessable first: plain words, and then anything short or
+   * made of words and numbers, such as {@code prod2} or a date. Beside a token that is harder to
+   * guess, such a line must not become a password.
+   */
+  private static final List<Pattern> HEADINGS =
+      List.of(
+          Pattern.compile("[A-Za-z_.-]{1,31}"),
+          Pattern.compile("[\\w./-]{1,11}|(?=.{1,31}$)([A-Za-z]*+\\d*+([_./-]|$))++"));
 
   private TokenFiles() {}
 
@@ -49,9 +56,9 @@ public final class TokenFiles {
     if (tokens.isEmpty()) {
       throw new UsageException("There is no token in " + source + "; a # begins a comment.");
     }
-    boolean areAllWords = tokens.stream().allMatch(WORD.asMatchPredicate());
+    int greatestStrength = tokens.stream().mapToInt(TokenFiles::strengthOf).max().orElseThrow();
     for (String token : tokens) {
-      if (problemWith(token, areAllWords) instanceof String problem) {
+      if (problemWith(token, greatestStrength) instanceof String problem) {
         throw new UsageException(
             "Line %d of %s %s. Put each token alone on a line, and a # before any other line."
                 .formatted(lines.indexOf(token) + 1, source, problem));
@@ -60,15 +67,19 @@ public final class TokenFiles {
     return tokens;
   }
 
-  private static String problemWith(String token, boolean mayBeWord) {
+  private static int strengthOf(String token) {
+    return (int) HEADINGS.stream().takeWhile(heading -> !heading.matcher(token).matches()).count();
+  }
+
+  private static String problemWith(String token, int greatestStrength) {
     if (token.indexOf(0) >= 0) {
       return "is not UTF-8 text";
     } else if (!token.matches("[!-~]+")) {
       return "has a space, or a character that is not ASCII";
     } else if (!BARE_TOKEN.matcher(token).matches()) {
       return "has punctuation, a quote or a name around its token";
-    } else if (!mayBeWord && WORD.matcher(token).matches()) {
-      return "is a plain word beside real tokens, which anybody could guess";
+    } else if (strengthOf(token) < greatestStrength) {
+      return "looks like a heading beside real tokens, and anybody could guess it";
     }
     return null;
   }
