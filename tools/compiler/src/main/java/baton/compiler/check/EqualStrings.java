@@ -2,6 +2,7 @@ package baton.compiler.check;
 
 import static org.objectweb.asm.Opcodes.*;
 
+import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
@@ -50,12 +51,14 @@ final class EqualStrings {
   }
 
   private static final Term STRING = Term.of("either of the equal strings");
+  private static final Term THIS = Term.of("local 0");
 
   /** Where a run met something that it could not follow, and what it held there. */
   private record Stop(Object place, List<Term> stack, List<Term> locals) {}
 
   private final Method method;
   private final MethodFlow flow;
+  private final Application application;
   private final Hierarchy hierarchy;
   private final Set<LabelNode> jumpTargets = new HashSet<>();
 
@@ -64,10 +67,11 @@ final class EqualStrings {
 
   private final Set<Term> computed = new HashSet<>();
 
-  EqualStrings(Method method, MethodFlow flow, Hierarchy hierarchy) {
+  EqualStrings(Method method, MethodFlow flow, Application application) {
     this.method = method;
     this.flow = flow;
-    this.hierarchy = hierarchy;
+    this.application = application;
+    this.hierarchy = application.hierarchy();
     flow.instructions().forEach(each -> jumpTargets.addAll(Instructions.jumpTargets(each)));
   }
 
@@ -105,11 +109,36 @@ final class EqualStrings {
       frame.setStack(i, known(frame.getStack(i)));
     }
     Stop ifSame = run(branch(test, test.getOpcode() == IF_ACMPEQ), new Frame<>(frame));
-    Stop ifNot = run(branch(test, test.getOpcode() != IF_ACMPEQ), frame);
-    return ifSame.equals(ifNot)
+    AbstractInsnNode otherwise = branch(test, test.getOpcode() != IF_ACMPEQ);
+    return ifSame.equals(run(otherwise, new Frame<>(frame)))
         || (method.node().name.startsWith("with")
             && !method.isStatic()
-            && ifSame.equals(new Stop(ARETURN, List.of(Term.of("local 0")), List.of())));
+            && ifSame.equals(new Stop(ARETURN, List.of(THIS), List.of()))
+            && makesCopyOfThis(otherwise, frame));
+  }
+
+  /**
+   * Whether the code returns a new object of this class, made of this one's fields and the string.
+   */
+  private boolean makesCopyOfThis(AbstractInsnNode from, Frame<Term> frame) {
+    AbstractInsnNode made = from;
+    while (made.getOpcode() < 0) {
+      made = made.getNext();
+    }
+    if (made.getOpcode() != NEW || !((TypeInsnNode) made).desc.equals(method.owner().name)) {
+      return false;
+    }
+    execute(made, frame);
+    if (!(run(made.getNext(), frame).place instanceof MethodInsnNode call
+        && call.name.equals("<init>"))) {
+      return false;
+    }
+    List<Term> parts = top(frame, Instructions.operandCount(call) - 1);
+    execute(call, frame);
+    List<Term> copy = top(frame, 1);
+    return parts.stream()
+            .allMatch(part -> part.equals(STRING) || part.operands.equals(List.of(THIS)))
+        && run(call.getNext(), frame).equals(new Stop(ARETURN, copy, List.of()));
   }
 
   /** Runs the straight code that computes that many operands of the instruction. */
@@ -150,10 +179,14 @@ final class EqualStrings {
       at = next;
     }
     List<Term> stack = top(frame, frame.getStackSize());
-    return Instructions.isReturn(at)
-        ? new Stop(at.getOpcode(), stack, List.of())
-        : new Stop(
-            at, stack, IntStream.range(0, frame.getLocals()).mapToObj(frame::getLocal).toList());
+    if (Instructions.isReturn(at)) {
+      return new Stop(at.getOpcode(), stack, List.of());
+    }
+    // A variable that only one way assigns, as a pattern does, cannot be read from here on.
+    Frame<Slot> slots = flow.before(at);
+    IntStream usable =
+        IntStream.range(0, frame.getLocals()).filter(i -> slots.getLocal(i).type() != null);
+    return new Stop(at, stack, usable.mapToObj(frame::getLocal).toList());
   }
 
   /** Null if the way is not known. */
@@ -223,7 +256,14 @@ final class EqualStrings {
   private Term resultOf(AbstractInsnNode instruction, List<Term> operands, int size) {
     int opcode = instruction.getOpcode();
     int count = operands.size();
-    boolean areEqual = count >= 2 && operands.getLast().equals(operands.get(count - 2));
+    // The name of one of the user's own methods says nothing of what it does.
+    boolean areEqual =
+        count >= 2
+            && operands.getLast().equals(operands.get(count - 2))
+            && instruction instanceof MethodInsnNode call
+            && call.desc.matches(".*\\)[ZI]")
+            && (!application.contains(call.owner)
+                || application.isDependency(hierarchy.find(call.owner)));
     return switch (instruction) {
       case MethodInsnNode call when areEqual && TESTS_OF_EQUALITY.contains(call.name) -> Term.of(1);
       case MethodInsnNode call when areEqual && COMPARISONS.contains(call.name) -> Term.of(0);

@@ -32,7 +32,7 @@ public final class StringTests {
   static void check(Application application, ViolationReporter findings) {
     for (Method method : ownMethodsWithTests(application)) {
       MethodFlow flow = new MethodFlow(method, application.hierarchy());
-      EqualStrings equal = new EqualStrings(method, flow, application.hierarchy());
+      EqualStrings equal = new EqualStrings(method, flow, application);
       for (JumpInsnNode test : Instructions.identityTests(method.node())) {
         if (flow.before(test) != null
             && Code.STRING.equals(flow.operand(test, 0).type())
@@ -87,7 +87,7 @@ public final class StringTests {
     Set<JumpInsnNode> shortcuts = new HashSet<>();
     for (Method method : ownMethodsWithTests(application)) {
       MethodFlow flow = new MethodFlow(method, application.hierarchy());
-      EqualStrings equal = new EqualStrings(method, flow, application.hierarchy());
+      EqualStrings equal = new EqualStrings(method, flow, application);
       Instructions.identityTests(method.node()).stream()
           .filter(test -> flow.before(test) != null && equal.makeNoDifference(test))
           .forEach(shortcuts::add);

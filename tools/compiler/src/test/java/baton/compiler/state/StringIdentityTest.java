@@ -43,6 +43,7 @@ class StringIdentityTest {
         "if (a == b) return true; if (a.equals(b)) return false; return false;",
         "return a == b || \"milk\".equals(a);",
         "return a == b && a.equals(b);",
+        "class Audit { int n; boolean equal(Object x, Object y) { return ++n < 0; } } var audit = new Audit(); return a == b || audit.equal(a, b);",
         "long n = 0; if (a == b) n = 1; else if (a.equals(b)) n = 2; return n == 1;"
       })
   void aTestThatTellsEqualStringsApartIsRefusedOrAborts(String body) {
@@ -66,6 +67,7 @@ class StringIdentityTest {
         "if (a == b) return true; if (a == null || a.getClass() != b.getClass()) return false; return a.equals(b);",
         "if (a == b) return true; return (Object) b instanceof String text && text.equals(a);",
         "return (a == b ? 0 : a == null ? -1 : a.toString().compareTo(b.toString())) == 0;",
+        "if (a == b || (Object) a instanceof String text && text.equals(b)) return List.of().isEmpty(); return false;",
         "var pair = new Pair<>(a, b); return pair.left() == pair.right() || pair.left().equals(pair.right());",
         "Object[] all = {a}; Object k; int i = 0; return (k = all[i]) == b || b.equals(k);",
         "Order order = new Order(\"\" + b); return order.state == b || order.state.equals(b);",
@@ -89,6 +91,24 @@ class StringIdentityTest {
         compile("String", "Supplier<Boolean> same = " + function + "; return same.get();");
 
     assertThat(worker.run("run", "[\"tea\", \"tea\"]")).contains("baton.Unsupported");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cents--; return this;", "return new Purse(owner, cents - 1);"})
+  void aMethodIsNotTakenForAWitherByItsName(String otherwise) {
+    String body =
+        """
+        class Purse {
+          String owner;
+          int cents;
+          Purse(String owner, int cents) { this.owner = owner; this.cents = cents; }
+          Purse withdraw(String by) { if (by == owner) return this; %s }
+        }
+        return new Purse("tea", 5).withdraw("" + a).cents == 5;
+        """;
+
+    assertThatThrownBy(() -> compile("String", body.formatted(otherwise)))
+        .hasMessageContaining("B023");
   }
 
   @Test
