@@ -171,4 +171,38 @@ public class Main extends Boxes {
   // > Main.share ["pinned"]
   // > Main.storeAndDrop ["pinned"]
   // > shares Prices/last-keeper.change []
+
+  enum Size {
+    SMALL
+  }
+
+  @Workflow
+  public static String anEnumMapPutsCopiesIntoAnArray() {
+    Map<Size, Integer> stock = new EnumMap<>(Map.of(Size.SMALL, 1));
+    Map<Size, Integer> view = Collections.unmodifiableMap(stock);
+    List<Object> before =
+        List.of(
+            new ArrayList<>(stock.entrySet()),
+            List.copyOf(view.entrySet()),
+            view.entrySet().toArray(new Object[2])[0],
+            view.entrySet().iterator().next());
+    stock.put(Size.SMALL, 2);
+    return "" + before;
+  }
+
+  static final Map<String, Integer> TARIFF =
+      Collections.unmodifiableMap(new TreeMap<>(Map.of("tea", 1)));
+
+  static class Till extends Entity {
+    final Object cheapest = Collections.min(TARIFF.entrySet(), Map.Entry.comparingByValue());
+
+    Till(String key) {
+      super(key);
+    }
+  }
+
+  @Workflow
+  public static String anEntryOfAConstantViewMayBeStored() {
+    return "" + new Till("t" + a().tick()).cheapest;
+  }
 }

@@ -6,10 +6,13 @@ import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Tracked;
 import baton.abi.values.Barriers;
+import baton.abi.values.Context;
 import java.util.AbstractCollection;
 import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
@@ -95,6 +98,27 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
         throw new UnsupportedOperationException();
       }
     };
+  }
+
+  /** As in the JDK, it is the map that says whether the entries in an array follow it. */
+  @Override
+  public Object[] toArray() {
+    return wrapsEntries() ? entries().toArray() : super.toArray();
+  }
+
+  @Override
+  public <T> T[] toArray(T[] array) {
+    return wrapsEntries() ? entries().toArray(array) : super.toArray(array);
+  }
+
+  private boolean wrapsEntries() {
+    return style == Style.ENTRIES && !Context.runsLegacyJar();
+  }
+
+  private List<?> entries() {
+    return Arrays.stream(backing.toArray())
+        .map(entry -> ReadOnlyEntry.of((Map.Entry<?, ?>) entry))
+        .toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import baton.abi.JdkNames;
 import baton.abi.codec.Encodable;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
+import baton.abi.journal.MarkWord;
 import baton.abi.journal.Tracked;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
@@ -24,12 +25,21 @@ public final class ReadOnlyEntry<K, V> implements Map.Entry<K, V>, Tracked, Enco
   static <K, V> Map.Entry<K, V> of(Map.Entry<K, V> entry) {
     if (!(entry instanceof Tracked)
         || (!(entry instanceof Node) && JdkNames.isSubstitute(entry.getClass()))
-        || Context.runsLegacyJar()) {
+        || Context.runsLegacyJar()
+        || isOfMapThatNeverChanges(entry)) {
       return new SimpleImmutableEntry<>(entry);
     }
     ReadOnlyEntry<K, V> view = new ReadOnlyEntry<>();
     view.entry = entry instanceof ReadOnlyEntry<K, V> other ? other.entry : entry;
     return view;
+  }
+
+  private static boolean isOfMapThatNeverChanges(Map.Entry<?, ?> entry) {
+    return entry instanceof Node<?, ?> node
+        && node.owner != null
+        && MarkWord.isFrozen(node.owner.batonMark())
+        && Context.current() instanceof Context context
+        && !context.values.borrows.isBorrowed(node.owner.batonMark());
   }
 
   @Override
