@@ -65,6 +65,23 @@ public class Library {
     }
   }
 
+  /** It has the shape of a lazy value, but asks its source each time. */
+  public static final class Latest<T> {
+    private final Supplier<T> source;
+    private T value;
+
+    public Latest(Supplier<T> source) {
+      this.source = source;
+    }
+
+    public T get() {
+      if (source != null) {
+        value = source.get();
+      }
+      return value;
+    }
+  }
+
   static final class Lines extends Writer {
     final StringBuilder text = new StringBuilder();
 

@@ -14,13 +14,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -29,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -42,6 +47,12 @@ public final class Rollback implements AutoCloseable {
   private static final Class<?> LAST_IN_FIRST_OUT =
       Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final Pattern VIEW = Pattern.compile(".*\\$\\w*(SubList|KeySet|Values|EntrySet)");
+
+  /** The JDK's common classes that hold nothing which an application can change. */
+  private static final Pattern UNCHANGING =
+      Pattern.compile(
+          "java\\.(time\\..*|math\\..*|net\\.URI|util\\.(UUID|Date|Locale|Currency|regex\\.Pattern)"
+              + "|lang\\.(Object|Class|Boolean|Character|Byte|Short|Float|Double))");
 
   /** A run's thread inherits the slot of its testkit, and so sees each later transaction's. */
   private static final ThreadLocal<Slot> SLOT = new InheritableThreadLocal<>();
@@ -68,8 +79,11 @@ public final class Rollback implements AutoCloseable {
    */
   private final List<Runnable> viewRestorers = new ArrayList<>();
 
-  /** The collections that could be read when they were saved. */
-  private final List<Collection<?>> validCollections = new ArrayList<>();
+  /** Each says whether one of the JDK's containers is as it was when it was saved. */
+  private final List<BooleanSupplier> containerChecks = new ArrayList<>();
+
+  /** Whether an object of the JDK was met that may hide something which can change. */
+  private boolean hasMetOpaque;
 
   private boolean isRestoring;
   private boolean hasRefilled;
@@ -140,15 +154,12 @@ public final class Rollback implements AutoCloseable {
   }
 
   /**
-   * Whether {@link #restore} has put everything back. The JDK lets nobody undo a list's count of
-   * changes, so a stored {@code subList} may have become invalid for good.
+   * Whether {@link #restore} has surely put everything back. It cannot refill a map through its
+   * view, undo a list's count of changes, or reach into most of the JDK's other objects.
    */
   boolean isExact() {
     try {
-      for (Collection<?> collection : validCollections) {
-        var _ = collection.iterator();
-      }
-      return true;
+      return !hasMetOpaque && containerChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
     } catch (ConcurrentModificationException invalidSubList) {
       return false;
     }
@@ -200,7 +211,28 @@ public final class Rollback implements AutoCloseable {
       case AtomicIntegerArray array -> saveElements(array.length(), array::get, array::set);
       case AtomicLongArray array -> saveElements(array.length(), array::get, array::set);
       case AtomicReferenceArray<?> array -> saveReferences(array);
-      default -> {}
+      case Answer<?> _ -> {}
+      default -> hasMetOpaque |= isOpaque(value.getClass());
+    }
+  }
+
+  private static boolean isOpaque(Class<?> type) {
+    return type.getModule().isNamed()
+        ? !Modifier.isAbstract(type.getModifiers()) && !UNCHANGING.matcher(type.getName()).matches()
+        : isOpaque(type.getSuperclass());
+  }
+
+  /** The JDK's own comparators are left alone, since they are common and have no state. */
+  private void reachComparator(Object container) {
+    Comparator<?> comparator =
+        switch (container) {
+          case SortedSet<?> set -> set.comparator();
+          case SortedMap<?, ?> map -> map.comparator();
+          case PriorityQueue<?> queue -> queue.comparator();
+          default -> null;
+        };
+    if (comparator != null && !Fields.isJdk(comparator)) {
+      reach(comparator);
     }
   }
 
@@ -213,8 +245,8 @@ public final class Rollback implements AutoCloseable {
       if (!Modifier.isFinal(field.getModifiers())) {
         objectRestorers.add(() -> Fields.write(field, owner, value));
       }
-      if (value == null && WatchingLoader.isLazyInALibrary(field)) {
-        lazyFieldRestorers.add(() -> Fields.write(field, owner, null));
+      if (WatchingLoader.isLazyInALibrary(field, value)) {
+        lazyFieldRestorers.add(() -> Fields.write(field, owner, value));
       }
     }
   }
@@ -239,9 +271,8 @@ public final class Rollback implements AutoCloseable {
       return;
     }
     before.forEach(this::reach);
-    if (Fields.isJdk(collection)) {
-      validCollections.add(collection);
-    }
+    reachComparator(collection);
+    containerChecks.add(() -> sameObjects(before, new ArrayList<>(collection)));
     boolean isView = VIEW.matcher(collection.getClass().getName()).matches();
     (isView ? viewRestorers : containerRestorers)
         .add(
@@ -273,10 +304,15 @@ public final class Rollback implements AutoCloseable {
     List<V> values = new ArrayList<>(map.values());
     keys.forEach(this::reach);
     values.forEach(this::reach);
+    reachComparator(map);
+    BooleanSupplier isAsBefore =
+        () ->
+            sameObjects(keys, new ArrayList<>(map.keySet()))
+                && sameObjects(values, new ArrayList<>(map.values()));
+    containerChecks.add(isAsBefore);
     containerRestorers.add(
         () -> {
-          if (sameObjects(keys, new ArrayList<>(map.keySet()))
-              && sameObjects(values, new ArrayList<>(map.values()))) {
+          if (isAsBefore.getAsBoolean()) {
             return;
           }
           try {

@@ -6,6 +6,7 @@ import baton.abi.jar.ResourceLoader;
 import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
+import baton.compiler.application.LazyFill;
 import baton.compiler.application.Substitutes;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ final class WatchingLoader extends ResourceLoader {
 
   /** By class and name, the private fields that a library fills on first use. A read may do so. */
   private final Set<String> lazyFields = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> memoFields = ConcurrentHashMap.newKeySet();
 
   /** Null until it is needed. */
   private Set<String> packagesWithCallers;
@@ -69,10 +72,14 @@ final class WatchingLoader extends ResourceLoader {
     return defineClass(name, watched, 0, watched.length);
   }
 
-  static boolean isLazyInALibrary(Field field) {
+  /** Whether a library replaces that value of the field on first use, which even a read may do. */
+  static boolean isLazyInALibrary(Field field, Object value) {
     Class<?> owner = field.getDeclaringClass();
-    return owner.getClassLoader() instanceof WatchingLoader loader
-        && loader.lazyFields.contains(owner.getName() + "." + field.getName());
+    if (!(owner.getClassLoader() instanceof WatchingLoader loader)) {
+      return false;
+    }
+    String name = owner.getName() + "." + field.getName();
+    return loader.memoFields.contains(name) || (value == null && loader.lazyFields.contains(name));
   }
 
   private byte[] watch(byte[] original) {
@@ -90,6 +97,10 @@ final class WatchingLoader extends ResourceLoader {
                   (field.access & (Opcodes.ACC_PRIVATE | Opcodes.ACC_FINAL)) == Opcodes.ACC_PRIVATE)
           .filter(field -> CacheFields.methodOf(type, field) != null)
           .forEach(field -> lazyFields.add(type.name.replace('/', '.') + "." + field.name));
+      if (LazyFill.of(type) instanceof LazyFill fill) {
+        fill.writes()
+            .forEach(each -> memoFields.add(type.name.replace('/', '.') + "." + each.name));
+      }
     }
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     withJsonMembersMarked(reader)

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlainTestkitTest {
   private static final PlainApplication SHELVES =
@@ -154,6 +156,47 @@ class PlainTestkitTest {
       assertThat(queues.run(Call.on("Queue", "q", "front")).result().asText()).isEqualTo(expected);
       assertThat(queues.state()).isEqualTo(before);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          new TreeMap<>(Map.of(1, 1, 2, 2)).keySet()                     | kept.remove(1) + "" + kept
+          new TreeMap<>(Map.of(1, 1, 2, 2)).values()                     | kept.remove(1) + "" + kept
+          new LinkedHashSet<>(new TreeSet<>(Set.of(1, 2, 3))).reversed() | kept.remove(1) + "" + kept
+          new TreeSet<>(new Counter())                                   | kept.comparator().compare(0, 0)
+          new Counter().andThen(count -> count)                          | kept.apply(0)
+          """)
+  void anAbortLeavesNoTraceInWhatTheJdkHides(String value, String use) {
+    String source =
+        """
+        import java.util.*;
+        import java.util.function.*;
+        public class Shelf extends baton.Entity {
+          static class Counter implements Comparator<Integer>, Function<Integer, Integer> {
+            int count;
+            public int compare(Integer a, Integer b) { return ++count; }
+            public Integer apply(Integer unused) { return ++count; }
+          }
+          final Supplier<Object> use;
+          Shelf(String key) { super(key); var kept = %s; use = () -> %s; }
+          @baton.Workflow public static void open(String key) { new Shelf(key); }
+          @baton.Workflow public String use(boolean fails) { return "" + use.get() + 1 / (fails ? 0 : 1); }
+        }
+        """;
+    Testkit shelves =
+        new PlainApplication(ApplicationReader.fromSources(source.formatted(value, use)))
+            .newTestkit();
+    shelves.run(Call.of("Shelf", "open", "untouched"));
+    String expected = shelves.run(Call.on("Shelf", "untouched", "use", false)).result().asText();
+    shelves.run(Call.of("Shelf", "open", "s"));
+
+    assertThat(shelves.run(Call.on("Shelf", "s", "use", true)).committed()).isFalse();
+
+    assertThat(shelves.run(Call.on("Shelf", "s", "use", false)).result().asText())
+        .isEqualTo(expected);
   }
 
   @BeforeEach

@@ -106,6 +106,20 @@ class LibrariesTest {
   }
 
   @Test
+  void aLazyValueThatIsEvaluatedOnACopyIsEvaluatedInTheOriginalToo() throws URISyntaxException {
+    List<TestRequest> requests = new ArrayList<>();
+    for (String what : List.of("nothing", "read", "back", "same", "move")) {
+      requests.add(request("LazyCopies.run [\"" + what + "\"]", Expectation.COMMITS));
+      requests.add(request("Shop/nothing.peek [\"" + what + "\"]", Expectation.COMMITS));
+      requests.add(request("Shop/" + what + ".raise []", Expectation.COMMITS));
+    }
+    for (String what : List.of("state", "request", "latest", "once")) {
+      requests.add(request("LazyCopies.run [\"" + what + "\"]", Expectation.FORBIDDEN));
+    }
+    compare(read("LazyCopies.java", library, jarOf(ImmutableList.class)), requests);
+  }
+
+  @Test
   void aReadMayFillAFieldThatALibraryFillsOnFirstUse() {
     compare(
         read("UsesLibrary.java", library),
@@ -375,9 +389,12 @@ class LibrariesTest {
         .isEmpty();
   }
 
-  private static Application read(String source, Path dependency) {
-    return ApplicationReader.read(
-        Path.of(SOURCES.resolve(source) + File.pathSeparator + dependency));
+  private static Application read(String source, Path... dependencies) {
+    StringBuilder classPath = new StringBuilder(SOURCES.resolve(source).toString());
+    for (Path dependency : dependencies) {
+      classPath.append(File.pathSeparator).append(dependency);
+    }
+    return ApplicationReader.read(Path.of(classPath.toString()));
   }
 
   private static TestRequest request(String call, Expectation expectation) {

@@ -69,6 +69,9 @@ public final class Execution extends Context {
    */
   int localInputs;
 
+  /** The lazy value whose getter {@link FieldCaches} is calling a second time, or null. */
+  Object memoised;
+
   final byte[] jsonScratch = new byte[1024];
 
   private final List<Object> gathered = new ArrayList<>();
@@ -111,6 +114,7 @@ public final class Execution extends Context {
     readOnly.beginVisit();
     conditions.beginVisit();
     localInputs = 0;
+    memoised = null;
     depth = 0;
     suspended = false;
     firstPushed = null;

@@ -17,6 +17,9 @@ import baton.abi.values.Values;
  * application cannot tell from a write to it, or from {@code ==}, that it was not cached.
  */
 public final class FieldCaches extends LegacyCaches {
+  private static final String NOT_LAZY =
+      "a change to a shared object, or in a read, by a getter that does more than store its value once";
+
   private FieldCaches() {}
 
   /**
@@ -43,6 +46,38 @@ public final class FieldCaches extends LegacyCaches {
       values.borrows.notes.beginFill(owner, number, value);
     }
     return true;
+  }
+
+  /**
+   * Precedes the writes of a {@link baton.abi.Memoising} getter. Returns whether they are treated
+   * as the filling of a cache, so that the getter must prove to be one by {@link #requireMemoised}.
+   */
+  public static boolean beforeMemoising(Object owner, Object value, int number, long inputs) {
+    long mark = MarkWord.of(owner);
+    if (!(Context.current() instanceof Execution execution)) {
+      return false;
+    }
+    boolean isCache =
+        execution.values.borrows.isBorrowed(mark)
+            || (execution.isRead() && MarkWord.isInState(mark));
+    if (isCache) {
+      if (execution.memoised == owner) {
+        throw Refusals.unsupported(NOT_LAZY);
+      }
+      var _ = admits(owner, value, number, inputs);
+      execution.memoised = owner;
+      beforeFilling();
+    }
+    return isCache;
+  }
+
+  /** Follows a second call of a getter that has just stored its value. */
+  public static void requireMemoised(Object first, Object second, long inputs) {
+    Execution.current().memoised = null;
+    requireNoInputsSince(inputs);
+    if (first != second) {
+      throw Refusals.unsupported(NOT_LAZY);
+    }
   }
 
   /** Precedes the write to a cache, which is no change that a read-only workflow must avoid. */
@@ -81,6 +116,10 @@ public final class FieldCaches extends LegacyCaches {
         && execution.program != null
         && !execution.program.lazyConstants().mayShowState(owner)) {
       throw Refusals.unsupported("a lazy constant is asked for its state, and not for its value");
+    }
+    if (Context.current() instanceof Context context
+        && context.values.borrows.notes.concernCopy(owner)) {
+      throw Refusals.unsupported("the copy of a lazy value is asked for its state after its value");
     }
   }
 

@@ -207,15 +207,21 @@ public final class BorrowNotes {
     }
   }
 
+  /** Whether the value is a copy, and may lack what has been done to another. */
+  public boolean concernCopy(Object value) {
+    return !isEmpty()
+        && borrows.isCopy(value)
+        && !notesOn(borrows.numberOf(MarkWord.of(value))).isEmpty();
+  }
+
   /** Returns false, and does nothing, unless the value is a current copy that has notes. */
   boolean applyToCopy(Object value) {
     long mark = MarkWord.of(value);
-    if (isEmpty() || !borrows.isCopy(value) || borrows.isOutdated(mark)) {
+    if (!concernCopy(value) || borrows.isOutdated(mark)) {
       return false;
     }
-    List<Note> own = List.copyOf(notesOn(borrows.numberOf(mark)).values());
-    own.forEach(note -> apply(note, value));
-    return !own.isEmpty();
+    List.copyOf(notesOn(borrows.numberOf(mark)).values()).forEach(note -> apply(note, value));
+    return true;
   }
 
   /**

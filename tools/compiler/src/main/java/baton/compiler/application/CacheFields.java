@@ -105,7 +105,8 @@ public final class CacheFields {
           || operand(write, 1) != Copies.RECEIVER
           || !reads.stream().allMatch(read -> operand(read, 0) == Copies.RECEIVER)
           || !(skipMoves(method.instructions.getFirst(), reads) instanceof JumpInsnNode test)
-          || !operand(test, 0).insns.equals(Set.of(reads.getFirst()))) {
+          || operand(test, 0).insns.size() != 1
+          || !reads.containsAll(operand(test, 0).insns)) {
         return false;
       }
       AbstractInsnNode ifFilled =

@@ -5,14 +5,19 @@ import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.abi.FillsCache;
 import baton.abi.Memoising;
 import baton.abi.run.FieldCaches;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.LazyFill;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.check.reach.CodeLocation;
@@ -31,6 +36,8 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -93,8 +100,44 @@ public final class MarkLazyValues {
         .flatMap(field -> reads.getOrDefault(field, List.of()).stream())
         .filter(
             read ->
-                !(read.method().equals(writer) || read.method().equals(getter)) || !isOfThis(read))
+                !(read.method().equals(writer) || read.method().equals(getter))
+                    || !isThis(read.method(), read.instruction(), 0))
         .forEach(MarkLazyValues::guard);
+    if (getter.equals(writer)
+        && LazyFill.of(type) instanceof LazyFill fill
+        && fill.writes().size() == assignments.size()
+        && isThis(getter, fill.writes().getFirst(), 1)) {
+      treatAsCache(type, fill);
+    }
+  }
+
+  /**
+   * Lets the getter run on a borrowed object and in a read. Its shape does not prove that it fills
+   * only once, so it then calls itself again, which must change nothing and give the same value.
+   */
+  private static void treatAsCache(ClassNode type, LazyFill fill) {
+    MethodNode getter = fill.getter();
+    int number = type.name.hashCode();
+    getter.visitAnnotation(Type.getDescriptor(FillsCache.class), true).visit("value", number);
+    int inputs = Math.max(Instructions.freeSlot(getter), getter.maxLocals);
+    int needsCheck = inputs + 2;
+    Code start = new Code().call(FieldCaches.class, "inputs").store(Type.LONG_TYPE, inputs);
+    getter.instructions.insert(start.push(0).store(Type.INT_TYPE, needsCheck).instructions());
+
+    Code open = new Code().op(DUP2).push(number).load(Type.LONG_TYPE, inputs);
+    open.call(FieldCaches.class, "beforeMemoising").store(Type.INT_TYPE, needsCheck);
+    open.call(FieldCaches.class, "inputs").store(Type.LONG_TYPE, inputs);
+    getter.instructions.insertBefore(fill.writes().getFirst(), open.instructions());
+    getter.instructions.insert(
+        fill.writes().getLast(), new Code().call(FieldCaches.class, "afterFilling").instructions());
+
+    LabelNode done = new LabelNode();
+    Code check = new Code().load(Type.INT_TYPE, needsCheck).jump(IFEQ, done);
+    check.op(DUP).self().invoke(INVOKESPECIAL, type, getter.name, getter.desc);
+    check.load(Type.LONG_TYPE, inputs).call(FieldCaches.class, "requireMemoised").add(done);
+    getter.instructions.insertBefore(fill.exit(), check.instructions());
+    getter.maxLocals = needsCheck + 1;
+    getter.maxStack += 5;
   }
 
   /** Whether its type is an interface whose one abstract method takes nothing. */
@@ -141,9 +184,8 @@ public final class MarkLazyValues {
     return callers.size() == 1 ? callers.getFirst() : null;
   }
 
-  private static boolean isOfThis(CodeLocation read) {
-    ReachingDefinitions origins = new ReachingDefinitions(read.method(), false);
-    Set<AbstractInsnNode> loads = origins.ofOperand(read.instruction(), 0);
+  private static boolean isThis(Method method, AbstractInsnNode access, int depth) {
+    Set<AbstractInsnNode> loads = new ReachingDefinitions(method, false).ofOperand(access, depth);
     return loads.stream().allMatch(load -> load instanceof VarInsnNode local && local.var == 0);
   }
 

@@ -15,6 +15,7 @@ import org.objectweb.asm.tree.ClassNode;
 class CacheFieldsTest {
   static final class Sample {
     private transient String cache;
+    private transient String readTwice;
     private int hash;
     private String notTransient;
     transient String notPrivate;
@@ -28,6 +29,15 @@ class CacheFieldsTest {
         cache = toString();
       }
       return cache;
+    }
+
+    String readTwice() {
+      String result = readTwice;
+      if (readTwice == null) {
+        result = toString();
+        readTwice = result;
+      }
+      return result;
     }
 
     String notTransient() {
@@ -90,12 +100,12 @@ class CacheFieldsTest {
 
   @Test
   void anApplicationsCacheIsPrivateTransientAndSeenOnlyThroughItsGetter() throws IOException {
-    assertThat(cachesOfSample(true)).containsExactly("cache");
+    assertThat(cachesOfSample(true)).containsExactly("cache", "readTwice");
   }
 
   @Test
   void aDependencysHashNeedNotBeTransient() throws IOException {
-    assertThat(cachesOfSample(false)).containsExactly("cache", "hash");
+    assertThat(cachesOfSample(false)).containsExactly("cache", "readTwice", "hash");
   }
 
   private static List<String> cachesOfSample(boolean isOwn) throws IOException {
