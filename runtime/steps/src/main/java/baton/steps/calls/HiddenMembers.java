@@ -58,7 +58,7 @@ public final class HiddenMembers {
 
   /** Whether it is the class that holds the pending effects. */
   public static boolean isOutbox(Class<?> type) {
-    return type.getName().equals("baton.compiler.library.Outbox");
+    return type.getName().equals("baton.library.Outbox");
   }
 
   /** Whether it serves a route of runs. It is called like any workflow, but never by its name. */

@@ -26,6 +26,9 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
   /** Begins the name of a method that stands for the code which computes a kept hash code. */
   public static final String WRITER = "baton$writer$";
 
+  /** The same for the code which gives the comparator of a binary search. */
+  public static final String SEARCH = "baton$search$";
+
   /** Stored as its ordinal, so only ever append. Only the first four have nodes. */
   public enum Kind {
     /** The instructions of one method. The member is its name and descriptor. */
@@ -62,6 +65,10 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
     /** Whether it matters only where there is an object of exactly that class. */
     boolean needsAnObject() {
       return kind == Kind.METHOD || kind == Kind.CALLBACKS;
+    }
+
+    boolean isSearch() {
+      return member.startsWith(SEARCH);
     }
 
     boolean isEquality() {

@@ -57,7 +57,7 @@ final class GraphChanges {
     differences =
         differencesFrom(
             this.old.keySet().stream()
-                .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref))
+                .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref) || ref.isSearch())
                 .map(this::pairOf)
                 .toList());
     // A class that is gone takes no part in the next version's hash codes.
@@ -85,6 +85,17 @@ final class GraphChanges {
         .filter(each -> classNames.contains(each.getKey().className()))
         .flatMap(each -> Stream.concat(Stream.of(each.getKey()), each.getValue().uses().stream()))
         .filter(ref -> met.contains(pairOf(ref)))
+        .distinct()
+        .toList();
+  }
+
+  /** The next version's classes in which a binary search remains, but has another comparator. */
+  List<Class<?>> classesWithChangedSearches() {
+    return old.keySet().stream()
+        .filter(Ref::isSearch)
+        .map(this::pairOf)
+        .filter(pair -> changed.contains(pair) && next.containsKey(pair.now))
+        .<Class<?>>map(pair -> successorOf(pair.was.className()))
         .distinct()
         .toList();
   }

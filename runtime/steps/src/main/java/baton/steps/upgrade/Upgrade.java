@@ -138,6 +138,18 @@ public final class Upgrade {
     return new HashChanges(old, stored, graphChanges(), consent);
   }
 
+  /** Neither are these, the changes to the comparators that binary searches are given. */
+  public List<String> obstaclesToSearches(AcceptedLosses consent) {
+    return graphChanges().classesWithChangedSearches().stream()
+        .map(type -> nameOf(type).replace('$', '.'))
+        .filter(name -> !consent.allowsDropping(name + ".binarySearch"))
+        .map(
+            name ->
+                "A binary search in %s has changed its comparator, but a stored list may be in the old order. Leave it as it was, and fill a new field. If nothing stored depends on that order, deploy with --drop %1$s.binarySearch."
+                    .formatted(name))
+        .toList();
+  }
+
   private GraphChanges graphChanges() {
     if (graphChanges == null) {
       ConstantChanges constants = new ConstantChanges(mapping, codeChanges, stored);
@@ -275,7 +287,7 @@ public final class Upgrade {
         obstacles.add(
             "%s and another class would become one, but different fields have been removed from them. Keep both."
                 .formatted(describe(type)));
-      } else if (stored.hasInstances(type) && !HiddenMembers.isOutbox(type)) {
+      } else if (stored.hasInstances(type)) {
         checkFields(type, successor);
       }
     }

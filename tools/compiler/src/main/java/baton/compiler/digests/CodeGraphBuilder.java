@@ -36,6 +36,7 @@ public final class CodeGraphBuilder {
     hierarchy = application.hierarchy();
     originals = new Originals(application);
     open.addAll(dispatchOf(Hierarchy.OBJECT, ""));
+    SearchOrders.of(originals).forEach(order -> open.add(refOf(order)));
     for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
       if (!nodes.containsKey(ref) && nodeOf(ref) instanceof Node node) {
         nodes.put(ref, node);

@@ -50,10 +50,16 @@ final class EscapedOrders {
         .filter(call -> call.name.equals("compareTo") && application.contains(call.owner))
         .forEach(call -> types.add(call.owner));
     if (!originals.isDependency(method.owner())
+        && !isOfAComparator(method)
         && calls.stream().anyMatch(call -> comparesAnyClass(call) || letsALibraryCompare(call))) {
       types.addAll(MethodUses.typesTouchedBy(method, originals));
     }
     return types;
+  }
+
+  /** What a comparator compares escapes only where the comparator is called. */
+  private boolean isOfAComparator(Method method) {
+    return application.hierarchy().isSubtype(method.owner().name, "java/util/Comparator");
   }
 
   private static boolean comparesAnyClass(MethodInsnNode call) {

@@ -78,6 +78,54 @@ class EscapedOrdersTest {
     assertAccepted(deploys, edited(source, "{ A, B => { A, C, B && return 1 => return 0"));
   }
 
+  @ParameterizedTest(name = "{1}: {2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          `` | Comparator.comparing(K::rank) | return n; => return -n;
+          `` | Comparator.comparing(K::rank) | K::rank) => K::rank).reversed()
+          `` | (a, b) -> Long.compare(a.n(), b.n()) | a.n(), b.n() => b.n(), a.n()
+          Comparator<K> by = Comparator.comparing(K::rank); | by | return n; => return -n;
+          `` | BY | return n; => return -n;
+          `` | BY | Long(K::rank) => Long(K::rank).reversed()
+          `` | held.isEmpty() ? null : BY | return n; => return -n;
+          `` | held.size() > 0 ? BY : null | return n; => return -n;
+          `` | order() | return BY => return BY.reversed()
+          """)
+  void aComparatorThatIsNotStoredIsKnownByItsCode(String before, String order, String edit) {
+    String declarations =
+        """
+        record K(long n) { long rank() { return n; } public String toString() { return "k"; } }
+        static final Comparator<K> BY = Comparator.comparingLong(K::rank);
+        static Comparator<K> order() { return BY; }
+        static int placeIn(List<K> held) { /**/ %s return Collections.binarySearch(held, new K(1), %s); }
+        """;
+    String source =
+        holding(declarations.formatted(before, order), "List<K>", THREE, "placeIn(held)");
+    Deploys deploys = opened(source);
+    String harmless = "/**/ => Runnable other = () -> {}; && \"k\" => \"key\"";
+
+    assertThat(deploys.deploy(edited(source, edit)).toString()).contains("Main.binarySearch");
+    assertAccepted(deploys, edited(source, harmless));
+    assertThat(deploys.deploy(edited(source, edit), "Main.binarySearch")).isEmpty();
+  }
+
+  /** Kotlin's search is called like this. */
+  @Test
+  void soIsOneThatIsNotTheLastArgument() {
+    String search =
+        "static <T> int binarySearch$default(List<T> all, T key, Comparator<T> by, int from) { return from + all.indexOf(key); }";
+    String shown = "binarySearch$default(held, new K(1), Comparator.comparing(k -> 7), 0)";
+    String source = holding(CLASSES + search, "List<K>", THREE, shown);
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, "k -> 7 => k -> 8")).toString())
+        .contains("Main.Item.binarySearch");
+    assertAccepted(deploys, edited(source, "7), 0) => 7), held.size() - 3)"));
+  }
+
   @Test
   void aSearchThatArrivesWithTheNewOrderCounts() {
     String source = holding(CLASSES, "List<K>", THREE, "held.size()");
@@ -100,10 +148,13 @@ class EscapedOrdersTest {
           """
           THREE             | held.stream().sorted().count() + new TreeSet<>(held).size()
           THREE             | Collections.max(held) != null && "a".compareTo("b") < 0
+          THREE             | held.stream().sorted(new ByNature<>()).count()
           List.of(new K(1)) | Collections.binarySearch(held, new K(1))
           """)
   void anOrderIsFreeIfItHasNotEscapedOrNoTwoValuesLieTogether(String value, String shown) {
-    String source = holding(CLASSES, "List<K>", value.replace("THREE", THREE), shown);
+    String comparator =
+        "static class ByNature<T> implements Comparator<T> { public int compare(T a, T b) { return ((Comparable<T>) a).compareTo(b); } }";
+    String source = holding(CLASSES + comparator, "List<K>", value.replace("THREE", THREE), shown);
 
     assertAccepted(opened(source), edited(source, FLIP));
   }

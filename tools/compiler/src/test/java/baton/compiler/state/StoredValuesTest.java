@@ -690,6 +690,28 @@ class StoredValuesTest {
   }
 
   @Test
+  void aPendingEffectKeepsOnlyTheClassesThatItCanHoldFromGoingWithTheirField() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Order("a"); }
+        }
+        record Note(int n) {} record Stamp(int n) {}
+        record Mail(Stamp stamp) implements Effect<String> { public void onAnswer(String answer) {} }
+        class Order extends Entity implements Sender {
+          Note note = new Note(1); Stamp stamp = new Stamp(1);
+          Order(String key) { super(key); send(new Mail(new Stamp(2))); }
+        }
+        """;
+    Deploys deploys = opened(source);
+    String withoutStamp = "Stamp stamp = new Stamp(1); =>  && Stamp => Seal";
+    String withoutNote = "Note note = new Note(1); =>  && record Note(int n) {} => ";
+
+    assertRefused(deploys.deploy(edited(source, withoutStamp), "Order.stamp"), "Stamp is gone");
+    assertThat(deploys.deploy(edited(source, withoutNote), "Order.note")).isEmpty();
+  }
+
+  @Test
   void aDroppedComparatorGivesItsPlaceToNoOtherLambda() {
     Deploys deploys = opened(withFields("", "Set<Long> old = new TreeSet<>((a, b) -> 0);", "1"));
     assertAccepted(deploys, withFields("", "", "1"), "Main.Item.old");

@@ -1,0 +1,112 @@
+package baton.compiler.digests;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Method;
+import baton.compiler.code.Instructions;
+import baton.steps.upgrade.CodeGraph;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.analysis.*;
+
+/**
+ * Finds the comparators that the application gives to a binary search. Such a comparator need not
+ * be stored, and then cannot be tried on the stored list, so a deploy compares its code instead.
+ */
+final class SearchOrders {
+  private SearchOrders() {}
+
+  /** For each search, a method that consists of the expression which gives its comparator. */
+  static List<Method> of(Originals originals) {
+    List<Method> orders = new ArrayList<>();
+    for (ClassNode kept : originals.application.classes()) {
+      if (!originals.isDependency(kept)
+          && originals.application.originalBytes().containsKey(kept.name)) {
+        ClassNode type = originals.find(kept.name);
+        Map<String, Integer> counts = new HashMap<>();
+        for (MethodNode node : type.methods) {
+          for (List<AbstractInsnNode> expression : comparatorsIn(new Method(type, node))) {
+            String name = CodeGraph.SEARCH + node.name + counts.merge(node.name, 1, Integer::sum);
+            MethodNode order = new MethodNode(node.access, name, "()V", null, null);
+            Map<LabelNode, LabelNode> labels = Instructions.newLabels(node);
+            // A variable's number changes with the rest of the method.
+            expression.stream()
+                .filter(each -> !(each instanceof VarInsnNode))
+                .forEach(each -> order.instructions.add(each.clone(labels)));
+            orders.add(new Method(type, order));
+          }
+        }
+      }
+    }
+    return orders;
+  }
+
+  /** A library's search counts too. Kotlin adds to the name of one with default arguments. */
+  private static List<List<AbstractInsnNode>> comparatorsIn(Method method) {
+    List<List<AbstractInsnNode>> expressions = new ArrayList<>();
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
+      int index = parameters.indexOf(Type.getType(Comparator.class));
+      if (call.name.startsWith("binarySearch") && index >= 0) {
+        expressions.add(operandOf(call, parameters.size() - 1 - index, method));
+      }
+    }
+    return expressions;
+  }
+
+  /**
+   * The code of the operand that lies beneath so many others. If it reads a local variable, the
+   * code of all that is assigned to that comes with it.
+   */
+  private static List<AbstractInsnNode> operandOf(MethodInsnNode call, int above, Method method) {
+    InsnList code = method.node().instructions;
+    List<AbstractInsnNode> all = List.of(code.toArray());
+    int[] depths = stackDepthsIn(method);
+    int end = code.indexOf(call);
+    for (int i = 0; i < above; i++) {
+      end = startOfOperandBefore(end, code, depths);
+    }
+    List<AbstractInsnNode> own = all.subList(startOfOperandBefore(end, code, depths), end);
+    List<AbstractInsnNode> operand = new ArrayList<>(own);
+    for (VarInsnNode store : Instructions.of(method.node(), VarInsnNode.class)) {
+      if (store.getOpcode() == ASTORE
+          && own.stream()
+              .anyMatch(each -> each instanceof VarInsnNode load && load.var == store.var)) {
+        int at = code.indexOf(store);
+        operand.addAll(all.subList(startOfOperandBefore(at, code, depths), at));
+      }
+    }
+    return operand.stream().distinct().toList();
+  }
+
+  /** It begins where the stack was last lower, unless a jump from before leads into the rest. */
+  private static int startOfOperandBefore(int end, InsnList code, int[] depths) {
+    int start = end;
+    boolean hasBegun = false;
+    for (int i = end - 1; i >= 0; i--) {
+      int from = start;
+      hasBegun &=
+          Instructions.jumpTargets(code.get(i)).stream()
+              .map(code::indexOf)
+              .noneMatch(target -> target > from && target < end);
+      if (!hasBegun) {
+        start = i;
+        hasBegun = depths[i] < depths[end];
+      }
+    }
+    return start;
+  }
+
+  /** The number of operands on the stack before each instruction. */
+  private static int[] stackDepthsIn(Method method) {
+    try {
+      return Arrays.stream(
+              new Analyzer<>(new BasicInterpreter()).analyze(method.owner().name, method.node()))
+          .mapToInt(frame -> frame == null ? 0 : frame.getStackSize())
+          .toArray();
+    } catch (AnalyzerException unverifiable) {
+      throw new IllegalStateException(method + " cannot be analysed", unverifiable);
+    }
+  }
+}
