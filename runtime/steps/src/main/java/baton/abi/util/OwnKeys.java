@@ -28,11 +28,12 @@ public final class OwnKeys {
     return own;
   }
 
-  /** The collection whose keys a read-only view shows, or else the value. */
+  /** The collection whose keys a read-only view or a set from a map shows, or else the value. */
   public static Object beneathViews(Object value) {
     return switch (value) {
       case ReadOnlyCollection<?> view -> beneathViews(view.backing);
       case ReadOnlyMap<?, ?> view -> beneathViews(view.backing);
+      case SetFromMap<?> view -> view.map;
       default -> value;
     };
   }

@@ -30,8 +30,8 @@ public final class KeyOrders {
           case SortedMap<?, ?> map -> nameOf(map.comparator());
           case PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
           case baton.abi.util.PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
-          case Set<?> set when isOfTheJdk(set) -> orderOfView(set);
-          case Map<?, ?> map when isOfTheJdk(map) -> orderOfView(map.keySet());
+          case Set<?> set when mayBeAView(set) -> orderOfView(set);
+          case Map<?, ?> map when mayBeAView(map) -> orderOfView(map.keySet());
           default -> null;
         };
     boolean showsOrder =
@@ -51,11 +51,13 @@ public final class KeyOrders {
     return String.CASE_INSENSITIVE_ORDER.equals(plain) ? "caseInsensitive" : "other";
   }
 
-  private static boolean isOfTheJdk(Object collection) {
-    return collection.getClass().getModule().isNamed();
+  /** The compiler puts classes of its own in the place of the JDK's synchronized views. */
+  private static boolean mayBeAView(Object collection) {
+    return collection.getClass().getModule().isNamed()
+        || collection.getClass().getName().startsWith("baton.library.Synchronized");
   }
 
-  /** Of the JDK's read-only views, which uncompiled code has, only the spliterator tells. */
+  /** Of such a view, only the spliterator tells. */
   private static String orderOfView(Set<?> keys) {
     Spliterator<?> elements = keys.spliterator();
     return elements.hasCharacteristics(Spliterator.SORTED)

@@ -40,6 +40,12 @@ class ResultDetailsTest {
                   Collections.unmodifiableSet(ann(new TreeSet<>(String.CASE_INSENSITIVE_ORDER))),
                   ann(new TreeSet<>()), byLength, ann(new PriorityQueue<>(Comparator.reverseOrder())));
             }
+            @Workflow public static Views views() {
+              TreeMap<String, Boolean> map = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+              Set<String> set = ann(Collections.newSetFromMap(map));
+              return new Views(set, map.keySet(), Collections.synchronizedSet(map.navigableKeySet()), Collections.synchronizedMap(map));
+            }
+            record Views(Set<String> fromMap, Set<String> keys, Set<String> locked, Map<String, Boolean> lockedMap) {}
             @Workflow public static Plain plain() { return new Plain(5); }
           }
           """);
@@ -63,6 +69,14 @@ class ResultDetailsTest {
         .endsWith(
             "'details':{'/up':'natural','/down':'reverse','/blind':'caseInsensitive',"
                 + "'/byLength':'other','/queue':'reverse'}");
+  }
+
+  @Test
+  void soTheyDoForAViewOfOne() {
+    assertThat(replyOf(JAR, "views"))
+        .endsWith(
+            "'details':{'/fromMap':'caseInsensitive','/keys':'caseInsensitive',"
+                + "'/locked':'caseInsensitive','/lockedMap':'caseInsensitive'}");
   }
 
   @Test
