@@ -128,10 +128,10 @@ final class WorkerAdmin implements Admin {
   public CompletableFuture<String> deploy(DeployRequest request) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
     engine.post(worker -> worker.deploy(request, result::complete));
-    return result.thenApply(done -> describe(done, request.isDryRun()));
+    return result.thenApply(done -> describe(done, request.mode()));
   }
 
-  private static String describe(DeployResult result, boolean isDryRun) {
+  private static String describe(DeployResult result, DeployRequest.Mode mode) {
     List<String> lines = new ArrayList<>(result.changes());
     if (result.refusal().isPresent()) {
       lines.addFirst(
@@ -140,9 +140,9 @@ final class WorkerAdmin implements Admin {
       throw new Refused(String.join("\n", lines));
     } else if (result.wasRunning()) {
       lines.add("Every worker runs this code already.");
-    } else {
+    } else if (mode != DeployRequest.Mode.PREVIEW) {
       lines.add(
-          isDryRun
+          mode == DeployRequest.Mode.DRY_RUN
               ? "The deploy would be accepted. This dry run changed nothing."
               : "Every worker runs the new code.");
     }

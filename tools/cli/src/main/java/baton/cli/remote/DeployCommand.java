@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.cli.compile.CompiledApplication;
 import baton.command.Flags;
+import baton.command.UsageException;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Rule;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.StringJoiner;
@@ -44,10 +46,35 @@ public final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     AdminClient admin = new AdminClient(connection);
     byte[] jar = compile(admin);
-    boolean hasTimeout = connection.timeoutSeconds != null;
-    String message = hasTimeout ? admin.change(path(), jar) : admin.changeHoweverLong(path(), jar);
-    spec.commandLine().getOut().println(message);
+    String shown = isDryRun ? "" : preview(admin, jar);
+    PrintWriter out = spec.commandLine().getOut();
+    out.append(shown).flush();
+    String message = post(admin, isDryRun ? "dry-run" : null, jar) + "\n";
+    out.append(message.startsWith(shown) ? message.substring(shown.length()) : message).flush();
     return 0;
+  }
+
+  /**
+   * The lines that say what will change, and whether it can be undone. A refusal is left to the
+   * deploy itself, which may yet join one that is under way.
+   */
+  private String preview(AdminClient admin, byte[] jar) throws IOException, InterruptedException {
+    try {
+      String lines = post(admin, "preview", jar);
+      return lines.isEmpty() ? "" : lines + "\n";
+    } catch (UsageException failure) {
+      if (failure.getCause() != null) { // No worker has answered.
+        throw failure;
+      }
+      return "";
+    }
+  }
+
+  /** The mode is null for a real deploy. */
+  private String post(AdminClient admin, String mode, byte[] jar)
+      throws IOException, InterruptedException {
+    boolean hasTimeout = connection.timeoutSeconds != null;
+    return hasTimeout ? admin.change(path(mode), jar) : admin.changeHoweverLong(path(mode), jar);
   }
 
   /**
@@ -76,11 +103,11 @@ public final class DeployCommand implements Callable<Integer> {
         .asBoolean();
   }
 
-  private String path() {
+  private String path(String mode) {
     StringJoiner path =
         new StringJoiner("&", "/v1/admin/deploy?", "").setEmptyValue("/v1/admin/deploy");
-    if (isDryRun) {
-      path.add("dry-run");
+    if (mode != null) {
+      path.add(mode);
     }
     if (consent.isEdited) {
       path.add("edited");

@@ -113,6 +113,12 @@ class OperatingTest {
     assertThat(tried.status()).isZero();
     assertThat(tried.text())
         .contains("Drops Account.cents", "Adds Account.pennies", "changed nothing");
+    assertThat(bank.terminal.run("baton compile renamed -o renamed.jar").status()).isZero();
+    String preview =
+        curl("$BATON_ADMIN_TOKEN", "'/v1/admin/deploy?preview&drop=Account.cents'", "@renamed.jar");
+    assertThat(bank.terminal.run(preview.replace(" -d ", " --data-binary ")).text())
+        .contains("Drops Account.cents", "This cannot be undone")
+        .doesNotContain("Every worker");
     assertThat(
             bank.terminal.run(curl("$BATON_ADMIN_TOKEN", "/v1/admin/deploy?dryrun", "jar")).text())
         .contains("takes only dry-run");

@@ -39,6 +39,7 @@ class MigrationRecipeTest {
       """;
 
   private final Deploys deploys = new Deploys(BEFORE);
+  private String migrating;
 
   @BeforeEach
   void deployTheRecipe() throws IOException {
@@ -46,8 +47,8 @@ class MigrationRecipeTest {
     String recipe = page.split("## A migration")[1].split("```(java)?")[1];
     deploys.write("open", "[\"ada\", \"Ada Lovelace\"]");
     deploys.write("open", "[\"bob\", \"Bob Kahn\"]");
-    assertThat(deploys.deploy("import java.util.List;" + MAIN.formatted(recipe + CALLS, "names()")))
-        .isEmpty();
+    migrating = "import java.util.List;" + MAIN.formatted(recipe + CALLS, "names()");
+    assertThat(deploys.deploy(migrating)).isEmpty();
   }
 
   @Test
@@ -66,5 +67,22 @@ class MigrationRecipeTest {
     assertThat(deploys.read("show", "[\"ada\"]")).isEqualTo("Ada Lovelace");
     assertThat(deploys.read("show", "[\"bob\"]")).isEqualTo("Robert Kahn");
     assertThat(deploys.read("show", "[\"cy\"]")).isEqualTo("Cy Young");
+  }
+
+  @Test
+  void itCanBeBegunAgainAfterTheWayBackAndThenFinished() {
+    deploys.write("rename", "[\"bob\", [\"Robert E\", \"Kahn\"]]");
+    assertThat(deploys.deploy(BEFORE, "Main.Customer.names")).isEmpty();
+    assertThat(deploys.deploy(migrating)).isEmpty();
+    assertThat(deploys.read("show", "[\"bob\"]")).isEqualTo("[Robert, E, Kahn]");
+
+    deploys.write("migrate", "[\"ada\"]");
+    String finished =
+        StoredValuesTest.edited(
+            migrating,
+            "private String name; =>  && name = String.join(\" \", names); =>  && List.of(name.split(\" \")) => null");
+
+    assertThat(deploys.deploy(finished, "Main.Customer.name")).isEmpty();
+    assertThat(deploys.read("show", "[\"ada\"]")).isEqualTo("[Ada, Lovelace]");
   }
 }

@@ -8,10 +8,15 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Accepts deploys on this worker, one at a time. */
+/**
+ * Accepts deploys on this worker, one at a time. A preview may run beside it, and keeps none out.
+ */
 public final class Deployer {
   private final WorkerClock clock;
   private final Telemetry telemetry;
@@ -19,7 +24,9 @@ public final class Deployer {
   private final Log log;
   private final ProgramLoader programLoader;
   private final FrameSender frameSender;
-  private Deployment deployment;
+
+  /** The latest of each, by whether it is a preview. */
+  private final Map<Boolean, Deployment> deployments = new TreeMap<>();
 
   public Deployer(
       WorkerClock clock,
@@ -37,19 +44,20 @@ public final class Deployer {
   }
 
   public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
-    if (!isBusy()) {
-      deployment =
+    boolean isPreview = request.mode() == DeployRequest.Mode.PREVIEW;
+    Deployment deployment = deployments.get(isPreview);
+    if (deployment == null || deployment.isDone()) {
+      deployments.put(
+          isPreview,
           new Deployment(
-              clock, telemetry, newJobs, log, programLoader, frameSender, request, callback);
+              clock, telemetry, newJobs, log, programLoader, frameSender, request, callback));
     } else if (!deployment.join(request, callback)) {
       callback.accept(DeployResult.refused("This worker is in the middle of another deploy."));
     }
   }
 
   public void giveUpIfStuck() {
-    if (isBusy()) {
-      deployment.giveUpIfStuck();
-    }
+    underWay().forEach(Deployment::giveUpIfStuck);
   }
 
   /** Call it on each tick while this worker serves. */
@@ -59,12 +67,13 @@ public final class Deployer {
       Snapshot latest,
       long settledPosition,
       long reminderMillis) {
-    if (isBusy()) {
+    for (Deployment deployment : underWay()) {
       deployment.tick(roster, running.code(), latest, settledPosition, reminderMillis);
     }
   }
 
-  private boolean isBusy() {
-    return deployment != null && !deployment.isDone();
+  private List<Deployment> underWay() {
+    deployments.values().removeIf(Deployment::isDone);
+    return List.copyOf(deployments.values());
   }
 }

@@ -108,7 +108,7 @@ final class Deployment {
   boolean join(DeployRequest other, Consumer<DeployResult> callback) {
     boolean joins =
         callbacks.size() < MAX_CALLERS
-            && other.isDryRun() == request.isDryRun()
+            && other.mode() == request.mode()
             && other.consent().equals(request.consent())
             && Arrays.equals(other.code(), request.code());
     if (joins) {
@@ -141,7 +141,7 @@ final class Deployment {
     askedAtPosition = Math.min(askedAtPosition, settledPosition);
     if (replaced == null) {
       // No switch will check a dry run again, so it waits to learn what recent requests stored.
-      if (!request.isDryRun() || latest.position() >= askedAtPosition) {
+      if (request.mode() != DeployRequest.Mode.DRY_RUN || latest.position() >= askedAtPosition) {
         startReview(present, presentBytes, latest);
       }
     } else if (accepted == null) {

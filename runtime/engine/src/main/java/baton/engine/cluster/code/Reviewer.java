@@ -82,10 +82,12 @@ final class Reviewer {
     } catch (RuntimeException e) {
       return new Verdict(DeployResult.refused(cannotLoad(e)));
     }
-    Optional<String> refusal =
-        joined(review.obstacles())
-            .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
-    boolean searches = refusal.isEmpty() && !review.search().isEmpty();
+    Optional<String> refusal = joined(review.obstacles());
+    boolean isThorough = request.mode() != DeployRequest.Mode.PREVIEW;
+    if (refusal.isEmpty() && isThorough) {
+      refusal = refusalAfterAncestorsOf(present, review.code(), storedKinds);
+    }
+    boolean searches = refusal.isEmpty() && isThorough && !review.search().isEmpty();
     if (searches) {
       refusal = obstacleInState(presentBytes, review, latest);
     }
@@ -94,7 +96,7 @@ final class Reviewer {
       lines.addAll(review.warnings());
     }
     DeployResult result = new DeployResult(lines, refusal, false);
-    if (refusal.isPresent() || request.isDryRun()) {
+    if (refusal.isPresent() || request.mode() != DeployRequest.Mode.SWITCH) {
       return new Verdict(result);
     }
     return new Verdict(

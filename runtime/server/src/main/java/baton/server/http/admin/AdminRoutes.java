@@ -35,6 +35,7 @@ public final class AdminRoutes {
   public static final int MAX_JAR_BYTES = 16 << 20;
 
   private static final String DRY_RUN = "dry-run";
+  private static final String PREVIEW = "preview";
   private static final String DROP = "drop";
   private static final String LEAVE_EMPTY = "leave-empty";
   private static final String DROP_WAIT = "drop-wait";
@@ -79,11 +80,16 @@ public final class AdminRoutes {
             query.containsKey(EDITED),
             Set.copyOf(query.getOrDefault(DROP_WAIT, List.of())));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
-    await(
-        exchange,
-        backend.admin().deploy(new DeployRequest(jar, consent, query.containsKey(DRY_RUN))));
+    await(exchange, backend.admin().deploy(new DeployRequest(jar, consent, modeIn(query))));
     // A review may take long, and a deploy that is stuck ends by itself.
     exchange.onTimeout = () -> {};
+  }
+
+  private static DeployRequest.Mode modeIn(Map<String, List<String>> query) {
+    if (query.containsKey(DRY_RUN)) {
+      return DeployRequest.Mode.DRY_RUN;
+    }
+    return query.containsKey(PREVIEW) ? DeployRequest.Mode.PREVIEW : DeployRequest.Mode.SWITCH;
   }
 
   /** Anything unknown is refused, or a misspelt dry run would be a real deploy. */
@@ -94,11 +100,12 @@ public final class AdminRoutes {
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED).containsAll(query.keySet())
+    if (!Set.of(DRY_RUN, PREVIEW, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED).containsAll(query.keySet())
         || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))
+        || !Set.of("", "true").containsAll(query.getOrDefault(PREVIEW, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(EDITED, List.of()))) {
       throw Refusal.malformed(
-          "a deploy takes only dry-run, edited, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
+          "a deploy takes only dry-run, preview, edited, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
     }
     return query;
   }
