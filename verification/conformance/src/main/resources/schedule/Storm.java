@@ -70,6 +70,21 @@ public final class Storm {
     return made("t" + Request.time().toEpochMilli() / 16).turn() + (steps > 1 ? dial(number).turn() : 0);
   }
 
+  /** Takes long to find out that it needs the keys which later tallies use meanwhile. */
+  @Workflow
+  public static long forecast(int number, int steps) {
+    long millis = Request.time().toEpochMilli();
+    long zero = 0;
+    for (int step = 0; step < 16; step++) {
+      zero = 1_000 * (made(Request.id() + "@" + millis + "/" + step + "/" + zero).turn() - 1);
+    }
+    long sum = 0;
+    for (int later = 1; later <= 12; later++) {
+      sum += made("t" + (millis / 16 + later + zero)).read();
+    }
+    return sum;
+  }
+
   private static Dial dial(int number) {
     return Entity.get(Dial.class, "d" + number % 3);
   }

@@ -14,9 +14,7 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
-import baton.engine.state.Change;
 import baton.engine.state.Overlay;
-import baton.engine.state.Store;
 import baton.steps.RequestLog;
 import java.util.List;
 
@@ -47,17 +45,15 @@ public final class Shard {
   private final AsyncCounters counters = new AsyncCounters();
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
-  private final Overlay overlay;
-  private final PendingIndex pending;
   private final ObjectOwner owner;
   private final Visits visits;
   private final RequestOrigin origin;
 
-  public Shard(AsyncContext context, int self, Store store, CrashMarker marker) {
+  /** The shard writes and cuts the overlay. The caller drops each cut once it is stored. */
+  public Shard(
+      AsyncContext context, int self, Overlay overlay, PendingIndex pending, CrashMarker marker) {
     codec = new AsyncCodec(context.types());
     outbox = new AsyncOutbox(context.topology(), self);
-    overlay = new Overlay(store);
-    pending = new PendingIndex(overlay);
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
     origin = new RequestOrigin(context, outbox, marker, counters);
     visits = new Visits(context, owner, origin::isKnownBusy, outbox, marker, counters);
@@ -95,26 +91,6 @@ public final class Shard {
         origin.takeLogs(),
         part,
         wakeAtNanos);
-  }
-
-  /** Cuts a snapshot without marks. Only a replay may, once all that it has written is here. */
-  public List<Change> cut() {
-    return owner.cut();
-  }
-
-  /** Says that the store has the oldest part that is still in memory. */
-  public void stored() {
-    overlay.dropOldestCut();
-  }
-
-  /** Roughly the size of the next part. */
-  public long uncutBytes() {
-    return overlay.uncutBytes();
-  }
-
-  /** The timers and effects of its entities. It shows writes that are not yet committed. */
-  public PendingIndex pending() {
-    return pending;
   }
 
   /** The submissions that have no answer yet. */

@@ -335,7 +335,8 @@ public final class Scenarios {
 
   /** Requests that could starve, and last the call that would starve them if it kept coming. */
   public static Scenario storm(SplittableRandom random) {
-    List<String> all = List.of("turn", "watch", "relay", "sweep", "tally", "chase", "stamp");
+    List<String> all =
+        List.of("turn", "watch", "relay", "sweep", "tally", "chase", "stamp", "forecast");
     List<String> kinds = random.ints(3, 0, all.size()).mapToObj(all::get).toList();
     List<Call> calls = new ArrayList<>();
     IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));

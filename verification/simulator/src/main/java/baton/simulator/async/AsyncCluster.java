@@ -18,9 +18,11 @@ import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Payload;
+import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Change;
+import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.engine.state.Store;
@@ -84,12 +86,14 @@ public final class AsyncCluster {
   private final Topology topology;
   private final SeededLinks links;
   private final List<Shard> shards = new ArrayList<>();
+  private final List<Overlay> overlays = new ArrayList<>();
   private final List<BatchHost> hosts = new ArrayList<>();
   private final List<Consumer<Envelope>> mailboxes = new ArrayList<>();
   private final List<Turns> turns = new ArrayList<>();
   private final PositionSequencer sequencer;
   private final CommitQueue commits;
   private final long cutPeriodMicros;
+  private final double slowAppendChance;
   private long nextCutMicros;
 
   // The snapshot under way. There is none while the list is null.
@@ -144,6 +148,7 @@ public final class AsyncCluster {
     commits = new CommitQueue(first, 0);
     mailboxes.add(sequencer::receive);
     turns.add(new Turns(this::advanceSequencer));
+    slowAppendChance = 0.1 * random.nextInt(3);
     cutPeriodMicros = loop.span(2_000, 200_000);
     nextCutMicros = loop.now() + cutPeriodMicros;
     turns.getLast().soon();
@@ -205,7 +210,9 @@ public final class AsyncCluster {
           }
           return history.snapshot().get(name);
         };
-    Shard shard = new Shard(context, address, store, CrashMarker.NONE);
+    Overlay overlay = new Overlay(store);
+    overlays.add(overlay);
+    Shard shard = new Shard(context, address, overlay, new PendingIndex(overlay), CrashMarker.NONE);
     shards.add(shard);
     mailboxes.add(envelope -> shard.receive(envelope, nanos()));
     turns.add(new Turns(() -> advance(shard, address)));
@@ -267,7 +274,11 @@ public final class AsyncCluster {
     for (Envelope envelope : envelopes) {
       links.send(envelope.from(), envelope.to(), () -> deliver(envelope));
     }
-    reports.forEach(report -> links.later(() -> reported(report)));
+    reports.forEach(report -> links.at(loop.now() + appendMicros(), () -> reported(report)));
+  }
+
+  private long appendMicros() {
+    return loop.chance(slowAppendChance) ? loop.random.nextLong(20_000) : links.delayMicros();
   }
 
   private void deliver(Envelope envelope) {
@@ -296,7 +307,7 @@ public final class AsyncCluster {
         && parts.size() == shards.size()
         && commits.settledPosition() >= cutPosition) {
       history.commitSnapshot(cutPosition, parts);
-      shards.forEach(Shard::stored);
+      overlays.forEach(Overlay::dropOldestCut);
       safeTotals = totalsAtCut;
       parts = null;
       nextCutMicros = loop.now() + cutPeriodMicros;
@@ -306,8 +317,8 @@ public final class AsyncCluster {
       totalsAtCut = totals();
       cutPosition = sequencer.cut();
     }
-    PositionSequencer.Output output =
-        sequencer.advance(MILLIS_IN_A_MILLI * loop.now() / EventLoop.MILLI, IdRules.NONE);
+    sequencer.place(MILLIS_IN_A_MILLI * loop.now() / EventLoop.MILLI, IdRules.NONE);
+    PositionSequencer.Output output = sequencer.take();
     for (PositionSequencer.Range range : output.ranges()) {
       commits.placed(range.batch(), range.endPosition());
       if (range.isVoid()) {
@@ -321,6 +332,9 @@ public final class AsyncCluster {
 
   private void append(Manifest manifest) {
     history.commit(manifest);
+    if (loop.chance(0.25)) {
+      history.requireRecoverable();
+    }
     links.later(
         () -> {
           commits.committed();

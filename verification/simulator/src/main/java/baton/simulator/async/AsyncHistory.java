@@ -79,6 +79,15 @@ public final class AsyncHistory {
     next = manifest.next();
   }
 
+  /**
+   * Checks that a crash now would be recovered, although some batches are committed out of order.
+   */
+  void requireRecoverable() {
+    if (batches.ceilingKey(settledPosition) != null) {
+      var _ = replayTo(next.firstPosition());
+    }
+  }
+
   /** The parts must come to exactly what a replay up to that position gives. */
   void commitSnapshot(long position, List<List<Change>> parts) {
     Map<StateKey, byte[]> replayed = replayTo(position);

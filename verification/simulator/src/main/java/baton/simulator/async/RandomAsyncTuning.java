@@ -23,7 +23,7 @@ public final class RandomAsyncTuning {
     tuning = sometimes(tuning, "maxTrials", random.nextInt(3), random);
     tuning = sometimes(tuning, "largeBytes", 20 + random.nextInt(300), random);
     tuning = sometimes(tuning, "hintMillis", random.nextInt(20), random);
-    tuning = sometimes(tuning, "firstLead", 1 + random.nextInt(16), random);
+    tuning = random.nextBoolean() ? tuning.with("firstLead", 1 << random.nextInt(3)) : tuning;
     return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);
   }
 

@@ -193,14 +193,12 @@ final class HostRun {
     for (int i = 0; i < touched.size(); i++) {
       HostedSlot slot = touched.get(i);
       boolean writes = isWritten(slot);
-      if (slot.residence == null) {
-        require(slot.used < facts.position(), "luggage is taken before its batch is sealed", slot);
-      } else if (isBarred(slot, writes)) {
+      if (slot.residence != null && isBarred(slot, writes)) {
         return Verdict.BARRED;
-      } else {
-        isLate |= !mayRead(slot) || (writes && !mayWrite(slot));
-        needsUpgrade |= writes && isCopy(slot);
       }
+      // Luggage was taken before the seal, but it may have been used at a reserved position.
+      isLate |= !mayRead(slot) || (writes && !mayWrite(slot));
+      needsUpgrade |= writes && isCopy(slot);
     }
     counters.incrementIf(needsUpgrade, AsyncCounter.COPY_UPGRADES);
     if (isLate) {

@@ -17,8 +17,7 @@ import java.util.List;
 
 /**
  * Gives each sealed batch consecutive positions and a time, and begins the epochs of snapshots. It
- * never sees a request, and never makes an ordinary batch wait: whatever waits for positions holds
- * luggage that cannot be recalled. Which batches a manifest lists is for its caller to decide.
+ * never sees a request. Which batches a manifest lists is for its caller to decide.
  *
  * <p>A request that keeps meeting later stamps may reserve a position ahead of all others, one
  * request at a time. Until it is reported, the others are placed below it and the time stands
@@ -98,13 +97,13 @@ public final class PositionSequencer {
     }
   }
 
-  /** Whether {@link #advance} would place a batch. */
+  /** Whether {@link #place} would place a batch. */
   public boolean hasSeals() {
     return !ordinary.isEmpty() || mayReserve();
   }
 
   /** Places what has been sealed. The time and the horizon that it gives out never fall. */
-  public Output advance(long timeMillis, IdRules idRules) {
+  public void place(long timeMillis, IdRules idRules) {
     if (hasSeals() && mayMoveTime()) {
       require(idRules.horizonMillis() >= next.idRules().horizonMillis(), "the horizon only rises");
       next = next.movedTo(next.firstPosition(), Math.max(next.timeMillis(), timeMillis), idRules);
@@ -115,14 +114,17 @@ public final class PositionSequencer {
         counters.increment(AsyncCounter.RESERVATIONS_OVERTAKEN);
         passReservation();
       }
-      place(sealed, next.firstPosition());
+      give(sealed, next.firstPosition());
       moveTo(next.firstPosition() + sealed.seal.count());
     }
     if (mayReserve()) {
       counters.increment(AsyncCounter.RESERVATIONS);
       reservedPosition = next.firstPosition() + reserving.getFirst().seal.lead();
-      place(reserving.remove(), reservedPosition);
+      give(reserving.remove(), reservedPosition);
     }
+  }
+
+  public Output take() {
     Output output = new Output(ranges, outbox.take());
     ranges = new ArrayList<>();
     return output;
@@ -153,7 +155,7 @@ public final class PositionSequencer {
     moveTo(Math.max(next.firstPosition(), reservedPosition + 1));
   }
 
-  private void place(Sealed sealed, long position) {
+  private void give(Sealed sealed, long position) {
     Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
     ranges.add(new Range(batch, position + sealed.seal.count(), false));
     outbox.send(

@@ -112,7 +112,8 @@ final class Homes {
 
   /** Call it once every version of the present epoch is here. */
   List<Change> endEpoch() {
-    List<Change> changes = cut();
+    pending.flush();
+    List<Change> changes = overlay.cut();
     epoch++;
     for (Home home : heldBack) {
       home.isHeldBack = false;
@@ -121,11 +122,6 @@ final class Homes {
     }
     heldBack.clear();
     return changes;
-  }
-
-  List<Change> cut() {
-    pending.flush();
-    return overlay.cut();
   }
 
   void mayForget(Home home) {

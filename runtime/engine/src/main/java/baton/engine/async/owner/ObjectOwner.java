@@ -101,11 +101,6 @@ public final class ObjectOwner {
     return taken;
   }
 
-  /** Cuts a snapshot within an epoch. Only a replay may, once it has returned all that it wrote. */
-  public List<Change> cut() {
-    return homes.cut();
-  }
-
   /** How many keys are lent, or have stamps that are not settled. */
   public int homeCount() {
     return homes.size();

@@ -1,0 +1,45 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.conformance.seeds.CampaignResults;
+import baton.conformance.seeds.Seeds;
+import baton.engine.async.common.AsyncCounter;
+import baton.simulator.async.AsyncCluster;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("campaign")
+class AsyncCampaignTest {
+  private static final int SEED_COUNT = Boolean.getBoolean("baton.long") ? 500 : 100;
+
+  @Test
+  void everySeedEqualsTheSerialRunAndEveryPathMeetsACrash() {
+    Map<String, Long> totals = new HashMap<>();
+    for (AsyncCampaign campaign : AsyncCampaign.values()) {
+      CampaignResults<String> results =
+          Seeds.first(SEED_COUNT).run(seed -> campaign.run(seed, null));
+
+      assertThat(results.failures()).as("%s", campaign).isEmpty();
+      results.totals().forEach((name, total) -> totals.merge(name, total, Long::sum));
+    }
+    Stream<String> paths =
+        Stream.of(AsyncCounter.values())
+            .filter(
+                counter ->
+                    counter != AsyncCounter.IMPOSED_ABORTS) // The serial run has no such limit.
+            .map(AsyncCounter::metricName);
+    assertThat(Stream.concat(paths, Stream.of("snapshots")))
+        .allMatch(name -> totals.getOrDefault(AsyncCluster.exposedNameOf(name), 0L) > 0);
+  }
+
+  @Test
+  void aSeedAlwaysRunsTheSameWay() {
+    Map<String, Long> first = AsyncCampaign.RACES.run(7, null);
+
+    assertThat(AsyncCampaign.RACES.run(7, null)).isEqualTo(first);
+  }
+}
