@@ -43,6 +43,18 @@ class FaultCampaignTest {
   }
 
   @Test
+  void thePromisesHoldWithTheAsyncScheduler() {
+    CampaignResults<String> report = new FaultCampaign().withAsyncScheduler().run(Seeds.first(100));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().get("stands")).isPositive();
+    assertThat(report.totals().get("hosted_requests")).isPositive();
+    assertThat(
+            new FaultCampaign().withAsyncScheduler().withPending().run(Seeds.first(40)).failures())
+        .isEmpty();
+  }
+
+  @Test
   void thePromisesHoldInAShortCampaign() {
     assertThat(new FaultCampaign().run(Seeds.first(200)).failures()).isEmpty();
   }

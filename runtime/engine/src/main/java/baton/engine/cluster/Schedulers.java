@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.async.AsyncScheduler;
 import baton.engine.cluster.batching.RoundScheduler;
 import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.scheduling.SchedulerContext;
@@ -9,6 +10,8 @@ final class Schedulers {
   private Schedulers() {}
 
   static Scheduler create(SchedulerContext context) {
-    return new RoundScheduler(context);
+    return context.settings().batches().asyncScheduler()
+        ? new AsyncScheduler(context)
+        : new RoundScheduler(context);
   }
 }

@@ -2,6 +2,7 @@ package baton.server.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.async.AsyncControl;
 import baton.engine.cluster.batching.BatchMessage;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.storage.DeployStamp;
@@ -43,6 +44,7 @@ class TagsTest {
           BackupRecord.class,
           WireFrame.class,
           BatchMessage.class,
+          AsyncControl.class,
           AbortFilter.class,
           AbortGroup.class,
           hidden("net.Hello$Signed"),

@@ -2,6 +2,7 @@ package baton.conformance.faults;
 
 import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.CampaignResults;
+import baton.conformance.seeds.SchedulerName;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.FaultSimulation;
 import java.util.Locale;
@@ -76,6 +77,14 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")
+  private SchedulerName scheduler = SchedulerName.rounds;
+
+  public FaultCampaign withAsyncScheduler() {
+    scheduler = SchedulerName.async;
+    return this;
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
@@ -99,9 +108,12 @@ public final class FaultCampaign implements Callable<Integer> {
     Traffic traffic = traffic();
 
     return chosen.run(
-        seed ->
-            new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer)
-                .run());
+        seed -> {
+          FaultSimulation simulation =
+              new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer);
+          return (scheduler == SchedulerName.async ? simulation.withAsyncScheduler() : simulation)
+              .run();
+        });
   }
 
   @Override
@@ -112,6 +124,7 @@ public final class FaultCampaign implements Callable<Integer> {
                 + (traffic() == Traffic.USUAL
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
+                + (scheduler == SchedulerName.async ? " --scheduler async" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

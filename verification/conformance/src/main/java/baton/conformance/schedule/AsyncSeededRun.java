@@ -222,6 +222,9 @@ public final class AsyncSeededRun {
       long overtakers = answerCount - open.iterator().next().answersBefore;
       require(overtakers < MAX_OVERTAKERS, open.iterator().next().submission.name() + " starves");
     }
+    if (isStorm && answerCount - question.answersBefore >= MAX_OVERTAKERS / 8) {
+      loop.count("overtaken_by_" + Long.highestOneBit(answerCount - question.answersBefore), 1);
+    }
     highestAnswered = Math.max(highestAnswered, reply.position());
     answersByPosition
         .computeIfAbsent(reply.position(), _ -> new ArrayList<>())

@@ -1,6 +1,7 @@
 package baton.conformance.schedule;
 
 import baton.conformance.seeds.CampaignResults;
+import baton.conformance.seeds.SchedulerName;
 import baton.conformance.seeds.Seeds;
 import java.util.Locale;
 import java.util.Map;
@@ -18,12 +19,6 @@ import picocli.CommandLine.Option;
     name = "schedule",
     description = "Compares the scheduler with the serial run, on 1 to 64 simulated workers.")
 public final class ScheduleCampaign implements Callable<Integer> {
-  /** As they are typed. */
-  private enum SchedulerName {
-    rounds,
-    async
-  }
-
   @Mixin private Seeds seeds;
 
   @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")

@@ -101,6 +101,12 @@ public final class FaultSimulation {
     return this;
   }
 
+  /** Before {@link #run}: makes every worker use the async scheduler. */
+  public FaultSimulation withAsyncScheduler() {
+    cluster.settings = cluster.settings.with("asyncScheduler", true);
+    return this;
+  }
+
   /** Throws at any violation. Returns how often each rare thing happened. */
   public Map<String, Long> run() {
     if (eventLoop.chance(0.05)) {

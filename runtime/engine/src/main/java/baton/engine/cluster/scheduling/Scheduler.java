@@ -22,8 +22,8 @@ public interface Scheduler {
   void start();
 
   /**
-   * Says that the admission queue may have submissions. The scheduler takes them when it has room,
-   * so that the queue alone decides who waits and who is refused.
+   * Ends each run of events, and says that the admission queue may have submissions. The scheduler
+   * takes them when it has room, so that the queue alone decides who waits and who is refused.
    */
   void submit();
 

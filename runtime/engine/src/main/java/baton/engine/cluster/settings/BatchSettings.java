@@ -18,6 +18,9 @@ import baton.steps.Range;
  *     instead of two.
  * @param hedgeMillis a sub-batch that the log has not taken after this long, and far longer than
  *     usual, is sent twice.
+ * @param asyncScheduler whether to use the scheduler without rounds, with which one slow worker
+ *     holds up only the requests that need it. It is off because it is unfinished, and slower on
+ *     dense traffic. Turn it on only to measure or test it. See journal/121.
  */
 public record BatchSettings(
     @Agreed @Range(min = 1, max = 64) int maxUndurableBatches,
@@ -35,7 +38,8 @@ public record BatchSettings(
             "Whether a new request is refused unless its ID is a UUIDv7, since no other can "
                 + "expire.")
         @Agreed
-        boolean datedIdsOnly) {
+        boolean datedIdsOnly,
+    @Agreed boolean asyncScheduler) {
   public static final BatchSettings DEFAULT =
       new BatchSettings(
           /* maxUndurableBatches= */ 3,
@@ -44,7 +48,8 @@ public record BatchSettings(
           /* maxInlineBytes= */ 32 << 10,
           /* hedgeMillis= */ 75,
           /* keepRepliesSeconds= */ 0,
-          /* datedIdsOnly= */ false);
+          /* datedIdsOnly= */ false,
+          /* asyncScheduler= */ false);
 
   public BatchSettings {
     RangeCheck.require(
@@ -55,6 +60,7 @@ public record BatchSettings(
         maxInlineBytes,
         hedgeMillis,
         keepRepliesSeconds,
-        datedIdsOnly);
+        datedIdsOnly,
+        asyncScheduler);
   }
 }

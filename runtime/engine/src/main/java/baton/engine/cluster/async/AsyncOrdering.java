@@ -1,0 +1,389 @@
+package baton.engine.cluster.async;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.order.PositionSequencer;
+import baton.engine.async.wire.Envelope;
+import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
+import baton.engine.batch.ReplayInput;
+import baton.engine.cluster.commit.ManifestWriter;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.scheduling.ExpiryHorizon;
+import baton.engine.cluster.scheduling.OrderProgress;
+import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.settings.BatchSettings;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.ClusterClock;
+import baton.engine.cluster.support.Periodic;
+import baton.engine.cluster.support.WorkerClock;
+import baton.engine.cluster.wire.Message;
+import baton.engine.replay.SerialReplay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The leader's side of the async scheduler. It replays the committed batches in order, and then has
+ * the {@link PositionSequencer} place new ones and the {@link ManifestWriter} commit them.
+ *
+ * <p>It stops placing batches to drain, or while too much is in no snapshot. Those that have their
+ * positions still close, at the latest when a deadline or a lease ends, so the snapshot can finish.
+ */
+final class AsyncOrdering implements Ordering {
+  private final SchedulerContext context;
+  private final BatchSettings settings;
+  private final WorkerClock clock;
+  private final AsyncPackets packets;
+  private final Function<Batch, AsyncContext> contextFrom;
+  private final ClusterClock clusterClock;
+  private final List<LoggedBatch> toReplay;
+  private final ManifestWriter manifests;
+  private final ExpiryHorizon horizon;
+  private final Periodic announcement;
+
+  /** Null except during the replay. */
+  private SerialReplay replay;
+
+  /** Null until the replay has ended. */
+  private PositionSequencer sequencer;
+
+  private int sequencerAddress;
+
+  /** The state at the latest cut that has been reached, or where the replay has paused or ended. */
+  private CutPoint reached;
+
+  /** No batch from this position on is in that state. */
+  private long reachedEnd;
+
+  /** Null unless a cut waits for the batches before this position. */
+  private Consumer<CutPoint> awaitingCut;
+
+  private long cutPosition;
+  private long cutNumber;
+  private long snapshotPosition;
+
+  /** The end of the highest batch that has been placed. */
+  private long placedEnd;
+
+  // Positions that were given to requests: all, those before the latest cut, and before the
+  // snapshot.
+  private long placedCount;
+  private long cutCount;
+  private long snapshotCount;
+
+  private boolean needsCut;
+  private boolean isDraining;
+  private boolean isClosed;
+
+  AsyncOrdering(
+      SchedulerContext context,
+      AsyncPackets packets,
+      Function<Batch, AsyncContext> contextFrom,
+      ControlLogWriter controlLog,
+      StreamOffsets streamOffsets,
+      ControlLogState logState,
+      ClusterClock clusterClock) {
+    this.context = context;
+    this.packets = packets;
+    this.contextFrom = contextFrom;
+    this.clusterClock = clusterClock;
+    settings = context.settings().batches();
+    clock = context.clock();
+    toReplay = new ArrayList<>(logState.batches());
+    manifests = new ManifestWriter(context, controlLog, streamOffsets, logState, this::committed);
+    Batch first = manifests.first();
+    horizon =
+        new ExpiryHorizon(
+            1_000L * settings.keepRepliesSeconds(),
+            first.idRules().horizonMillis(),
+            first.timeMillis(),
+            clock.realMillis());
+    announcement = new Periodic(clock);
+    Snapshot snapshot = context.snapshot();
+    reached =
+        new CutPoint(
+            snapshot.position(),
+            snapshot.timeMillis(),
+            snapshot.horizonMillis(),
+            snapshot.digest());
+    reachedEnd = first.firstPosition();
+    placedEnd = first.firstPosition();
+    snapshotPosition = snapshot.position();
+    cutNumber = snapshot.number();
+  }
+
+  @Override
+  public long firstTimeMillis() {
+    return manifests.first().timeMillis();
+  }
+
+  @Override
+  public void serve() {
+    if (!toReplay.isEmpty()) {
+      context
+          .telemetry()
+          .count(
+              "positions_replayed",
+              toReplay.stream()
+                  .mapToLong(
+                      logged ->
+                          logged.endPosition()
+                              - Math.max(snapshotPosition, logged.batch().firstPosition()))
+                  .sum());
+      context
+          .telemetry()
+          .notice(
+              LifecycleEvent.REPLAYING,
+              "positions %d to %d".formatted(snapshotPosition, manifests.settledPosition()));
+    }
+    AsyncContext actors = contextFrom.apply(manifests.first());
+    replay =
+        new SerialReplay(
+            actors.program(),
+            actors.topology().shards(),
+            context.snapshot(),
+            toReplay,
+            actors.budgets().budgetBytes(),
+            new ReplayPorts(actors));
+    toReplay.clear();
+    replay.start();
+  }
+
+  @Override
+  public void drain() {
+    isDraining = true;
+  }
+
+  @Override
+  public void cut(long number, Consumer<CutPoint> callback) {
+    needsCut = false;
+    cutNumber = number;
+    cutCount = placedCount;
+    if (sequencer == null) {
+      packets.sendToAll(new AsyncControl.CutReplay());
+      callback.accept(reached);
+      replay.resume();
+    } else {
+      cutPosition = sequencer.cut();
+      awaitingCut = callback;
+      sendOutput();
+      noteIfCutIsReached();
+    }
+  }
+
+  @Override
+  public void snapshotted(long position) {
+    manifests.snapshotted(position);
+    snapshotPosition = position;
+    snapshotCount = cutCount;
+  }
+
+  @Override
+  public OrderProgress progress() {
+    boolean isReplaying = sequencer == null;
+    boolean hasPlaced = placedEnd > manifests.first().firstPosition();
+    return new OrderProgress(
+        hasPlaced ? manifests.settledPosition() : reached.position(),
+        manifests.settledPosition(),
+        isReplaying,
+        /* hasUncommitted= */ hasPlaced && manifests.settledPosition() < placedEnd,
+        /* allowsCut= */ isReplaying ? needsCut : sequencer.allowsCut(),
+        /* needsCut= */ needsCut
+            || 2 * (placedCount - snapshotCount) >= settings.maxUnsnapshotted(),
+        /* isAllInSnapshot= */ !isReplaying
+            && placedEnd == reachedEnd
+            && reached.position() == snapshotPosition);
+  }
+
+  @Override
+  public Timeline timeline() {
+    return manifests.timeline();
+  }
+
+  @Override
+  public List<LoggedBatch> batchesUpTo(long position) {
+    return manifests.batchesUpTo(position);
+  }
+
+  void receiveForReplay(byte[] answer) {
+    replay.receive(answer);
+  }
+
+  /** Only once it serves. */
+  boolean isFor(Envelope envelope) {
+    return envelope.to() == sequencerAddress;
+  }
+
+  void receive(Envelope envelope) {
+    sequencer.receive(envelope);
+  }
+
+  void closed(AsyncControl.Closed closed) {
+    boolean wasReserving = !sequencer.allowsCut();
+    sequencer.reported(closed.firstPosition());
+    sendOutput();
+    long[] sources = closed.sources().stream().mapToLong(Long::longValue).toArray();
+    manifests.reported(closed.firstPosition(), sources, closed.parts(), closed.digest(), 0);
+    if (wasReserving) {
+      context
+          .ready()
+          .accept(new Ready.Ran()); // A snapshot that is due goes before the next reservation.
+    }
+  }
+
+  void cutWanted(long number) {
+    if (number > cutNumber) {
+      needsCut = true;
+      context.ready().accept(new Ready.Ran());
+    }
+  }
+
+  /**
+   * Ends a run of events. A reservation is never left waiting for luggage in batches that are not
+   * placed.
+   */
+  void advance() {
+    boolean isPaused =
+        isDraining || needsCut || placedCount - snapshotCount >= settings.maxUnsnapshotted();
+    if (sequencer == null || !sequencer.hasSeals() || (isPaused && sequencer.allowsCut())) {
+      return;
+    }
+    long timeMillis = clusterClock.millis();
+    if (announcement.isDue(Settings.TICK_MILLIS)) {
+      context.channel().send(BroadcastTree.LEADER, new Message.Clock(timeMillis));
+    }
+    sequencer.place(
+        timeMillis,
+        new IdRules(horizon.advance(timeMillis, clock.realMillis()), settings.datedIdsOnly()));
+    sendOutput();
+  }
+
+  void addCountersTo(Map<String, Long> totals) {
+    if (sequencer != null) {
+      sequencer.counters().addTo(totals);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    if (replay != null) {
+      replay.close();
+    }
+  }
+
+  private void sendOutput() {
+    PositionSequencer.Output output = sequencer.take();
+    for (PositionSequencer.Range range : output.ranges()) {
+      long firstPosition = range.batch().firstPosition();
+      manifests.placed(range.batch(), range.endPosition());
+      placedEnd = Math.max(placedEnd, range.endPosition());
+      if (range.isVoid()) {
+        manifests.reported(firstPosition, new long[0], List.of(), 0, 0);
+      } else {
+        placedCount += range.endPosition() - firstPosition;
+        context.telemetry().count("batches_opened", 1);
+        context.telemetry().count("positions_opened", range.endPosition() - firstPosition);
+      }
+    }
+    packets.send(output.envelopes());
+  }
+
+  private void committed(Manifest manifest) {
+    sequencer.committed(
+        manifest.settledPosition(),
+        manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());
+    sendOutput();
+    noteIfCutIsReached();
+    context.ready().accept(new Ready.Committed());
+    context.ready().accept(new Ready.Ran());
+  }
+
+  /**
+   * A cut with no batch since the last has that one's state, whatever positions a restore has
+   * skipped.
+   */
+  private void noteIfCutIsReached() {
+    if (awaitingCut == null
+        || (cutPosition > reachedEnd && manifests.settledPosition() < cutPosition)) {
+      return;
+    } else if (cutPosition > reachedEnd) {
+      LoggedBatch last = manifests.batchesUpTo(cutPosition).getLast();
+      reached =
+          new CutPoint(
+              cutPosition,
+              last.batch().timeMillis(),
+              last.batch().idRules().horizonMillis(),
+              last.digest());
+      reachedEnd = cutPosition;
+    }
+    Consumer<CutPoint> callback = awaitingCut;
+    awaitingCut = null;
+    callback.accept(reached);
+  }
+
+  private final class ReplayPorts implements SerialReplay.Ports {
+    private final AsyncContext actors;
+
+    ReplayPorts(AsyncContext actors) {
+      this.actors = actors;
+    }
+
+    @Override
+    public void send(int owner, byte[] message) {
+      packets.send(owner, AsyncPackets.TO_REPLAY_OWNER, message);
+    }
+
+    @Override
+    public void read(Function<Log, ReplayInput> work, Consumer<ReplayInput> done) {
+      context.jobs().insist(_ -> work.apply(context.ports().log()), done);
+    }
+
+    /** A committed request cannot be quarantined, so one that fails here stops the process. */
+    @Override
+    public void run(Supplier<Runnable> work) {
+      context
+          .ports()
+          .platform()
+          .replay(
+              () -> {
+                Runnable done = work.get();
+                return () -> {
+                  if (!isClosed) {
+                    done.run();
+                  }
+                };
+              });
+    }
+
+    @Override
+    public void paused(CutPoint at) {
+      reached = at;
+      needsCut = true;
+      context.ready().accept(new Ready.Ran());
+    }
+
+    @Override
+    public void ended(CutPoint at) {
+      reached = at;
+      replay = null;
+      manifests.replayed(at.digest());
+      sequencer = new PositionSequencer(actors);
+      sequencerAddress = actors.topology().sequencer();
+      packets.sendToAll(new AsyncControl.Serve(manifests.first(), at.position()));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package baton.engine.cluster.async;
+
+import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Topology;
+import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.wire.Message;
+import java.util.List;
+
+/**
+ * Sends the async scheduler's packets. An envelope's kind says which of two workers' actors it is
+ * between.
+ */
+final class AsyncPackets {
+  static final int CONTROL = 0;
+  static final int TO_REPLAY_OWNER = 1;
+  static final int TO_REPLAY = 2;
+
+  private static final int FIRST_ENVELOPE = 3;
+
+  /** A worker's shard, host and slow host, and the leader's sequencer. */
+  private static final int ROLE_COUNT = 4;
+
+  private final MemberChannel channel;
+  private final int workerCount;
+
+  AsyncPackets(MemberChannel channel) {
+    this.channel = channel;
+    workerCount = channel.roster().size();
+  }
+
+  /** An actor's address is its role's number times the number of workers, plus its worker. */
+  Topology topology() {
+    return new Topology(channel.roster().placement(), workerCount, workerCount);
+  }
+
+  void send(List<Envelope> envelopes) {
+    for (Envelope envelope : envelopes) {
+      int kind =
+          FIRST_ENVELOPE + envelope.from() / workerCount * ROLE_COUNT + envelope.to() / workerCount;
+      send(envelope.to() % workerCount, kind, envelope.bytes());
+    }
+  }
+
+  Envelope envelopeOf(int from, Message.Packet packet) {
+    int roles = packet.kind() - FIRST_ENVELOPE;
+    return new Envelope(
+        roles / ROLE_COUNT * workerCount + from,
+        roles % ROLE_COUNT * workerCount + channel.self(),
+        packet.bytes());
+  }
+
+  void sendToLeader(AsyncControl control) {
+    send(BroadcastTree.LEADER, CONTROL, AsyncControl.CODEC.encode(control));
+  }
+
+  /** It goes straight to each, so that it keeps its place among the sender's other packets. */
+  void sendToAll(AsyncControl control) {
+    byte[] bytes = AsyncControl.CODEC.encode(control);
+    for (int worker = 0; worker < workerCount; worker++) {
+      send(worker, CONTROL, bytes);
+    }
+  }
+
+  void send(int worker, int kind, byte[] bytes) {
+    channel.send(worker, new Message.Packet(kind, bytes));
+  }
+}

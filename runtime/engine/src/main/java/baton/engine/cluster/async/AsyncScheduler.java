@@ -1,0 +1,262 @@
+package baton.engine.cluster.async;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.wire.Envelope;
+import baton.engine.batch.Batch;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.scheduling.SchedulerMetrics;
+import baton.engine.cluster.scheduling.SchedulerProgress;
+import baton.engine.cluster.support.ClusterClock;
+import baton.engine.cluster.wire.Message;
+import baton.engine.pending.PendingIndex;
+import baton.engine.replay.ReplayOwner;
+import baton.engine.run.VisitFailure;
+import baton.engine.settings.Tuning;
+import baton.engine.state.Change;
+import baton.engine.state.Overlay;
+import baton.steps.program.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The scheduler in which no step waits for every worker. This class takes one member from the
+ * replay to serving, and hands each packet to the part that it is for.
+ */
+public final class AsyncScheduler implements Scheduler {
+  /** How many times {@code maxUncutBytes} a replay lets the changes in memory grow to. */
+  private static final int FULL_FACTOR = 4;
+
+  private record Early(int from, Message.Packet packet) {}
+
+  private final SchedulerContext context;
+  private final long maxUncutBytes;
+  private final AsyncPackets packets;
+  private final Overlay overlay;
+  private final PendingIndex pending;
+
+  /** Packets take a shorter way than the word to start, and other members may serve first. */
+  private List<Early> early = new ArrayList<>();
+
+  /** Null until this worker is restored. */
+  private Program program;
+
+  /** Null until it is started. */
+  private ReplayOwner replayOwner;
+
+  /** Null until it serves. */
+  private MemberActors actors;
+
+  private AsyncControl.Serve served;
+
+  /** Null on every worker but the leader. */
+  private AsyncOrdering ordering;
+
+  private long cutNumber;
+  private long wantedCutNumber;
+  private long replayStuckAt;
+  private boolean allowsHeavy = true;
+  private boolean hasEnded;
+
+  public AsyncScheduler(SchedulerContext context) {
+    this.context = context;
+    maxUncutBytes = context.settings().snapshots().maxUncutBytes();
+    packets = new AsyncPackets(context.channel());
+    overlay = new Overlay(context.ports().disk());
+    pending = new PendingIndex(overlay);
+    cutNumber = context.snapshot().number();
+  }
+
+  @Override
+  public void restored(Program loaded) {
+    program = loaded;
+  }
+
+  @Override
+  public void start() {
+    replayOwner =
+        new ReplayOwner(
+            program.entityTypes(),
+            overlay,
+            pending,
+            () -> overlay.unstoredBytes() / FULL_FACTOR > maxUncutBytes);
+    receiveEarly();
+  }
+
+  @Override
+  public void submit() {
+    if (actors != null && !hasEnded) {
+      actors.advance(allowsHeavy);
+      if (overlay.uncutBytes() > maxUncutBytes && wantedCutNumber <= cutNumber) {
+        wantedCutNumber = cutNumber + 1;
+        packets.sendToLeader(new AsyncControl.CutWanted(wantedCutNumber));
+      }
+    }
+    if (ordering != null && !hasEnded) {
+      ordering.advance();
+    }
+  }
+
+  @Override
+  public void receive(int from, Message.Packet packet) {
+    if (hasEnded) {
+      return;
+    } else if (replayOwner == null) {
+      early.add(new Early(from, packet));
+      return;
+    }
+    switch (packet.kind()) {
+      case AsyncPackets.CONTROL -> handle(AsyncControl.CODEC.decode(packet.bytes()));
+      case AsyncPackets.TO_REPLAY_OWNER -> {
+        noteReplayStep();
+        replayOwner
+            .answer(packet.bytes())
+            .ifPresent(answer -> packets.send(from, AsyncPackets.TO_REPLAY, answer));
+      }
+      case AsyncPackets.TO_REPLAY -> {
+        noteReplayStep();
+        ordering.receiveForReplay(packet.bytes());
+      }
+      default -> {
+        if (actors == null) {
+          early.add(new Early(from, packet));
+        } else {
+          deliver(packets.envelopeOf(from, packet));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void tick() {}
+
+  @Override
+  public void stored() {
+    overlay.dropOldestCut();
+  }
+
+  @Override
+  public void allowHeavyRequests(boolean allowed) {
+    allowsHeavy = allowed;
+  }
+
+  @Override
+  public SchedulerProgress progress() {
+    if (actors == null) {
+      return new SchedulerProgress(0, 0, 0, 0, replayStuckAt);
+    }
+    long settled = actors.shard().settledPosition();
+    long timeMillis = actors.shard().timeMillis();
+    // After a restore, the first position lies beyond all that has run.
+    long ran = settled > served.first().firstPosition() ? settled : served.replayedPosition();
+    return new SchedulerProgress(ran, timeMillis, settled, timeMillis, replayStuckAt);
+  }
+
+  @Override
+  public SchedulerMetrics metrics() {
+    Map<String, Long> totals = new HashMap<>();
+    if (actors != null) {
+      actors.addCountersTo(totals);
+    }
+    if (ordering != null) {
+      ordering.addCountersTo(totals);
+    }
+    return new SchedulerMetrics(totals, Map.of(), List.of(), Map.of());
+  }
+
+  @Override
+  public Ordering lead(
+      ControlLogWriter controlLog,
+      StreamOffsets streamOffsets,
+      ControlLogState logState,
+      ClusterClock clusterClock) {
+    ordering =
+        new AsyncOrdering(
+            context, packets, this::contextFrom, controlLog, streamOffsets, logState, clusterClock);
+    return ordering;
+  }
+
+  @Override
+  public void close() {
+    hasEnded = true;
+    if (actors != null) {
+      actors.close();
+    }
+    if (ordering != null) {
+      ordering.close();
+    }
+  }
+
+  /**
+   * Only once this worker is restored. The settings that both schedulers have apply to this one
+   * too.
+   */
+  private AsyncContext contextFrom(Batch first) {
+    Tuning budgets = context.settings().tuning();
+    AsyncTuning tuning =
+        AsyncTuning.DEFAULT
+            .with("strikesBeforeOverdue", budgets.strikesBeforeOverdue())
+            .with("maxHops", Math.min(AsyncTuning.DEFAULT.maxHops(), budgets.maxHops()));
+    return new AsyncContext(
+        program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
+  }
+
+  private void handle(AsyncControl control) {
+    switch (control) {
+      case AsyncControl.Serve serve -> serve(serve);
+      case AsyncControl.CutReplay() -> cut(overlay.cut());
+      case AsyncControl.Closed closed -> ordering.closed(closed);
+      case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
+    }
+  }
+
+  private void serve(AsyncControl.Serve serve) {
+    served = serve;
+    actors =
+        new MemberActors(
+            context, contextFrom(serve.first()), packets, overlay, pending, this::cut, this::fail);
+    context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
+    receiveEarly();
+  }
+
+  private void receiveEarly() {
+    List<Early> held = early;
+    early = new ArrayList<>();
+    held.forEach(each -> receive(each.from, each.packet));
+  }
+
+  private void deliver(Envelope envelope) {
+    try {
+      if (ordering != null && ordering.isFor(envelope)) {
+        ordering.receive(envelope);
+      } else {
+        actors.receive(envelope);
+      }
+    } catch (VisitFailure failure) {
+      fail(failure);
+    }
+  }
+
+  private void cut(List<Change> changes) {
+    context.ready().accept(new Ready.Cut(++cutNumber, changes));
+  }
+
+  private void noteReplayStep() {
+    replayStuckAt = context.clock().now() + context.settings().membership().stuckMillis();
+  }
+
+  private void fail(VisitFailure failure) {
+    if (!hasEnded) {
+      hasEnded = true;
+      context.ready().accept(new Ready.Failed(failure));
+    }
+  }
+}
