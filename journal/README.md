@@ -121,6 +121,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 - [A backup with many batches after its last snapshot could not be restored](bug-restore-of-many-batches.md)
 - [The simulator audited the disks while a standby was still being built](bug-standby-is-late-for-the-audit.md)
 - [A store kept what an unfinished restore had written, through every purge](bug-store-keeps-an-unfinished-restore.md)
+- [A stored `subList` threw in `Testkit.plain` after an abort](bug-testkit-sublist-after-an-abort.md)
 - [`Testkit.plain` kept what the application's code did during an undo](bug-testkit-undo-runs-application-code.md)
 - [Workers went on appending after the topic's settings had become unsafe](bug-topic-settings-change.md)
 - [The way back from an upgrade ended in a log that 0.2.0 could not read](bug-upgrade-way-back.md)
