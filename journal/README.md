@@ -153,6 +153,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 107 | [`==` on strings is refused](107-strings-have-no-identity.md) |
 | 108 | [A stored lock gets its ID as it is decoded](108-ids-for-stored-locks.md) |
 | 135 | [Methods that wait](135-runs.md) |
+| 152 | [Attempts to break the rules for values and text](152-attempts-on-values-and-text.md) |
 
 ## Scheduling and speed
 
@@ -227,6 +228,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 111 | [Only `init` founds a cluster](111-only-init-founds-a-cluster.md) |
 | 112 | [A lone worker asks the log for the time](112-a-lone-worker-asks-the-log-for-the-time.md) |
 | 130 | [Formats that can grow](130-formats-that-can-grow.md) |
+| 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
 
 ## The ways in
 
