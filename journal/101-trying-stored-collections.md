@@ -40,4 +40,4 @@ We measured `baton dev` with 300,000 entities, each with a set of four records a
 
 ## What is left
 
-One thread searches, so a cluster that changes entities faster than it can decode them refuses such a deploy until it is quieter. A list that is kept sorted from outside, as in Guava's `ImmutableRangeSet`, does not show that it is, and is not tried.
+One thread searches, so a cluster that changes entities faster than it can decode them refuses such a deploy until it is quieter. A list that is kept sorted from outside, as in Guava's `ImmutableRangeSet`, does not show that it is. It was not tried until [later](150-attempts-on-deploys.md).

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -64,6 +65,16 @@ class ReversibilityTest {
           """)
   void aChangeThatBarsTheWayBackIsNamed(String from, String to, String heading, String name) {
     assertThat(warningsOf(from, to)).containsSubsequence("This cannot be " + heading, name);
+  }
+
+  /** No field names the comparator's type. */
+  @Test
+  void knownIssueANewComparatorIsNotNamedUntilItIsStored() {
+    String warnings =
+        warningsOf("int cents;", "int cents; Set<Long> sorted = new TreeSet<>((a, b) -> 0);");
+
+    assertThatThrownBy(() -> assertThat(warnings).contains("would be refused"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
