@@ -1,5 +1,6 @@
 package baton.benchmarks;
 
+import baton.benchmarks.actors.ActorsCommand;
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
 import baton.benchmarks.compiler.CodecsCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ActorsCommand.class,
       BenchCommand.class,
       DemoCommand.class,
       FaultsCommand.class,
