@@ -47,7 +47,17 @@ The cluster may only have been stalled, and may fill the gaps later, so the next
 
 ## What it costs the round scheduler
 
-@BENCH@
+Checkouts on one quiet 32-core host, with 10 workers at scale 0.1 and 260,000 offered for 15 s. The runs took turns, and all were audited. The change includes the new formats, and that day's other fixes.
+
+| | sold a second | CPU for each, in µs |
+| --- | --- | --- |
+| 0.2.1 | 170,391; 181,603; 198,638 | 88; 82; 75 |
+| with manifests of many batches | 157,556; 181,597; 193,267 | 91; 82; 79 |
+
+The ranges overlap, and the medians are equal, though two of the three pairs are 3% and 8% lower.
+
+On four cores of a busy host, with two workers at 8,000 a second, the commit before this change took 388 and 386 µs a sale, at a p99 of 81 and 64 ms. With it they took 395 and 390 µs, at 56 and 61 ms.
+At 60,000 a second those cores were overloaded, and showed only noise: 37,000 and 48,000 before, 26,000 and 44,000 after, and 53,000 and 17,000 for 0.2.1.
 
 ## Limits
 

@@ -143,12 +143,13 @@ public final class ActorsCommand implements Callable<Integer> {
         soldCount++;
       }
     }
-    out().printf(
-        "%,.0f sold/s, p50 %.0f ms, p99 %.0f ms, %.1f us of the actors' CPU a request%n",
-        soldCount / seconds,
-        burst.waitMillisAt(0.5),
-        burst.waitMillisAt(0.99),
-        cpuNanos.values().stream().mapToLong(Long::longValue).sum() / 1e3 / requestCount);
+    out()
+        .printf(
+            "%,.0f sold/s, p50 %.0f ms, p99 %.0f ms, %.1f us of the actors' CPU a request%n",
+            soldCount / seconds,
+            burst.waitMillisAt(0.5),
+            burst.waitMillisAt(0.99),
+            cpuNanos.values().stream().mapToLong(Long::longValue).sum() / 1e3 / requestCount);
     print("us a request", cpuNanos, 1e3 * requestCount);
     print("each 100 requests", counters, requestCount / 100.0);
   }

@@ -120,7 +120,9 @@ final class ThreadedActors implements AutoCloseable {
         () -> {
           long nowNanos = System.nanoTime();
           Burst calls = burst;
-          calls.take(Math.max(0, windowOfAShard - shard.openCount()), nowNanos).forEach(shard::submit);
+          calls
+              .take(Math.max(0, windowOfAShard - shard.openCount()), nowNanos)
+              .forEach(shard::submit);
           Shard.Output output = shard.advance(nowNanos);
           send(output.envelopes(), output.reports());
           calls.note(output.answers(), nowNanos);
@@ -173,7 +175,8 @@ final class ThreadedActors implements AutoCloseable {
       sequencerThread.post(
           () -> {
             sequencer.reported(report.firstPosition());
-            commits.reported(report.firstPosition(), report.sources(), List.of(), report.digest(), 0);
+            commits.reported(
+                report.firstPosition(), report.sources(), List.of(), report.digest(), 0);
           });
     }
   }
