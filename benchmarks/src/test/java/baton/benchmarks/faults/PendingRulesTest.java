@@ -45,6 +45,22 @@ class PendingRulesTest {
         @Workflow public static int heard(Job job) { return job.heard; }
       }
       """;
+  private static final String RUN_SOURCE =
+      """
+      import baton.*;
+
+      public class Nap extends Run<Void> {
+        boolean roused;
+        Nap(String key) { super(key); }
+        protected Void run() {
+          await("bell", () -> roused);
+          return null;
+        }
+        @Workflow public static void begin(String key) { new Nap(key).start(); }
+        @Workflow public static void rouse(Nap nap) { nap.roused = true; }
+        @Workflow public static int sleepers(Nap nap) { return nap.waitingAt() == null ? 0 : 1; }
+      }
+      """;
   private static final String FIRST = EffectIds.of(1_010, 4, 0, "Job/j");
   private static final String SECOND = EffectIds.of(1_010, 4, 1, "Job/j");
   private static PlainApplication application;
@@ -54,6 +70,7 @@ class PendingRulesTest {
   @BeforeAll
   static void compile(@TempDir Path folder) throws IOException {
     Files.writeString(folder.resolve("Job.java"), SOURCE);
+    Files.writeString(folder.resolve("Nap.java"), RUN_SOURCE);
     application = new PlainApplication(ApplicationReader.read(folder));
   }
 
@@ -158,6 +175,32 @@ class PendingRulesTest {
     assertBroken(Promise.WHOLE, "the feed ends at 7");
   }
 
+  @Test
+  void acceptsAWakeThatFindsARunStillWaiting() throws IOException {
+    call("begin", "Nap", "begin", "n", 2, 1_000, null);
+    fromFeed("idle", "wake", "Nap/n", 3, 1_000);
+    call("look", "Nap", "sleepers", "n", 7, 1_020, 1);
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void catchesARunThatGoesOnBeforeItsWaitIsOver() throws IOException {
+    call("begin", "Nap", "begin", "n", 2, 1_000, null);
+    fromFeed("early", "wake", "Nap/n", 3, 1_000);
+    call("look", "Nap", "sleepers", "n", 7, 1_020, 0);
+    assertBroken(Promise.SERIAL, "the plain classes give committed 1");
+  }
+
+  @Test
+  void catchesASignalledRunThatIsNeverWoken() throws IOException {
+    call("begin", "Nap", "begin", "n", 2, 1_000, null);
+    call("rouse", "Nap", "rouse", "n", 3, 1_000, null);
+    assertBroken(Promise.TIMERS, "Nap/n was due");
+
+    fromFeed("stretch", "wake", "Nap/n", 5, 1_010);
+    assertThat(violations()).isEmpty();
+  }
+
   private void assertBroken(Promise promise, String evidence) throws IOException {
     assertThat(violations())
         .singleElement()
@@ -173,10 +216,15 @@ class PendingRulesTest {
 
   private void call(
       String id, String method, String key, long position, long time, Integer result) {
+    call(id, "Job", method, key, position, time, result);
+  }
+
+  private void call(
+      String id, String type, String method, String key, long position, long time, Integer result) {
     ObjectNode reply =
         HttpEncoding.JSON.createObjectNode().put("id", id).put("status", "committed");
     reply.put("position", position).put("time", time).put("result", result);
-    WorkloadCall call = WorkloadCall.of(id, "Job", method, "[\"" + key + "\"]");
+    WorkloadCall call = WorkloadCall.of(id, type, method, "[\"" + key + "\"]");
     lines.put(id, HttpEncoding.JSON.valueToTree(new Observation(call, position, position, reply)));
   }
 
