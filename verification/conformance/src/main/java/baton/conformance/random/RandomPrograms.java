@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -30,13 +31,17 @@ public final class RandomPrograms {
 
   public static SourceApplication source(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    String text = TEMPLATE.fill(random);
+    return application("seed" + seed, TEMPLATE.fill(random), REQUESTS, () -> call(random));
+  }
+
+  /** Its requests open it, and then make that many calls. */
+  static SourceApplication application(String name, String text, int count, Supplier<Call> calls) {
     List<TestRequest> requests =
         new ArrayList<>(List.of(new TestRequest(Call.of("Main", "open"), Expectation.COMMITS)));
-    for (int i = 0; i < REQUESTS; i++) {
-      requests.add(new TestRequest(call(random), Expectation.AGREES));
+    for (int i = 0; i < count; i++) {
+      requests.add(new TestRequest(calls.get(), Expectation.AGREES));
     }
-    return new SourceApplication("seed" + seed, Map.of("Main", text), List.copyOf(requests), false);
+    return new SourceApplication(name, Map.of("Main", text), List.copyOf(requests), false);
   }
 
   /** A request that every random program accepts once it is open. */

@@ -1,14 +1,10 @@
 package baton.conformance.random;
 
 import baton.conformance.corpus.CorpusApplication;
-import baton.conformance.corpus.Expectation;
 import baton.conformance.corpus.Resources;
 import baton.conformance.corpus.SourceApplication;
-import baton.conformance.corpus.TestRequest;
 import baton.testkit.Call;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -35,13 +31,8 @@ public final class RunPrograms {
 
   public static SourceApplication source(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    String text = TEMPLATE.fill(random);
-    List<TestRequest> requests =
-        new ArrayList<>(List.of(new TestRequest(Call.of("Main", "open"), Expectation.COMMITS)));
-    for (int i = 0; i < REQUESTS; i++) {
-      requests.add(new TestRequest(call(random), Expectation.AGREES));
-    }
-    return new SourceApplication("runs" + seed, Map.of("Main", text), List.copyOf(requests), false);
+    return RandomPrograms.application(
+        "runs" + seed, TEMPLATE.fill(random), REQUESTS, () -> call(random));
   }
 
   /** A request that every such program accepts once it is open. */
