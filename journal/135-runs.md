@@ -54,3 +54,24 @@ Retiring a dropped variable's name, as for a field, made two waits unable to mer
 
 A run has a virtual thread. The JDK keeps every such thread for ever, unless it belongs to an executor, so each `World` has one.
 A monitor that the starter holds would block the run's thread, so `Testkit.plain` leaves monitors out, as the compiler does.
+
+## Measurements
+
+All are from four cores of a shared host, which ran three workers, three log nodes and the load.
+
+**Exactly once.** In `run.py runs`, 100,000 runs each wait for a timer, a signal and an answer, and 100 more are cancelled. A deploy renames one wait and adds another
+while a third of the runs are at each. Workers, a log node and all nodes at once are killed before and after it. In both of two runs each ended once, and the serial check found no violation
+in 300,430 replies and 466,816 wakes and answers.
+
+**Heaps,** by `run.py pending-speed runs --worker-memory 2400`:
+
+| waiting runs, in millions | 2.5 | 5 | 7.5 | 10 |
+| --- | --- | --- | --- | --- |
+| largest live heap, in MB | 68 | 119 | 148 | 188 |
+
+That is not flat, but it is no more than [plain timers](63-timers-and-effects.md) take. Most of it is arrays of `long` and `int`, and no run is among it.
+`baton runs` took 171 s to count those ten million. It holds 100,000 at a time and reads the recent snapshots again for each such page, so its time grows faster than the state.
+
+**A checkout is slower as a run.** In turn, `run.py pending-speed sales` gave 2,058 and 1,912 whole sales a second, and the [state machine](../benchmarks/faults/pending/timed/Reservation.java) 2,818 and 3,031.
+The likely cause is that a sale is now five transactions instead of three, since the signal and the answer each leave the next stretch to a wake. The aim is 50,000 a second on 32 cores, where the
+state machine gave about 24,000. That has not been measured, and nothing here suggests that it is met.

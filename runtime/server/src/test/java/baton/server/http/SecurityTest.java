@@ -67,6 +67,7 @@ class SecurityTest extends ServerFixture {
             "POST /v1/call/*/*",
             "POST /v1/call/*/*/*",
             "GET /v1/requests/*",
+            "GET /v1/runs/*/*",
             "GET /v1/openapi.json");
     start(
         new Tokens(List.of("call"), List.of("admin"), List.of("watch")),
