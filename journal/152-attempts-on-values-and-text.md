@@ -9,7 +9,7 @@ A second reader tried other inputs on the rules of pages 106 to 108 and 115 to 1
 | attempt | result | now |
 | --- | --- | --- |
 | 25 kinds of stored object, changed by a request that aborts | `Testkit.plain` was wrong for 11. A map's view came back empty, a reversed one in the other order, and a comparator or a composed function kept its change. | It checks every container after the undo, and replays if one differs or if it met an object of the JDK that it cannot look into. |
-| 35 kinds of cache, each in 16 patterns of passing | No wrong answer. But Kotlin's `lazy` and Guava's `memoize` aborted on every copy, and in a read. So did the hash code of Commons Lang's `Range`, which reads its field twice. | They are filled as caches are. |
+| 35 kinds of cache, each in 16 patterns of passing | No wrong answer. But Kotlin's `lazy` and Guava's `memoize` aborted on every copy, and in a read. So did the hash code of Commons Lang's `Range`, which reads its field twice, and the views of Kotlin's `buildMap`. | They are filled as caches are. |
 | Entries of 9 maps, through 6 views, taken in 8 ways and passed in 10 | The JDK's `EnumMap` puts copies into an array, so `new ArrayList<>(map.entrySet())` is a snapshot. Baton's followed the map. | It copies, also through a view. An entry of a constant's view may be stored again, as in 0.2.1. |
 | `==` on strings in 17 shapes | The exemptions went by name. `withdraw` passed for a wither, and any `equal` or `compare` for a test of equality. A pattern's variable made a harmless shortcut an error. | A wither must return a copy of its own fields, and the user's own methods prove nothing. |
 | Headings in a token file | `prod2` and a date were passwords. | Beside a token that is harder to guess, a line of words and numbers is refused. |

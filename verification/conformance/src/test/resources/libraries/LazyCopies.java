@@ -6,6 +6,8 @@ import tools.Library.*;
 
 /** A library's lazy values in an object that is passed, and in an entity that is only read. */
 public class LazyCopies {
+  static final Built STANDARD_FEES = new Built();
+
   static class Quote {
     int price = 1;
     final Supplier<List<Integer>> first = Suppliers.memoize(() -> new ArrayList<>(List.of(price)));
@@ -13,6 +15,7 @@ public class LazyCopies {
     final Lazy<String> ofTheRequest = new Lazy<>(Request::id);
     final Latest<String> latest = new Latest<>(() -> "new");
     final Once once = new Once();
+    final Built fees = new Built();
   }
 
   static class Shop extends Entity {
@@ -59,6 +62,7 @@ public class LazyCopies {
       case "read" -> shop.current().text.get();
       case "back" -> shop.read(shop.current()) + shop.raise();
       case "same" -> shop.current().first.get() == unread.first.get();
+      case "view" -> unread.fees + " " + STANDARD_FEES;
       case "move" -> {
         Shop giver = new Shop("giver");
         shop.take(giver);

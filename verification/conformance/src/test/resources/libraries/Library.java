@@ -82,6 +82,19 @@ public class Library {
     }
   }
 
+  /** Like Kotlin's {@code buildMap}, it keeps its view in a field that is not transient. */
+  public static final class Built extends AbstractMap<String, Integer> {
+    private Set<Entry<String, Integer>> view;
+
+    @Override
+    public Set<Entry<String, Integer>> entrySet() {
+      if (view == null) {
+        view = new HashSet<>(Set.of(Map.entry("tea", 1)));
+      }
+      return view;
+    }
+  }
+
   static final class Lines extends Writer {
     final StringBuilder text = new StringBuilder();
 

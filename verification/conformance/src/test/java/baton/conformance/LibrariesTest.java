@@ -108,7 +108,7 @@ class LibrariesTest {
   @Test
   void aLazyValueThatIsEvaluatedOnACopyIsEvaluatedInTheOriginalToo() throws URISyntaxException {
     List<TestRequest> requests = new ArrayList<>();
-    for (String what : List.of("nothing", "read", "back", "same", "move")) {
+    for (String what : List.of("nothing", "read", "back", "same", "view", "move")) {
       requests.add(request("LazyCopies.run [\"" + what + "\"]", Expectation.COMMITS));
       requests.add(request("Shop/nothing.peek [\"" + what + "\"]", Expectation.COMMITS));
       requests.add(request("Shop/" + what + ".raise []", Expectation.COMMITS));

@@ -15,6 +15,7 @@ import baton.abi.FillsCache;
 import baton.abi.run.FieldCaches;
 import baton.compiler.application.Application;
 import baton.compiler.application.CacheFields;
+import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
@@ -47,7 +48,9 @@ public final class MarkCaches {
             && (field.access & (ACC_FINAL | ACC_STATIC)) == 0
             && CacheFields.methodOf(type, field) instanceof MethodNode node
             && !isReadElsewhere(type, field, application)) {
-          boolean worksIfFrozen = isHidden && !application.hierarchy().isEntity(type.name);
+          boolean worksIfFrozen =
+              (isHidden || isContainer(type, application.hierarchy()))
+                  && !application.hierarchy().isEntity(type.name);
           caches.add(new Cache(new Method(type, node), field, worksIfFrozen));
         }
       }
@@ -64,6 +67,12 @@ public final class MarkCaches {
       method.instructions.insert(
           write, new Code().call(FieldCaches.class, "afterFilling").instructions());
     }
+  }
+
+  /** Its JSON form is its contents, so nothing shows whether a copy's field has been filled. */
+  private static boolean isContainer(ClassNode type, Hierarchy hierarchy) {
+    return hierarchy.isSubtype(type.name, "java/util/Map")
+        || hierarchy.isSubtype(type.name, "java/util/Collection");
   }
 
   private static boolean isReadElsewhere(ClassNode type, FieldNode field, Application application) {
