@@ -14,11 +14,12 @@ A second reader tried other inputs on the rules of pages 106 to 108 and 115 to 1
 | `==` on strings in 17 shapes | The exemptions went by name. `withdraw` passed for a wither, and any `equal` or `compare` for a test of equality. A pattern's variable made a harmless shortcut an error. | A wither must return a copy of its own fields, and the user's own methods prove nothing. |
 | Headings in a token file | `prod2` and a date were passwords. | Beside a token that is harder to guess, a line of words and numbers is refused. |
 | Kafka's settings beside a plug-in | A misspelt `security.protocol`, or Spring's name for it, left TLS off. | A name within two edits of one of Kafka's is refused, and so is that prefix. |
+| Paths | `minio1:9000/backups` passed for a name with a time of day, and so for a local folder. | Only two digits of minutes may follow the colon. |
 
 ## The choices
 
 **Undo.** Replaying after every abort is exact, but quadratic, and the simulators use the plain testkit as their judge. One more restorer for each class is what had not converged. So the undo stays, and has to show that it was exact.
-An entity that holds a lock, an exception or one of the JDK's lambdas now costs a replay at each abort. That was not timed.
+An entity that holds a lock, an exception or one of the JDK's lambdas now costs a replay at each abort. 200 seeds of the scheduler took 17.8 s, against 17.9 s on 0.2.1, in one run each.
 
 **Lazy values.** A getter's shape does not prove that it fills only once, and reading the sense of its first test would be one more analysis. So after filling a copy it calls itself again, and aborts if that writes, uses an entity or gives another object.
 
@@ -28,7 +29,9 @@ An entity that holds a lock, an exception or one of the JDK's lambdas now costs 
 
 - 265 seeds of the scheduler, with strikes, retries and crashes, on shops that fill nested lazy values through copies, abort, and pass on the entries of views. Each equalled the serial run.
 - About 95 spellings of times, UUIDs, numbers and keys. None was read as another value, except that `-0.0` becomes `0.0`, and a `TreeMap` of decimals keeps one of `1.0` and `1.00`.
-- By reading only: the IDs of stored locks, marks, transient fields, the address that a worker listens on, paths and the console's request IDs.
+- By reading only: the IDs of stored locks, marks, transient fields, the address that a worker listens on, and the console's request IDs.
+- Eleven of the earlier fixes were taken out together, one line each. For each, its own tests failed.
+- 55 of 58 cases of common libraries still agree with Java, Lombok's withers among them.
 
 ## What is left
 

@@ -14,6 +14,7 @@ class LocalPathsTest {
       strings = {
         "backup --log data -o s3://backups/market",
         "backup --log data -o ann@vault:backups",
+        "backup --log data -o minio1:9000/backups",
         "backup --log data --output=~/backups",
         "export --log data -o gs://exports",
         "export --log data -o -",

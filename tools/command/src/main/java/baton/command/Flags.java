@@ -14,7 +14,8 @@ import picocli.CommandLine.TypeConversionException;
 /** Checks on flags that the commands which run nodes have in common. */
 public final class Flags {
   /** A colon before the first slash ends a scheme or a host, unless it is within a time of day. */
-  private static final Pattern NOT_LOCAL = Pattern.compile("[^/]*((?<!\\d):|:(?!\\d))|~|-$");
+  private static final Pattern NOT_LOCAL =
+      Pattern.compile("[^/]*((?<!\\d):|:(?![0-5]\\d(?!\\d)))|~|-$");
 
   private Flags() {}
 
