@@ -36,7 +36,8 @@ An entity that holds a lock, an exception or one of the JDK's lambdas now costs 
 ## What is left
 
 - **The clone of an object that is frozen for good has an empty cache.** Java's has the value if anything ever asked for it, and nothing records that. Refusing the clone refuses every prototype that is a constant.
-  Remembering the doubt in the clone needs a stored field beside each cache.
+  Keeping the doubt for one request, until the cache is cleared, still refuses a correct program that stores the clone or changes an unrelated field. Refusing only classes that never clear is one more guess, and misses those that sometimes do.
+  An exact rule needs a stored field beside each cache, which refers to the clone's source. None of these was built. The case needs a program whose cache is stale in Java.
 - A cache whose method clones its own object aborts on a second copy, since the clone first gives that copy its notes, and so calls the method again. Skipping the note would give the clone a cache that Java's lacks.
 - A lazy value that is frozen for good, a cache of type `long`, and `ImmutableMap.asMultimap` on a copy still abort.
 - The ends of a reversed `LinkedHashMap`'s entries are snapshots in the JDK, and live here. `Map.Entry` leaves that undefined.
