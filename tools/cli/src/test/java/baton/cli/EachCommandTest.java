@@ -2,6 +2,7 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -125,11 +126,22 @@ class EachCommandTest {
       assertThat(run("deploy", app).status()).isZero();
       assertThat(dev.get("/v1/admin/application").path("entityClasses")).hasSize(2);
       assertThat(run("list", "$IndexNode").status()).isOne();
+      assertFeedAndExportShowNoNodes(dev, data);
     }
 
     try (DevProcess _ = new DevProcess(port, folder.resolve("second"), data)) {
       assertThat(run("call", "Member.aged", 1_000).lines()).containsExactly("[\"m0\",\"m3\"]");
     }
+  }
+
+  private void assertFeedAndExportShowNoNodes(DevProcess dev, Path data) throws Exception {
+    JsonNode last = dev.call(List.of(DevProcess.request("last", "Member", "joined"))).get(0);
+    assertThat(run("feed", "--only", "change", "--until", last.path("position")).lines())
+        .anyMatch(line -> line.contains("Member/m599"))
+        .noneMatch(line -> line.contains("IndexNode"));
+    Path export = folder.resolve("export");
+    assertThat(Commands.run("export", "--log", data, "-o", export).status()).isZero();
+    assertThat(export.toFile().list()).containsExactlyInAnyOrder("Member.jsonl", "Tally.jsonl");
   }
 
   private int joined() {

@@ -78,17 +78,18 @@ class NewProjectTest {
 
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
-  void aRunInKotlinWaitsAsOneInJavaDoes() throws Exception {
+  void runsAndIndexesWorkInKotlinAsInJava() throws Exception {
     Path project = folder.resolve("my shop");
     assertThat(Main.commandLine().execute("new", "--kotlin", project.toString())).isZero();
     Path sources = Path.of("src/test/resources/kotlin");
-    Files.copy(sources.resolve("Sale.kt"), project.resolve("src/main/kotlin/myshop/Sale.kt"));
-    Files.copy(
-        sources.resolve("SaleTest.kt"), project.resolve("src/test/kotlin/myshop/SaleTest.kt"));
+    for (String file : new String[] {"Sale.kt", "SaleTest.kt", "Library.kt", "LibraryTest.kt"}) {
+      String tree = file.endsWith("Test.kt") ? "test" : "main";
+      Files.copy(sources.resolve(file), project.resolve("src/" + tree + "/kotlin/myshop/" + file));
+    }
 
     Build build = maven(project, "test");
     assertThat(build.exitCode()).as(build.output()).isZero();
-    assertThat(build.output()).contains("Tests run: 3, Failures: 0, Errors: 0");
+    assertThat(build.output()).contains("Tests run: 4, Failures: 0, Errors: 0");
   }
 
   @Test

@@ -6,10 +6,8 @@ import baton.command.Launcher;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +26,6 @@ import picocli.CommandLine.Spec;
     description =
         "Calls a workflow on every entity of a class, or for every line of a file. The same command resumes, and runs nothing twice.")
 public final class EachCommand implements Callable<Integer> {
-  private static final int CHECK_ENTRIES = 10_000;
-
-  /** In UTF-8 that is at most three times as many bytes, so it fits a batch with one more line. */
-  private static final int CHECK_CHARACTERS = 1 << 20;
-
   @Parameters(index = "0", paramLabel = "Class.method")
   String workflow;
 
@@ -136,34 +129,10 @@ public final class EachCommand implements Callable<Integer> {
     return items;
   }
 
-  /** A worker reads the calls as it would to run them, so what it accepts here it accepts then. */
-  private void check(Job job, AdminClient cluster) throws InterruptedException {
-    String start =
-        "{\"id\":\"check\",\"class\":%s,\"method\":%s"
-            .formatted(new TextNode(job.className()), new TextNode(job.method()));
-    List<Job.Item> items = job.items();
-    for (int first = 0, next = 0; first < items.size(); first = next) {
-      StringBuilder batch = new StringBuilder();
-      while (next < Math.min(items.size(), first + CHECK_ENTRIES)
-          && (next == first
-              || batch.length() + items.get(next).argumentsJson().length() < CHECK_CHARACTERS)) {
-        Job.Item item = items.get(next++);
-        batch.append(batch.isEmpty() ? '[' : ',').append(start);
-        if (item.key() != null) {
-          batch.append(",\"key\":").append(new TextNode(item.key()));
-        }
-        batch.append(",\"args\":").append(item.argumentsJson()).append('}');
-      }
-      byte[] body = batch.append(']').toString().getBytes(StandardCharsets.UTF_8);
-      JsonNode refusal = JsonArguments.read(cluster.post("/v1/check", body)).path(0);
-      if (refusal.isObject()) {
-        Job.Item item = items.get(first + refusal.path("entry").asInt());
-        throw new UsageException(
-            "Nothing was run. %s: %s."
-                .formatted(
-                    item.line() > 0 ? file + ", " + item : workflow,
-                    refusal.path("problem").asText()));
-      }
+  private void check(Job job, AdminClient cluster) {
+    if (new JobCheck(job, cluster).firstMisfit().orElse(null) instanceof JobCheck.Misfit misfit) {
+      String place = misfit.item().line() > 0 ? file + ", " + misfit.item() : workflow;
+      throw new UsageException("Nothing was run. %s: %s.".formatted(place, misfit.problem()));
     }
   }
 

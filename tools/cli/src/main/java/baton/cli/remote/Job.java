@@ -26,6 +26,10 @@ record Job(String name, String className, String method, List<Item> items) {
    * @param key null for a static workflow
    */
   record Item(int line, String key, String argumentsJson) {
+    int characters() {
+      return argumentsJson.length() + (key == null ? 0 : key.length());
+    }
+
     @Override
     public String toString() {
       return line > 0 ? "line " + line : "the key " + PrintedText.ofKey(key);

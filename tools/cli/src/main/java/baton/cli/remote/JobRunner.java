@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Makes a job's calls, many at a time, and reports their replies in the job's order. It keeps no
@@ -51,6 +52,7 @@ final class JobRunner {
   private final long intervalNanos;
   private final int window;
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+  private final LongAdder answered = new LongAdder();
   private long unansweredCharacters;
   private long nextSendNanos = System.nanoTime();
   private long committed;
@@ -80,7 +82,7 @@ final class JobRunner {
       sendAll(job.items().subList(0, earlier.count()));
       sendAll(job.items().subList(earlier.count(), job.items().size()));
     } finally {
-      progress.end(committed + aborted + gone, aborted);
+      progress.end(answered.sum(), aborted);
     }
     ObjectNode summary = JsonArguments.JSON.createObjectNode().put("job", job.name());
     print(summary.put("committed", committed).put("aborted", aborted).put("gone", gone));
@@ -90,12 +92,21 @@ final class JobRunner {
   private void sendAll(List<Job.Item> items) throws InterruptedException {
     for (Job.Item item : items) {
       awaitTurn();
-      unanswered.add(new Sent(item, client.submitForReply(job.callOf(item))));
-      unansweredCharacters += item.argumentsJson().length();
+      unanswered.add(
+          new Sent(item, client.submitForReply(job.callOf(item)).thenApply(this::noteAnswered)));
+      unansweredCharacters += item.characters();
     }
     while (!unanswered.isEmpty()) {
       settleOldest(TICK_NANOS);
     }
+  }
+
+  /**
+   * The bar counts replies as they come, since one slow call holds up the report of all after it.
+   */
+  private Reply noteAnswered(Reply reply) {
+    answered.increment();
+    return reply;
   }
 
   private void awaitTurn() throws InterruptedException {
@@ -112,7 +123,7 @@ final class JobRunner {
 
   /** Takes no longer than that. */
   private void settleOldest(long patienceNanos) throws InterruptedException {
-    progress.update(committed + aborted + gone, aborted);
+    progress.update(answered.sum(), aborted);
     Sent oldest = unanswered.peek();
     if (oldest == null) {
       TimeUnit.NANOSECONDS.sleep(patienceNanos);
@@ -120,7 +131,7 @@ final class JobRunner {
     }
     try {
       count(oldest.item(), oldest.reply().get(patienceNanos, TimeUnit.NANOSECONDS));
-      unansweredCharacters -= unanswered.remove().item().argumentsJson().length();
+      unansweredCharacters -= unanswered.remove().item().characters();
     } catch (TimeoutException notYet) {
       // The caller asks again, once the progress has been shown.
     } catch (ExecutionException failure) {
