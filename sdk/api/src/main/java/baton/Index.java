@@ -47,10 +47,14 @@ public final class Index<V> {
 
   /** Throws {@link AlreadyExists}, with {@code name/key}, if the key is taken. */
   public void add(Object key, V value) {
-    String encoded = encode(key);
-    if (!IndexStore.put(path, encoded, value, false)) {
-      String parts = IndexKeys.textOf(encoded);
-      throw new AlreadyExists(name + "/" + (key instanceof List ? "[" + parts + "]" : parts));
+    add(name, path, encode(key), key instanceof List, value);
+  }
+
+  /** It needs only plain values after the call, so its compiled frame travels with that call. */
+  private static void add(String name, String path, String key, boolean isList, Object value) {
+    if (!IndexStore.put(path, key, value, false)) {
+      String parts = IndexKeys.textOf(key);
+      throw new AlreadyExists(name + "/" + (isList ? "[" + parts + "]" : parts));
     }
   }
 

@@ -1,5 +1,6 @@
 package baton.abi.run;
 
+import baton.Entity;
 import baton.IndexValues;
 import baton.abi.meter.Meter;
 import java.nio.ByteBuffer;
@@ -29,6 +30,11 @@ public final class Indexes {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
+  }
+
+  /** It makes no hop. If there is no such node, a call to it throws {@code NotFound}. */
+  public static Entity referenceTo(Class<?> nodeClass, String name) {
+    return Entities.unchecked(nodeClass, name);
   }
 
   /** Aborts unless an index may hold the value, and in a read, even if the entry is there. */

@@ -99,6 +99,10 @@ public final class Substitutes {
 
   private Substitutes() {}
 
+  public static boolean isOfIndexes(String name) {
+    return COPIED.contains(name) || name.equals(INDEX_NODE) || name.startsWith(PACKAGE + "Index");
+  }
+
   static ClassNode read(byte[] classFile, boolean isOwn) {
     ClassNode type = ClassFiles.parse(classFile, new Names(isOwn));
     CacheFields.of(type, isOwn).forEach(field -> field.access |= ACC_SYNTHETIC);

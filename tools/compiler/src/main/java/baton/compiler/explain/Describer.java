@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.application.Substitutes;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -66,8 +67,10 @@ final class Describer {
   private static boolean isWritten(Method method) {
     boolean hasLines = !Instructions.of(method.node(), LineNumberNode.class).isEmpty();
     boolean isPlain = !method.is(ACC_SYNTHETIC) && !method.owner().name.contains("$$");
-    boolean isOfRuns = Set.of(OptIns.RUN, OptIns.ANSWER, OptIns.WAIT).contains(method.owner().name);
-    return !method.is(ACC_BRIDGE) && !isOfRuns && (hasLines || (isPlain && isNoGate(method)));
+    boolean isBatons =
+        Set.of(OptIns.RUN, OptIns.ANSWER, OptIns.WAIT).contains(method.owner().name)
+            || Substitutes.isOfIndexes(method.owner().name);
+    return !method.is(ACC_BRIDGE) && !isBatons && (hasLines || (isPlain && isNoGate(method)));
   }
 
   /** Without debugging information, a gate is told from a plain method by what it calls. */

@@ -47,8 +47,7 @@ public final class IndexNode extends Entity implements Deletable {
   Object get(String key, int atMost) {
     int height = Math.min(level, atMost);
     if (height > 0) {
-      String child = childAt(childIndex(key, false));
-      return Entity.get(IndexNode.class, child).get(key, height - 1);
+      return childAt(childIndex(key, false)).get(key, height - 1);
     }
     int at = countBelow(key);
     return holds(at, key) ? values.get(at) : null;
@@ -65,8 +64,7 @@ public final class IndexNode extends Entity implements Deletable {
   boolean put(String root, int target, String key, Object value, boolean replaces, int atMost) {
     int height = Math.min(level, atMost);
     if (height > target) {
-      String child = childAt(childIndex(key, false));
-      return Entity.get(IndexNode.class, child).put(root, target, key, value, replaces, height - 1);
+      return childAt(childIndex(key, false)).put(root, target, key, value, replaces, height - 1);
     }
     int at = countBelow(key);
     if (holds(at, key)) {
@@ -92,8 +90,7 @@ public final class IndexNode extends Entity implements Deletable {
     int at = childIndex(scan.isReversed() ? scan.before() : scan.from(), scan.isReversed());
     int edge = scan.isReversed() ? at : at + 1;
     String nearer = edge == 0 || edge >= keys.size() ? fence : keys.get(edge);
-    String child = childAt(at);
-    return Entity.get(IndexNode.class, child).scan(root, scan, nearer, height - 1);
+    return childAt(at).scan(root, scan, nearer, height - 1);
   }
 
   private IndexSlice read(String root, IndexScan scan, String fence) {
@@ -122,8 +119,7 @@ public final class IndexNode extends Entity implements Deletable {
     int height = Math.min(level, atMost);
     int at = childIndex(key, false);
     if (height > target) {
-      String child = childAt(at);
-      Entity.get(IndexNode.class, child).removeChild(root, target, key, height - 1);
+      childAt(at).removeChild(root, target, key, height - 1);
     } else if (at < keys.size()) {
       remove(root, target, at, at + 1, key);
     }
@@ -140,7 +136,7 @@ public final class IndexNode extends Entity implements Deletable {
       level = 0;
       path = null;
     } else {
-      Entity.get(IndexNode.class, root).removeChild(root, ownLevel + 1, coveredKey, ANY_LEVEL);
+      named(root).removeChild(root, ownLevel + 1, coveredKey, ANY_LEVEL);
       delete();
     }
   }
@@ -157,7 +153,7 @@ public final class IndexNode extends Entity implements Deletable {
       values.add(upper);
       level++;
     } else {
-      Entity.get(IndexNode.class, root).put(root, ownLevel + 1, fence, upper, true, ANY_LEVEL);
+      named(root).put(root, ownLevel + 1, fence, upper, true, ANY_LEVEL);
     }
   }
 
@@ -196,8 +192,13 @@ public final class IndexNode extends Entity implements Deletable {
     return !isJustBelow && holds(at, key) ? at : Math.max(0, at - 1);
   }
 
-  private String childAt(int index) {
-    return (String) values.get(index);
+  private IndexNode childAt(int index) {
+    return named((String) values.get(index));
+  }
+
+  /** The node is known to exist. {@code Entity.get} would go there and back to make sure. */
+  private static IndexNode named(String name) {
+    return (IndexNode) Indexes.referenceTo(IndexNode.class, name);
   }
 
   private boolean holds(int index, String key) {
