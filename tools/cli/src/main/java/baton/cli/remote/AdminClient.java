@@ -116,7 +116,7 @@ final class AdminClient {
             new byte[0],
             this::exchangeInTime,
             Set.of(404, 410, 422));
-    return Optional.ofNullable(JsonArguments.read(reply).get("position")).map(JsonNode::asLong);
+    return Optional.ofNullable(ArgumentText.read(reply).get("position")).map(JsonNode::asLong);
   }
 
   /** For one segment of a path. */

@@ -114,7 +114,7 @@ public final class CallCommand implements Callable<Integer> {
           http.sendAsync(lookUp, BodyHandlers.ofByteArray())
               .get(patience.toMillis(), TimeUnit.MILLISECONDS)
               .body();
-      long horizonMillis = JsonArguments.JSON.readTree(body).path("horizon").asLong();
+      long horizonMillis = ArgumentText.JSON.readTree(body).path("horizon").asLong();
       return horizonMillis > DatedIds.millisOf(newId)
           ? DatedIds.of(horizonMillis + HORIZON_MARGIN_MILLIS, UUID.randomUUID())
           : newId;
@@ -130,7 +130,7 @@ public final class CallCommand implements Callable<Integer> {
     if (!name.matches()) {
       throw new UsageException("Name the workflow as Class.method or Class/key.method.");
     }
-    return Call.named(name.group(1), name.group(2), name.group(3), JsonArguments.of(arguments));
+    return Call.named(name.group(1), name.group(2), name.group(3), ArgumentText.of(arguments));
   }
 
   private static String describe(JsonNode error) {

@@ -81,9 +81,9 @@ public final class EachCommand implements Callable<Integer> {
     }
     ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE);
     AdminClient cluster = new AdminClient(connection, settings);
-    Job job;
+    BulkJob job;
     try {
-      job = new Job(name, names[0], names[1], items(cluster, names[0], names[1]));
+      job = new BulkJob(name, names[0], names[1], items(cluster, names[0], names[1]));
     } catch (OutOfMemoryError tooMany) {
       throw new UsageException(
           "Nothing was run. The job does not fit this command's memory: give it a file of under 1 GB, or more heap with BATON_JAVA_OPTS=-Xmx.",
@@ -99,12 +99,12 @@ public final class EachCommand implements Callable<Integer> {
     }
   }
 
-  private List<Job.Item> items(AdminClient cluster, String className, String method)
+  private List<BulkJob.Item> items(AdminClient cluster, String className, String method)
       throws IOException, InterruptedException {
-    JsonNode paths = JsonArguments.read(cluster.get("/v1/openapi.json")).path("paths");
+    JsonNode paths = ArgumentText.read(cluster.get("/v1/openapi.json")).path("paths");
     if (paths.has("/v1/call/%s/{key}/%s".formatted(className, method))) {
-      String json = PrintedText.ofJson(JsonArguments.of(arguments));
-      check(new Job(name, className, method, List.of(new Job.Item(0, "", json))), cluster);
+      String json = PrintedText.ofJson(ArgumentText.of(arguments));
+      check(new BulkJob(name, className, method, List.of(new BulkJob.Item(0, "", json))), cluster);
       return file == null ? listed(className, json) : new JobFile(file).keys(json);
     } else if (!paths.has("/v1/call/%s/%s".formatted(className, method))) {
       throw new UsageException("There is no workflow " + workflow + ".");
@@ -117,19 +117,21 @@ public final class EachCommand implements Callable<Integer> {
   }
 
   /** The list is whole before any call is made, so it has nothing that the calls create. */
-  private List<Job.Item> listed(String className, String argumentsJson)
+  private List<BulkJob.Item> listed(String className, String argumentsJson)
       throws IOException, InterruptedException {
     spec.commandLine().getErr().println("baton: listing " + className);
     ClientSettings settings = connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE);
     KeyLister lister = new KeyLister(new AdminClient(connection, settings), className);
-    List<Job.Item> items = new ArrayList<>();
+    List<BulkJob.Item> items = new ArrayList<>();
     while (lister.hasMore()) {
-      lister.next(Long.MAX_VALUE).forEach(key -> items.add(new Job.Item(0, key, argumentsJson)));
+      lister
+          .next(Long.MAX_VALUE)
+          .forEach(key -> items.add(new BulkJob.Item(0, key, argumentsJson)));
     }
     return items;
   }
 
-  private void check(Job job, AdminClient cluster) {
+  private void check(BulkJob job, AdminClient cluster) {
     if (new JobCheck(job, cluster).firstMisfit().orElse(null) instanceof JobCheck.Misfit misfit) {
       String place = misfit.item().line() > 0 ? file + ", " + misfit.item() : workflow;
       throw new UsageException("Nothing was run. %s: %s.".formatted(place, misfit.problem()));
@@ -137,7 +139,7 @@ public final class EachCommand implements Callable<Integer> {
   }
 
   /** Calls are sent in order, so a binary search finds roughly where an earlier run stopped. */
-  private static JobRunner.Earlier findEarlierRun(Job job, AdminClient cluster)
+  private static JobRunner.Earlier findEarlierRun(BulkJob job, AdminClient cluster)
       throws InterruptedException {
     long position = -1;
     int low = 0;

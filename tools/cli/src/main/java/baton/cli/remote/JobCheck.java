@@ -21,12 +21,12 @@ final class JobCheck {
 
   private static final int BATCHES_AT_ONCE = 4;
 
-  record Misfit(Job.Item item, String problem) {}
+  record Misfit(BulkJob.Item item, String problem) {}
 
-  private final Job job;
+  private final BulkJob job;
   private final AdminClient cluster;
 
-  JobCheck(Job job, AdminClient cluster) {
+  JobCheck(BulkJob job, AdminClient cluster) {
     this.job = job;
     this.cluster = cluster;
   }
@@ -38,10 +38,10 @@ final class JobCheck {
         .findFirst();
   }
 
-  private List<List<Job.Item>> batches() {
-    List<List<Job.Item>> batches = new ArrayList<>();
+  private List<List<BulkJob.Item>> batches() {
+    List<List<BulkJob.Item>> batches = new ArrayList<>();
     long characters = 0;
-    for (Job.Item item : job.items()) {
+    for (BulkJob.Item item : job.items()) {
       if (batches.isEmpty()
           || batches.getLast().size() == BATCH_ENTRIES
           || characters + item.characters() > BATCH_CHARACTERS) {
@@ -54,12 +54,12 @@ final class JobCheck {
     return batches;
   }
 
-  private Optional<Misfit> firstMisfitIn(List<Job.Item> items) {
+  private Optional<Misfit> firstMisfitIn(List<BulkJob.Item> items) {
     if (items.getFirst().characters() > BATCH_CHARACTERS) {
       return Optional.of(new Misfit(items.getFirst(), "the arguments or the key are over 1 MB"));
     }
     try {
-      JsonNode first = JsonArguments.read(cluster.post("/v1/check", bodyOf(items))).path(0);
+      JsonNode first = ArgumentText.read(cluster.post("/v1/check", bodyOf(items))).path(0);
       return Optional.of(first)
           .filter(JsonNode::isObject)
           .map(
@@ -72,12 +72,12 @@ final class JobCheck {
     }
   }
 
-  private byte[] bodyOf(List<Job.Item> items) {
+  private byte[] bodyOf(List<BulkJob.Item> items) {
     String start =
         "{\"id\":\"check\",\"class\":%s,\"method\":%s"
             .formatted(new TextNode(job.className()), new TextNode(job.method()));
     StringBuilder body = new StringBuilder();
-    for (Job.Item item : items) {
+    for (BulkJob.Item item : items) {
       body.append(body.isEmpty() ? '[' : ',').append(start);
       if (item.key() != null) {
         body.append(",\"key\":\"")

@@ -31,21 +31,22 @@ final class JobFile {
   }
 
   /** Each line is a key, as {@code baton list} prints it. A key that comes again is left out. */
-  List<Job.Item> keys(String argumentsJson) throws IOException {
+  List<BulkJob.Item> keys(String argumentsJson) throws IOException {
     boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-    List<Job.Item> items = read(line -> new Job.Item(number, keyIn(line, isCsv), argumentsJson));
+    List<BulkJob.Item> items =
+        read(line -> new BulkJob.Item(number, keyIn(line, isCsv), argumentsJson));
     Set<String> seen = new HashSet<>();
     items.removeIf(item -> !seen.add(item.key()));
     return items;
   }
 
   /** Each line is a JSON array of arguments, or an object that names them. */
-  List<Job.Item> arguments() throws IOException {
-    return read(line -> new Job.Item(number, null, argumentsIn(line)));
+  List<BulkJob.Item> arguments() throws IOException {
+    return read(line -> new BulkJob.Item(number, null, argumentsIn(line)));
   }
 
-  private List<Job.Item> read(Function<String, Job.Item> parser) throws IOException {
-    List<Job.Item> items = new ArrayList<>();
+  private List<BulkJob.Item> read(Function<String, BulkJob.Item> parser) throws IOException {
+    List<BulkJob.Item> items = new ArrayList<>();
     for (Iterator<String> lines = TextFiles.read(file).lines().iterator(); lines.hasNext(); ) {
       number++;
       String line = PrintedText.withoutBlanksAround(lines.next());
@@ -84,7 +85,7 @@ final class JobFile {
           "it is not JSON arguments, such as [\"ada\", 5] or {\"name\": \"ada\", \"age\": 5}");
     }
     try {
-      JsonArguments.JSON.readTree(json);
+      ArgumentText.JSON.readTree(json);
       return json;
     } catch (JacksonException e) {
       if (e.getOriginalMessage().contains("end-of-input")) {
@@ -100,7 +101,7 @@ final class JobFile {
 
   private static Optional<String> jsonString(String line) {
     try {
-      return Optional.of(JsonArguments.JSON.readTree(line)).map(JsonNode::textValue);
+      return Optional.of(ArgumentText.JSON.readTree(line)).map(JsonNode::textValue);
     } catch (JacksonException notJson) {
       return Optional.empty();
     }

@@ -41,9 +41,9 @@ final class JobRunner {
    */
   record Earlier(int count, long position) {}
 
-  private record Sent(Job.Item item, Future<Reply> reply) {}
+  private record Sent(BulkJob.Item item, Future<Reply> reply) {}
 
-  private final Job job;
+  private final BulkJob job;
   private final BatonClient client;
   private final Earlier earlier;
   private final PrintWriter out;
@@ -61,7 +61,12 @@ final class JobRunner {
 
   /** The rate is in calls a second, or null. */
   JobRunner(
-      Job job, BatonClient client, Earlier earlier, Double rate, PrintWriter out, PrintWriter err) {
+      BulkJob job,
+      BatonClient client,
+      Earlier earlier,
+      Double rate,
+      PrintWriter out,
+      PrintWriter err) {
     this.job = job;
     this.client = client;
     this.earlier = earlier;
@@ -84,13 +89,13 @@ final class JobRunner {
     } finally {
       progress.end(answered.sum(), aborted);
     }
-    ObjectNode summary = JsonArguments.JSON.createObjectNode().put("job", job.name());
+    ObjectNode summary = ArgumentText.JSON.createObjectNode().put("job", job.name());
     print(summary.put("committed", committed).put("aborted", aborted).put("gone", gone));
     return aborted == 0;
   }
 
-  private void sendAll(List<Job.Item> items) throws InterruptedException {
-    for (Job.Item item : items) {
+  private void sendAll(List<BulkJob.Item> items) throws InterruptedException {
+    for (BulkJob.Item item : items) {
       awaitTurn();
       unanswered.add(
           new Sent(item, client.submitForReply(job.callOf(item)).thenApply(this::noteAnswered)));
@@ -140,7 +145,7 @@ final class JobRunner {
     }
   }
 
-  private void count(Job.Item item, Reply reply) {
+  private void count(BulkJob.Item item, Reply reply) {
     if (!reply.isRead() && reply.position() <= earlier.position()) {
       nextSendNanos -=
           intervalNanos; // It has not run again, so it does not count against the rate.
@@ -154,14 +159,14 @@ final class JobRunner {
       noteGone(item);
     } else {
       aborted++;
-      ObjectNode line = JsonArguments.JSON.createObjectNode();
+      ObjectNode line = ArgumentText.JSON.createObjectNode();
       line = item.key() == null ? line.put("line", item.line()) : line.put("key", item.key());
       print(line.set("error", error));
     }
   }
 
   /** In a file, such a key may be a heading or a mistake, so the first few are named. */
-  private void noteGone(Job.Item item) {
+  private void noteGone(BulkJob.Item item) {
     if (++gone <= GONE_LINES_SHOWN && item.line() > 0) {
       progress.erase();
       err.printf(

@@ -27,7 +27,7 @@ final class KeyLister {
     String path =
         "/v1/admin/entities/%s?limit=%d&cursor=%s"
             .formatted(AdminClient.encode(className), Math.min(limit, PAGE_KEYS), cursor);
-    JsonNode page = JsonArguments.read(admin.get(path));
+    JsonNode page = ArgumentText.read(admin.get(path));
     cursor = page.path("cursor").textValue();
     List<String> keys = new ArrayList<>();
     page.path("keys").forEach(key -> keys.add(key.asText()));

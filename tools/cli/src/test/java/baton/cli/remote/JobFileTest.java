@@ -35,7 +35,7 @@ class JobFileTest {
       })
   void keysAreTheSameHoweverTheyWereSaved(String text) throws IOException {
     assertThat(file("keys.txt", text).keys("[]"))
-        .map(Job.Item::key)
+        .map(BulkJob.Item::key)
         .containsExactly("ann", "b \"o\", é");
   }
 
@@ -45,16 +45,16 @@ class JobFileTest {
         List.of("", " a", "a\u00A0", "\uFEFFa", "\"a\"", "a\tb", "a,b", "a\\n", "a\nb", "\uD800");
     String printed = keys.stream().map(PrintedText::ofKey).collect(Collectors.joining("\n"));
 
-    assertThat(file("keys", printed).keys("[]")).map(Job.Item::key).isEqualTo(keys);
+    assertThat(file("keys", printed).keys("[]")).map(BulkJob.Item::key).isEqualTo(keys);
   }
 
   @Test
   void argumentsKeepTheNumbersOfTheirLines() throws IOException {
     assertThat(file("calls.csv", "\uFEFF[1]\r\n\r\n\"[\"\"a\"\",2]\"\r\n {\"n\": 3}").arguments())
         .containsExactly(
-            new Job.Item(1, null, "[1]"),
-            new Job.Item(3, null, "[\"a\",2]"),
-            new Job.Item(4, null, "{\"n\": 3}"));
+            new BulkJob.Item(1, null, "[1]"),
+            new BulkJob.Item(3, null, "[\"a\",2]"),
+            new BulkJob.Item(4, null, "{\"n\": 3}"));
   }
 
   @ParameterizedTest
@@ -112,18 +112,18 @@ class JobFileTest {
   @Test
   void aJobsRequestIdsNeverChangeAndAreDatedAWeekAfterIt() {
     String dated = "01890a5d-ac96-774b-bcce-b302099a8057";
-    Job.Item line = new Job.Item(7, null, "[]");
+    BulkJob.Item line = new BulkJob.Item(7, null, "[]");
 
     assertThat(idOf("import", line)).isEqualTo("each-5f591bd1f90a5c76341106bb888a3917");
-    assertThat(idOf("import", new Job.Item(7, "ann", "[]")))
+    assertThat(idOf("import", new BulkJob.Item(7, "ann", "[]")))
         .isEqualTo("each-6eaad745dd1217045e60bd5ce06089c5");
     assertThat(idOf(dated.toUpperCase(Locale.ROOT), line)).isEqualTo(idOf(dated, line));
     assertThat(DatedIds.millisOf(idOf(dated, line)) - DatedIds.millisOf(dated))
         .isEqualTo(Duration.ofDays(7).toMillis());
   }
 
-  private static String idOf(String job, Job.Item item) {
-    return new Job(job, "Member", "join", List.of()).idOf(item);
+  private static String idOf(String job, BulkJob.Item item) {
+    return new BulkJob(job, "Member", "join", List.of()).idOf(item);
   }
 
   private JobFile file(String name, String text) throws IOException {

@@ -13,7 +13,7 @@ import java.util.Locale;
 import java.util.UUID;
 
 /** The calls that one {@code baton each} makes, with request IDs that are the same every time. */
-record Job(String name, String className, String method, List<Item> items) {
+record BulkJob(String name, String className, String method, List<Item> items) {
   /** So a job can be resumed for a week, however soon the cluster expires IDs. */
   private static final Duration DATED_AHEAD = Duration.ofDays(7);
 
@@ -37,7 +37,7 @@ record Job(String name, String className, String method, List<Item> items) {
   }
 
   Call<JsonNode> callOf(Item item) {
-    return Call.named(className, item.key(), method, JsonArguments.read(item.argumentsJson()))
+    return Call.named(className, item.key(), method, ArgumentText.read(item.argumentsJson()))
         .withId(idOf(item));
   }
 

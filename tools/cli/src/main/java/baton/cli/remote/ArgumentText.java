@@ -18,7 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Reads the arguments of workflows from a command line or a file, and loses no digit. */
-final class JsonArguments {
+final class ArgumentText {
   static final ObjectMapper JSON =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -31,11 +31,11 @@ final class JsonArguments {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  private JsonArguments() {}
+  private ArgumentText() {}
 
   /** Each word is a JSON value, or else a string. */
   static ArrayNode of(List<String> words) {
-    return JSON.createArrayNode().addAll(words.stream().map(JsonArguments::parseArgument).toList());
+    return JSON.createArrayNode().addAll(words.stream().map(ArgumentText::parseArgument).toList());
   }
 
   /** For text that is known to be JSON. */
