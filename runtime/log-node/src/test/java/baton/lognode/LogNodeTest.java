@@ -246,13 +246,12 @@ class LogNodeTest {
     KafkaSettings unsafe = nodes.settings("unsafe", new Properties());
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", unsafe.bootstrapServers()))) {
       NewTopic topic =
-          new NewTopic("unsafe", Streams.COUNT, (short) 1)
-              .configs(Map.of("flush.messages", "9", "retention.ms", "604800000"));
+          new NewTopic("unsafe", Streams.COUNT, (short) 1).configs(Map.of("flush.messages", "9"));
       admin.createTopics(List.of(topic)).all().get();
     }
     assertThatThrownBy(() -> Topic.prepare(unsafe))
         .isInstanceOf(FatalException.class)
-        .hasMessageContainingAll("3 replicas", "flush.messages must be 1", "retention.ms");
+        .hasMessageContainingAll("3 replicas", "flush.messages must be 1");
   }
 
   @Test

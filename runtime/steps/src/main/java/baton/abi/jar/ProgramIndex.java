@@ -1,6 +1,5 @@
 package baton.abi.jar;
 
-import baton.abi.run.Steps;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -13,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param classes the binary names of the application's classes, lambdas included
  * @param entities those of the concrete entity classes, each at the index of its type number
- * @param workflows class, dot, method and descriptor, each at its index for {@link Steps#invoke}
+ * @param workflows class, dot, method and descriptor, each at its index for {@code Steps.invoke}
  * @param places source lines: of frames by their sites, and of tail calls by negative numbers
  * @param usesFibers whether a remote call may lie beneath a frame that cannot be split
  */
