@@ -25,6 +25,9 @@ final class OpenRequest {
   /** Whether a trial could find more keys than the last one did. */
   boolean hasNews;
 
+  /** How further trials of requests like it have fared. Null before its first. */
+  RetrialPolicy.Streak streak;
+
   OpenRequest(ClientRequest client, long age, long fingerprint, StandingPolicy.Score score) {
     this.client = client;
     this.age = age;

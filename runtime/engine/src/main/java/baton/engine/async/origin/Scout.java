@@ -37,6 +37,7 @@ final class Scout {
   private final StepExecutor executor;
   private final RunAhead<ValueSlot> standIns;
   private final BusyHints hints;
+  private final RetrialPolicy retrials = new RetrialPolicy();
   private final Trial trial = new Trial();
   private long nowNanos;
   private long timeMillis;
@@ -122,8 +123,27 @@ final class Scout {
         && request.trialCount++ < context.tuning().maxTrials()
         && request.submission() instanceof Submission.Call call) {
       request.hasNews = false;
+      if (request.streak != null && request.streak.skipsNext()) {
+        return;
+      }
+      int knownCount = findingCount(request);
       trial.run(request, call);
+      if (request.streak != null) {
+        request.streak.note(findingCount(request) > knownCount);
+      }
+      request.streak =
+          retrials.after(
+              executor.lastWorkflow(), request.trialCount, request.keys.inOrder().size());
     }
+  }
+
+  /** Each key counts once, and once more if it is written. */
+  private static int findingCount(OpenRequest request) {
+    int count = 0;
+    for (ScoutedKey key : request.keys.inOrder()) {
+      count += key.writes ? 2 : 1;
+    }
+    return count;
   }
 
   private void take(OpenRequest request, ScoutedKey key) {
