@@ -7,7 +7,7 @@ import java.util.Map;
  * A heuristic: whether a scout tries a request again once it has the objects that stand-ins had
  * replaced. Most keys do not depend on those values, so another trial usually finds nothing. It is
  * skipped while that holds for requests of the same workflow that have come equally far. A wrong
- * guess costs one strike on the host.
+ * guess costs one strike on the host. Its gain is in journal page 133.
  */
 final class RetrialPolicy {
   /** A trial that a stand-in has sent down another branch mostly finds another number of keys. */
