@@ -358,7 +358,6 @@ class AdmissionTest {
     assertThat(folder.replicasByStream()).containsOnlyKeys(stream);
   }
 
-  /** The broker is distrusted there, so Kafka may read the older segments, and cut unnoticed. */
   /**
    * In docs/known-issues.md. The others were put back and have run since, so their controllers
    * wrote other records at the same offsets in the same epoch. No status tells of that.
