@@ -33,7 +33,7 @@ We saw that. Writing it anew would give every ancestor another address, which on
 
 ## What held
 
-| attempt, on Baton's log nodes | |
+| attempt, on Baton's log nodes | what happened |
 | --- | --- |
 | Three `init` at once, 8 s before the log started | One founded, and two refused. |
 | A lone worker a year ahead: in a new cluster, at a restart, and by a jump | The time was right to 0.1 s. |
@@ -43,4 +43,15 @@ We saw that. Writing it anew would give every ancestor another address, which on
 | `LogAppendTime` set under a running worker | Appends stopped, and went on once it was undone. |
 | All log folders emptied under a running worker | It answered 503, and stopped once a cluster was founded there. A new worker waited until then. |
 | A worker with a mistyped topic | It waited, and created none. |
+| `purgeSeconds=12` on an upgraded cluster of 0.2.1 | An overwritten value had left every file after 38 s. |
+| `cluster up` killed after 1.5 s and 4 s, and run again | It served. With its nodes' folders and listing deleted, it founded nothing. |
+| 0.2.1 started on the upgraded folder | It stopped, with an obscure message, and the cluster then served again. |
+| `dev` without its log, with an emptied one, and without its store | It refused the first two, and rebuilt the store. |
+
+A plain Kafka gave the same for the races, the lone clock, `LogAppendTime` and the mistyped topic. There `log.retention.ms=1` on the brokers, with no override, deleted nothing, and `baton purge` still erased a value.
+
+Twelve fixes were then taken out. Eleven failed their tests. Nothing tested that `dev` founds no cluster beside a store that holds one, and now a test does.
+
+**Only read:** log nodes with mending off, the start after `trust-disk`, and the cluster version, which has no second value to run. Their tests fail without the fix.
+**Not tried:** any Kafka but 4.4, and a topic that workers may not alter or describe.
 

@@ -73,6 +73,16 @@ class OneHistoryTest {
   }
 
   @Test
+  void devFoundsNothingWhereItsLogWasLostSoABackupCanFillIt() throws Exception {
+    assertThat(backUp(data).status()).isZero();
+    Files.move(data.resolve("log"), folder.resolve("lost"));
+
+    assertThatThrownBy(() -> new DevProcess(application, data).close())
+        .hasMessageContaining("the log is empty");
+    assertThat(Commands.run("restore", backup, "--log", data).status()).isZero();
+  }
+
+  @Test
   void requestsThatNoSnapshotHoldsCountForBackupsAndExports() throws Exception {
     Path copy = folder.resolve("copy");
     for (Path each : List.of(data, copy)) {
