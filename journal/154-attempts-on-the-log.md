@@ -17,8 +17,9 @@ A reader who had written none of it tried the rules on [dates](110-dates-that-no
 | A new folder with `--log` and a mistyped topic | It founded a second cluster. | `cluster up` creates no topic beside another of Baton's. |
 | `init --log log0,log1,log2`, or `--log` with a cluster's folder | It wrote a local folder, and said that workers could serve. | Both are refused, also by `restore`. |
 | `cluster up` on a folder of 0.2.1 | It forgot `--workers`, `--port`, `--zone` and `--first-worker`, so a second host took the first's names. | It reads them from the listing. |
+| A worker that cannot reach the third ports of Baton's log nodes, as under 0.2's network policy | It could not create the topic for their clocks. Kafka applies the policy on changes to a new topic too, and that one had a retention time. | That topic takes the brokers' retention time. On Baton's log nodes it then grows by a record for each node every two seconds, while a leader is alone. |
 
-The first was reproduced on real processes. The others were found by reading, and each has a test.
+The first was reproduced on real processes, and the last came to light through a test's unsafe topic. The others were found by reading. Each has a test.
 
 **Which base.** Kafka gives the offset of the first record dated in the year 9000, and a base knows where it begins, so nothing is stored and a crash repeats the step.
 A whole purge would also remove the old records, but it takes history from the feed and from a backup that lags. So would a second base. One base takes only what any base does.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -81,6 +80,7 @@ class TopicOnKafkaTest {
     assertThat(LogClock.read(nodes.settings()).millis().orElseThrow())
         .isCloseTo(System.currentTimeMillis(), within(5_000L));
     assertThat(admin.listTopics().names().get()).containsExactly("baton");
+    aWorkerReadsTheClocksWithoutTheStatusPorts("baton");
   }
 
   @Test
@@ -95,14 +95,17 @@ class TopicOnKafkaTest {
     noRetentionTimeExpiresARecordOfThisReleaseOrTheLast();
     aPurgeStillBeginsNewFiles();
     knownIssueARetentionTimeExpiresAClosedSegmentOfTheLastReleasesCode();
+    aWorkerReadsTheClocksWithoutTheStatusPorts("new");
+  }
 
+  private void aWorkerReadsTheClocksWithoutTheStatusPorts(String topic) throws Exception {
     // The status port of this address is closed, and the clients go to the real brokers.
     Properties real = new Properties();
     real.put("bootstrap.servers", nodes.settings().bootstrapServers());
-    var foreign = new KafkaSettings("127.0.0.1:" + LogNodes.freePorts(3), "new", real);
+    var foreign = new KafkaSettings("127.0.0.1:" + LogNodes.freePorts(3), topic, real);
     assertThat(LogClock.read(foreign).millis().orElseThrow())
         .isCloseTo(System.currentTimeMillis(), within(5_000L));
-    assertThat(admin.listTopics().names().get()).contains("new-clock");
+    assertThat(admin.listTopics().names().get()).contains(topic + "-clock");
   }
 
   private void aWorkerWaitsForTheTopicAndDoesNotCreateIt() throws Exception {
@@ -144,9 +147,6 @@ class TopicOnKafkaTest {
       assertThat(firstOffset("upgraded", stream)).isZero();
       assertThat(firstOffset("new", stream)).isZero();
     }
-    assertThatThrownBy(() -> Topic.prepare(settings("new")))
-        .isInstanceOf(FatalException.class)
-        .hasMessageContaining("retention.ms must be -1");
   }
 
   /** Later deploys and backups read all code that has ever run, and nothing writes it anew. */

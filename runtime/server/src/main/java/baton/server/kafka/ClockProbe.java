@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 final class ClockProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ClockProbe.class);
   private static final int PARTITIONS = 3;
-  private static final String KEPT_MILLIS = Long.toString(Duration.ofHours(1).toMillis());
 
   /** A record that still has this date was not stamped. */
   private static final long NO_DATE = 0;
@@ -103,11 +102,8 @@ final class ClockProbe {
   }
 
   private void create(Admin admin) throws ExecutionException, InterruptedException {
-    Map<String, String> stamping =
-        Map.of(
-            "message.timestamp.type", "LogAppendTime",
-            "retention.ms", KEPT_MILLIS,
-            "segment.ms", KEPT_MILLIS);
+    // The retention time is the brokers' own, since Baton's log nodes refuse any other.
+    Map<String, String> stamping = Map.of("message.timestamp.type", "LogAppendTime");
     try {
       NewTopic created = new NewTopic(topic, PARTITIONS, Topic.REPLICAS).configs(stamping);
       admin.createTopics(List.of(created)).all().get();
