@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -147,6 +148,9 @@ class TopicOnKafkaTest {
       assertThat(firstOffset("upgraded", stream)).isZero();
       assertThat(firstOffset("new", stream)).isZero();
     }
+    assertThatThrownBy(() -> Topic.prepare(settings("new")))
+        .isInstanceOf(FatalException.class)
+        .hasMessageContaining("retention.ms must be -1");
   }
 
   /** Later deploys and backups read all code that has ever run, and nothing writes it anew. */
