@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
@@ -26,11 +27,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Shows that the campaign notices the loss of each of the async scheduler's rules. The bugs are
  * edits to its sources, in {@code async-bugs.txt}. With {@code -Dbaton.judge-only=true} the
- * scheduler's own assertions are taken out too.
+ * scheduler's own assertions are taken out too, and {@code -Dbaton.bugs=REGEX} picks some of the
+ * bugs.
  */
 @Tag("campaign")
 class AsyncPlantedBugsTest {
-  private static final int MAX_SEEDS = 400;
+
+  /** Seeds of a storm are short, and some of its bugs are rare. */
+  private static final Map<String, Integer> MAX_SEEDS =
+      Map.of("RACES", 400, "READS", 400, "STORM", 4_000);
+
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
   private static final Edit NO_ASSERTIONS =
@@ -54,7 +60,10 @@ class AsyncPlantedBugsTest {
             AsyncPlantedBugsTest.class.getResourceAsStream("/async-bugs.txt").readAllBytes(),
             UTF_8);
     return Stream.of(text.split("\n\n"))
-        .filter(block -> !block.startsWith("#"))
+        .filter(
+            block ->
+                !block.startsWith("#")
+                    && Pattern.compile(System.getProperty("baton.bugs", "")).matcher(block).find())
         .map(block -> block.lines().toList())
         .map(
             lines ->
@@ -84,7 +93,6 @@ class AsyncPlantedBugsTest {
   @ParameterizedTest
   @EnumSource(names = {"RACES", "READS", "STORM"})
   void theSameSeedsPassWithNothingPlanted(AsyncCampaign campaign) throws Exception {
-    assertThat(bugs()).anyMatch(bug -> bug.campaign.equals(campaign.name()));
     assertThat(firstFailure(campaign.name())).isNull();
   }
 
@@ -108,7 +116,8 @@ class AsyncPlantedBugsTest {
     var search =
         (BiFunction<String, Integer, String>)
             new ReplacingLoader(this::planted).newInstanceOf(Search.class);
-    FutureTask<String> task = new FutureTask<>(() -> search.apply(campaign, MAX_SEEDS));
+    FutureTask<String> task =
+        new FutureTask<>(() -> search.apply(campaign, MAX_SEEDS.get(campaign)));
     new RunnerThread("seeds", task).start();
     return task.get();
   }

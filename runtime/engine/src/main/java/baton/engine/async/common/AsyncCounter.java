@@ -51,6 +51,8 @@ public enum AsyncCounter {
   /** Writes to an object of which the host had only a copy. */
   COPY_UPGRADES,
   UNPACKED_LUGGAGE,
+  KEPT_LUGGAGE,
+  KEYS_READ_AHEAD,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,
   SAVES,

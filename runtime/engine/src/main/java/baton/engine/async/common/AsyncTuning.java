@@ -55,7 +55,7 @@ public record AsyncTuning(
           /* largeBytes= */ 32 << 10,
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,
-          /* strikesBeforeOverdue= */ 6,
+          /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 16,
           /* leaseMillis= */ 500);

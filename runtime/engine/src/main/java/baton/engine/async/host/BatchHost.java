@@ -342,6 +342,7 @@ public final class BatchHost {
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       batch.finished.add(parcel);
+      residents.keepSomeLuggage(parcel);
       leave(parcel);
       return;
     }
@@ -358,7 +359,11 @@ public final class BatchHost {
             verdict == HostRun.Verdict.LATE
                 ? AsyncCounter.STRUCK_FOR_LATER_STAMP
                 : AsyncCounter.STRUCK_FOR_MISSING_OBJECT);
-        strike(parcel);
+        // A queue at a counter misses each new key together. It moves, and would crawl if all were
+        // overdue.
+        if (parcel.isOverdue || !run.isBehindAnother()) {
+          strike(parcel);
+        }
         proceed(parcel);
       }
     }

@@ -56,7 +56,10 @@ public final class HostEncoder {
         if (parcel.isLogged && slot.lastRun != 0) {
           input.addKey(slot.type, slot.key);
         }
-        sendHome(slot, parcel);
+        if (slot.access
+            == HostedSlot.Access.LUGGAGE) { // What the host has kept never becomes that again.
+          sendHome(slot, parcel);
+        }
       }
       long age = parcel.join.age();
       outbox.sendToOrigin(

@@ -140,6 +140,14 @@ final class HostRun {
         need -> residents.pin(parcel, need.type(), need.key(), mayWrite && need.writes()));
   }
 
+  /**
+   * Whether an older request also waits for the first object that the last run lacked. Call it once
+   * the findings are pinned.
+   */
+  boolean isBehindAnother() {
+    return !lacked.isEmpty() && residents.isPinnedByOlder(parcel, lacked.getFirst());
+  }
+
   private void begin(Parcel next, Facts given) {
     parcel = next;
     facts = given;
@@ -289,7 +297,7 @@ final class HostRun {
    * its position may also belong to an epoch that this host has left.
    */
   private void useResident(HostedSlot slot, HostBatch batch) {
-    slot.residence.useCount++;
+    residents.used(slot);
     if (isWritten(slot)) {
       residents.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
     }

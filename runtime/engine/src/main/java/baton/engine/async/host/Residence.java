@@ -28,6 +28,12 @@ final class Residence {
   /** Whether its owner took it for hot or large. */
   boolean isBusy;
 
+  /** Whether it came from its owner, and not as luggage. */
+  boolean wasFetched;
+
+  /** Whether it would have gone home, but for {@link Keeping}. */
+  boolean isKept;
+
   int useCount;
   int useCountAtSweep = -1;
   int countedBytes;

@@ -36,6 +36,8 @@ final class Residents {
   private final List<HostedSlot> unsaved = new ArrayList<>();
 
   private final List<HostedSlot> toSaveSoon = new ArrayList<>();
+  private final ReadAhead readAhead = new ReadAhead();
+  private final Keeping keeping;
   private long bytes;
   private long bytesAfterSweep;
   private long nextSweepNanos = AsyncContext.NEVER;
@@ -52,6 +54,7 @@ final class Residents {
     this.outbox = outbox;
     this.counters = counters;
     this.completed = completed;
+    keeping = new Keeping(context.types().count());
   }
 
   boolean isEmpty() {
@@ -102,7 +105,46 @@ final class Residents {
     slot.residence.pins.put(parcel, writes);
     if (!slot.allows(writes)) {
       parcel.missingCount++;
+      if (slot.residence.pins.size() == 1) {
+        keeping.missed(slot);
+      }
       ask(slot, writes, parcel.rank);
+    }
+  }
+
+  /** A request that used the resident has finished. */
+  void used(HostedSlot slot) {
+    Residence residence = slot.residence;
+    residence.useCount++;
+    if (residence.useCount == 1 && residence.wasFetched && !context.types().isRecord(slot.type)) {
+      readAhead.note(slot.type, slot.key, key -> prefetch(slot.type, key));
+    } else if (residence.useCount == 2 && residence.isKept) {
+      keeping.spared(slot);
+    }
+  }
+
+  /**
+   * Keeps those of a finished request's objects that it is likely to miss soon. The rest go home.
+   */
+  void keepSomeLuggage(Parcel parcel) {
+    List<HostedSlot> luggage = parcel.luggage.inOrder();
+    for (int i = 0; i < luggage.size(); i++) {
+      HostedSlot slot = luggage.get(i);
+      if (slot.lastRun != 0
+          && !context.types().isRecord(slot.type)
+          && keeping.keeps(slot)
+          && table.find(slot.type, slot.key) == null) {
+        counters.increment(AsyncCounter.KEPT_LUGGAGE);
+        outbox.sendToOwner(slot.key, new AsyncMessage.Moved(slot.handle));
+        slot.access = HostedSlot.Access.EXCLUSIVE;
+        slot.residence = new Residence();
+        slot.residence.useCount = 1;
+        slot.residence.isKept = true;
+        recount(table.add(slot));
+        if (slot.unsavedEpoch != HostedSlot.SAVED) {
+          (slot.type.hasPending() ? toSaveSoon : unsaved).add(slot);
+        }
+      }
     }
   }
 
@@ -131,6 +173,16 @@ final class Residents {
       }
     }
     return null;
+  }
+
+  /** The request must have pinned that object itself. */
+  boolean isPinnedByOlder(Parcel parcel, Need need) {
+    for (Parcel other : table.find(need.type(), need.key()).residence.pins.keySet()) {
+      if (other.rank < parcel.rank) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Asks again for what it lacks, since its rank has risen. */
@@ -169,7 +221,9 @@ final class Residents {
   void granted(AsyncMessage.Granted granted) {
     HostedSlot.Access access =
         granted.isCopy() ? HostedSlot.Access.COPY : HostedSlot.Access.EXCLUSIVE;
-    arrive(granted.loan(), access).residence.isBusy = granted.isBusy();
+    Residence residence = arrive(granted.loan(), access).residence;
+    residence.isBusy = granted.isBusy();
+    residence.wasFetched = true;
   }
 
   /**
@@ -244,6 +298,8 @@ final class Residents {
         residence.useCountAtSweep = residence.useCount;
       }
       unsaved.removeIf(slot -> slot.unsavedEpoch == HostedSlot.SAVED);
+      readAhead.endPeriod();
+      keeping.endPeriod();
       bytesAfterSweep = bytes;
       nextSweepNanos = AsyncContext.NEVER;
     }
@@ -257,8 +313,21 @@ final class Residents {
    * An object that came for one request goes home with it, so that the next may take it as luggage.
    */
   private boolean isWorthKeeping(HostedSlot slot) {
-    return !context.types().isRecord(slot.type)
-        && (slot.residence.isBusy || slot.residence.useCount > 1);
+    Residence residence = slot.residence;
+    if (context.types().isRecord(slot.type)) {
+      return false;
+    } else if (residence.isBusy || residence.useCount > 1 || residence.isKept) {
+      return true;
+    }
+    residence.isKept = keeping.keeps(slot);
+    return residence.isKept;
+  }
+
+  private void prefetch(EntityType type, String key) {
+    if (table.find(type, key) == null) {
+      counters.increment(AsyncCounter.KEYS_READ_AHEAD);
+      outbox.sendToOwner(key, new AsyncMessage.Ask(AsyncMessage.Ask.IF_FREE, type, key, true));
+    }
   }
 
   private void announceMove(Loan loan) {
@@ -281,6 +350,8 @@ final class Residents {
     residence.askedToReadAge = Residence.NOBODY;
     residence.askedToWriteAge = slot.allows(true) ? Residence.NOBODY : residence.askedToWriteAge;
     residence.isBusy = false;
+    residence.wasFetched = false;
+    residence.isKept = false;
     residence.useCount = 0;
     residence.useCountAtSweep = -1;
     recount(slot);

@@ -180,7 +180,12 @@ public final class ObjectOwner {
 
   private void ask(int host, AsyncMessage.Ask ask) {
     Home home = homeOf(ask.type(), ask.key());
-    if (isOnItsWayTo(host, home, ask.writes())) {
+    if (ask.age() == AsyncMessage.Ask.IF_FREE) {
+      if (home.isFree() && !isBusy(home)) {
+        grant(home, new Home.Waiter(host, true, ask.age()));
+      }
+      return;
+    } else if (isOnItsWayTo(host, home, ask.writes())) {
       return;
     } else if (ask.writes() && !types.isRecord(home.type)) {
       heat.countAskToWrite(home);

@@ -43,7 +43,10 @@ public sealed interface AsyncMessage {
   record Take(long age, EntityType type, String key, int uses, int writes) implements ToOwner {}
 
   /** A host wants an object, or a copy to read, and waits for {@link Granted}. */
-  record Ask(long age, EntityType type, String key, boolean writes) implements ToOwner {}
+  record Ask(long age, EntityType type, String key, boolean writes) implements ToOwner {
+    /** In place of an age, for a guess. It is ignored unless the object is cold and free. */
+    public static final long IF_FREE = Long.MAX_VALUE;
+  }
 
   /** Luggage has been unpacked at the sender, from whom it can be recalled now. */
   record Moved(int handle) implements ToOwner {}

@@ -35,6 +35,9 @@ public final class AsyncScheduler implements Scheduler {
   /** How many times {@code maxUncutBytes} a replay lets the changes in memory grow to. */
   private static final int FULL_FACTOR = 4;
 
+  /** A strike here takes one round trip, where one of the round scheduler takes a whole batch. */
+  private static final int STRIKES_FOR_ONE_IN_ROUNDS = 3;
+
   private record Early(int from, Message.Packet packet) {}
 
   private final SchedulerContext context;
@@ -203,7 +206,8 @@ public final class AsyncScheduler implements Scheduler {
     Tuning budgets = context.settings().tuning();
     AsyncTuning tuning =
         AsyncTuning.DEFAULT
-            .with("strikesBeforeOverdue", budgets.strikesBeforeOverdue())
+            .with(
+                "strikesBeforeOverdue", STRIKES_FOR_ONE_IN_ROUNDS * budgets.strikesBeforeOverdue())
             .with("maxHops", Math.min(AsyncTuning.DEFAULT.maxHops(), budgets.maxHops()));
     return new AsyncContext(
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());

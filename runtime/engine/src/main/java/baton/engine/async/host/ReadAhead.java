@@ -1,0 +1,92 @@
+package baton.engine.async.host;
+
+import baton.abi.EntityType;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A heuristic: notices keys that end in a rising number, as a file system notices a scan, and names
+ * those that come next. Such a key comes from a busy object's counter, so no scout can find it, and
+ * each would otherwise strike every request behind it.
+ */
+final class ReadAhead {
+  private static final int MAX_AHEAD = 4_096;
+  private static final int MAX_STEP = 8;
+  private static final int MAX_DIGITS = 15;
+  private static final int MAX_SCANS = 1 << 14;
+
+  private record Series(int typeNumber, String prefix) {}
+
+  private static final class Scan {
+    long last;
+    long namedUpTo;
+
+    /** The latest number that was no step, and from which a new scan may begin. */
+    long stray;
+
+    // The steps in this period and in the one before.
+    int stepCount;
+    int earlierStepCount;
+
+    Scan(long number) {
+      last = number;
+      stray = number;
+    }
+  }
+
+  private final Map<Series, Scan> scans = new HashMap<>();
+
+  /** The host has used an object that it had to fetch, for the first time. */
+  void note(EntityType type, String key, Consumer<String> next) {
+    int start = key.length();
+    while (start > 0 && key.length() - start < MAX_DIGITS && isDigit(key.charAt(start - 1))) {
+      start--;
+    }
+    if (start == key.length()) {
+      return;
+    }
+    long number = Long.parseLong(key, start, key.length(), 10);
+    Series series = new Series(type.number(), key.substring(0, start));
+    Scan scan = scans.get(series);
+    if (scan == null && scans.size() < MAX_SCANS) {
+      scans.put(series, new Scan(number));
+    } else if (scan != null && step(scan, number)) {
+      // It stays about a period ahead, so that an owner may stall for that long.
+      long upTo =
+          number + Math.min(MAX_AHEAD, 2L * Math.max(scan.stepCount, scan.earlierStepCount));
+      for (scan.namedUpTo = Math.max(scan.namedUpTo, number); scan.namedUpTo < upTo; ) {
+        next.accept(series.prefix + ++scan.namedUpTo);
+      }
+    }
+  }
+
+  void endPeriod() {
+    scans.values().removeIf(scan -> scan.stepCount + scan.earlierStepCount == 0);
+    for (Scan scan : scans.values()) {
+      scan.earlierStepCount = scan.stepCount;
+      scan.stepCount = 0;
+    }
+  }
+
+  /** Returns whether the number goes on with the scan, or begins another. */
+  private static boolean step(Scan scan, long number) {
+    if (number <= scan.last || number > scan.last + MAX_STEP) {
+      boolean beginsAnew = number == scan.stray + 1;
+      scan.stray = number;
+      if (!beginsAnew) {
+        return false;
+      }
+      scan.namedUpTo = number;
+      scan.stepCount = 0;
+      scan.earlierStepCount = 0;
+    }
+    scan.last = number;
+    scan.stepCount++;
+    return true;
+  }
+
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
+  }
+}

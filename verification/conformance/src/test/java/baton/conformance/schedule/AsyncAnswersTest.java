@@ -1,0 +1,88 @@
+package baton.conformance.schedule;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.batch.SubmissionReply.Status;
+import baton.engine.settings.Tuning;
+import baton.engine.state.StateKey;
+import baton.simulator.async.AsyncCluster;
+import baton.simulator.async.AsyncHistory;
+import baton.simulator.cluster.EventLoop;
+import baton.testkit.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The async scheduler's answers that the serial run has no opinion on. */
+class AsyncAnswersTest {
+  private static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Storm.java");
+
+  private final EventLoop loop = new EventLoop(1, null);
+  private final AsyncHistory history = new AsyncHistory(FORMS.program());
+  private final List<SubmissionReply> replies = new ArrayList<>();
+  private AsyncCluster cluster;
+
+  @Test
+  void aRequestWhoseObjectsFitNoHostAbortsAndIsReplayedAsAborted() {
+    start(Tuning.DEFAULT.with("budgetBytes", 1_024));
+    ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
+    Submission wide = FORMS.submission("wide", Call.of("Storm", "chase", 0, 60));
+
+    SubmissionReply first = ask(wide);
+    cluster.end(true);
+    start(Tuning.DEFAULT);
+
+    assertThat(first.status()).isEqualTo(Status.ABORTED);
+    assertThat(new String(first.body(), UTF_8)).contains("more entities than a worker can hold");
+    assertThat(ask(wide)).usingRecursiveComparison().isEqualTo(first);
+    assertThat(ask(FORMS.submission("", Call.of("Storm", "watch", 0, 0))).body())
+        .asString()
+        .isEqualTo("0");
+  }
+
+  @Test
+  void anInspectionSeesAnEntityWhereverItIs() {
+    start(Tuning.DEFAULT);
+    ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
+    for (int turn = 0; turn < 30; turn++) {
+      ask(FORMS.submission("r" + turn, Call.of("Storm", "turn", 0, 0)));
+      SubmissionReply inspected = ask(new Submission.Inspect("Dial", "d0"));
+
+      assertThat(inspected.status()).isEqualTo(Status.INSPECTED);
+      assertThat(
+              FORMS.describe(Map.of(new StateKey("Dial", "d0"), inspected.body())).get("Dial/d0"))
+          .contains("" + (turn + 1));
+    }
+    assertThat(ask(new Submission.Inspect("Dial", "d1")).status()).isEqualTo(Status.UNKNOWN);
+    assertThat(ask(new Submission.Inspect("NoSuchClass", "d0")).status()).isEqualTo(Status.UNKNOWN);
+    cluster.end(false);
+    assertThat(loop.counters.get("stands")).isPositive();
+    assertThat(loop.counters.get("hosted_requests")).isPositive();
+  }
+
+  private void start(Tuning budgets) {
+    cluster =
+        new AsyncCluster(
+            loop,
+            history,
+            AsyncTuning.DEFAULT,
+            budgets,
+            false,
+            answer -> replies.add(answer.reply()));
+  }
+
+  private SubmissionReply ask(Submission submission) {
+    replies.clear();
+    cluster.submit(() -> submission);
+    while (replies.isEmpty()) {
+      assertThat(loop.now()).isLessThan(60 * EventLoop.SECOND);
+      loop.runFor(EventLoop.MILLI);
+    }
+    return replies.getFirst();
+  }
+}
