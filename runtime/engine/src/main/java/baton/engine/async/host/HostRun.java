@@ -42,6 +42,8 @@ final class HostRun {
     HEAVY
   }
 
+  private static final int MAX_WRITE_SCORE = 16;
+
   private final AsyncContext context;
   private final boolean isSlow;
   private final Limits limits;
@@ -53,6 +55,13 @@ final class HostRun {
   private final RunAhead<HostedSlot> standIns;
   private final Scope scope = new Scope();
   private final ByteWriter scratch = new ByteWriter();
+
+  /**
+   * By class, above zero if its residents are mostly written. A run may end in a stand-in before it
+   * writes, and a copy would then cost another strike.
+   */
+  private final int[] writeScores;
+
   private long settledPosition;
   private boolean allowsHeavy = true;
 
@@ -84,6 +93,7 @@ final class HostRun {
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
     roomBytes = context.budgets().budgetBytes();
+    writeScores = new int[context.types().count()];
     standIns = new RunAhead<>(context.types().count(), HostedSlot::new);
   }
 
@@ -172,7 +182,7 @@ final class HostRun {
       standIns.finish(
           (type, key, writes) -> {
             if (lacked.isEmpty() || !RunAhead.isDerivedFromUnknown(key)) {
-              lacked.add(new Need(type, key, writes));
+              lacked.add(new Need(type, key, writes || writeScores[type.number()] > 0));
             }
           });
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
@@ -298,6 +308,10 @@ final class HostRun {
    */
   private void useResident(HostedSlot slot, HostBatch batch) {
     residents.used(slot);
+    int type = slot.type.number();
+    writeScores[type] =
+        Math.clamp(
+            writeScores[type] + (isWritten(slot) ? 1 : -1), -MAX_WRITE_SCORE, MAX_WRITE_SCORE);
     if (isWritten(slot)) {
       residents.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
     }

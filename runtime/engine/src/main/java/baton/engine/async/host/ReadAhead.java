@@ -37,8 +37,11 @@ final class ReadAhead {
 
   private final Map<Series, Scan> scans = new HashMap<>();
 
-  /** The host has used an object that it had to fetch, for the first time. */
-  void note(EntityType type, String key, Consumer<String> next) {
+  /**
+   * The host has used an object that it had to fetch, for the first time. If a request had to wait
+   * for it, earlier guesses may have been lost, and are named again.
+   */
+  void note(EntityType type, String key, boolean wasAwaited, Consumer<String> next) {
     int start = key.length();
     while (start > 0 && key.length() - start < MAX_DIGITS && isDigit(key.charAt(start - 1))) {
       start--;
@@ -52,10 +55,11 @@ final class ReadAhead {
     if (scan == null && scans.size() < MAX_SCANS) {
       scans.put(series, new Scan(number));
     } else if (scan != null && step(scan, number)) {
-      // It stays about a period ahead, so that an owner may stall for that long.
+      // It stays about two periods ahead, so that an owner may stall for that long.
       long upTo =
           number + Math.min(MAX_AHEAD, 2L * Math.max(scan.stepCount, scan.earlierStepCount));
-      for (scan.namedUpTo = Math.max(scan.namedUpTo, number); scan.namedUpTo < upTo; ) {
+      for (scan.namedUpTo = wasAwaited ? number : Math.max(scan.namedUpTo, number);
+          scan.namedUpTo < upTo; ) {
         next.accept(series.prefix + ++scan.namedUpTo);
       }
     }

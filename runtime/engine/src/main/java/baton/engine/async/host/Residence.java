@@ -36,5 +36,6 @@ final class Residence {
 
   int useCount;
   int useCountAtSweep = -1;
+  int idleSweeps;
   int countedBytes;
 }

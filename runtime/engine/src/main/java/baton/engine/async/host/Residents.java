@@ -24,6 +24,9 @@ import java.util.function.Consumer;
  * oldest pin. So the oldest request in the cluster gets all that it needs, and nobody deadlocks.
  */
 final class Residents {
+  /** What is read ahead is meant for the next few periods, so it may stay unused for longer. */
+  private static final int SWEEPS_FOR_A_GUESS = 6;
+
   private final AsyncContext context;
   private final StepExecutor executor;
   private final AsyncOutbox outbox;
@@ -117,7 +120,8 @@ final class Residents {
     Residence residence = slot.residence;
     residence.useCount++;
     if (residence.useCount == 1 && residence.wasFetched && !context.types().isRecord(slot.type)) {
-      readAhead.note(slot.type, slot.key, key -> prefetch(slot.type, key));
+      readAhead.note(
+          slot.type, slot.key, !residence.pins.isEmpty(), key -> prefetch(slot.type, key));
     } else if (residence.useCount == 2 && residence.isKept) {
       keeping.spared(slot);
     }
@@ -292,7 +296,11 @@ final class Residents {
     if (nowNanos >= nextSweepNanos || isFull) {
       for (HostedSlot slot : List.copyOf(table.inOrder())) {
         Residence residence = slot.residence;
-        if (residence.useCount == residence.useCountAtSweep && residence.pins.isEmpty()) {
+        residence.idleSweeps =
+            residence.useCount == residence.useCountAtSweep ? residence.idleSweeps + 1 : 0;
+        boolean mayWait =
+            residence.useCount == 0 && !isFull && residence.idleSweeps < SWEEPS_FOR_A_GUESS;
+        if (residence.idleSweeps > 0 && !mayWait && residence.pins.isEmpty()) {
           giveBack(slot);
         }
         residence.useCountAtSweep = residence.useCount;
