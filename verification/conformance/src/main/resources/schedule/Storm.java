@@ -6,14 +6,21 @@ import baton.*;
  */
 public final class Storm {
   public static final class Dial extends Entity {
+    private final int mark;
     private long value;
 
     Dial(String key) {
       super(key);
+      mark = key.hashCode();
     }
 
     long turn() {
       return ++value;
+    }
+
+    /** Zero, but not for a stand-in, which has the state of another dial. */
+    long error() {
+      return Math.abs((long) mark - key().hashCode());
     }
 
     long read() {
@@ -74,9 +81,9 @@ public final class Storm {
   @Workflow
   public static long forecast(int number, int steps) {
     long millis = Request.time().toEpochMilli();
-    long zero = 0;
+    long zero = dial(number).error();
     for (int step = 0; step < 16; step++) {
-      zero = 1_000 * (made(Request.id() + "@" + millis + "/" + step + "/" + zero).turn() - 1);
+      zero += made(Request.id() + "@" + millis + "/" + step + "/" + zero).error();
     }
     long sum = 0;
     for (int later = 1; later <= 12; later++) {

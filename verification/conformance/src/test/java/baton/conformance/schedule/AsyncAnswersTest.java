@@ -29,7 +29,7 @@ class AsyncAnswersTest {
 
   @Test
   void aRequestWhoseObjectsFitNoHostAbortsAndIsReplayedAsAborted() {
-    start(Tuning.DEFAULT.with("budgetBytes", 1_024));
+    start(Tuning.DEFAULT.with("budgetBytes", 1_024).with("budgetCalls", 8));
     ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
     Submission wide = FORMS.submission("wide", Call.of("Storm", "chase", 0, 60));
 

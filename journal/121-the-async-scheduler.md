@@ -1,0 +1,94 @@
+# A scheduler in which no step waits for every worker
+
+**To repeat it:** `bin/baton simulate schedule --scheduler async --seeds 20000` (also with `--storm`, `--races`, `--reads`, `--pending`, `--runs`, `--callbacks` and `--steady`),
+`bin/baton simulate faults --scheduler async --seeds 2000`, `AsyncPlantedBugsTest`, and `bin/baton actors` for each thread's cost.
+[The architecture](../ARCHITECTURE.md#the-async-scheduler) walks three requests through it. **It is right as far as the simulators show, but it has not yet beaten the round scheduler, so it is off.**
+
+## The problem
+
+A batch of the round scheduler takes seven or more rounds, each waits for the slowest worker, and one batch runs at a time. 16 four-core machines sold 180,000 to 193,000 a second, and 128 at most 248,000.
+Two prototypes without rounds sold 519,000 to 791,000 on those 16, but had no log, disk, snapshots or recovery. An abstract model of their protocol, with crashes, gave 45 rules. This page is about building the real thing from those.
+
+On one process with four busy cores, we measured the better prototype at 137,000 checkouts a second: 17.9 µs each, 4.5 of them on the host's thread. The other made 62,000, at 27.7 µs.
+
+## The choices
+
+Except where there are figures, we built only the option that we chose.
+
+| question | options | choice, and why |
+| --- | --- | --- |
+| Where does a traveller's write wait? | It carries the new value to its origin, as in the model. Or it stays at the owner | It stays, in a private decoded copy. An entity cannot be encoded while its transaction runs, since parked frames point into it and pins are settled only at the end. Undoing is dropping the copy, so fibers need no special rule |
+| When is a shard's undo log cleared? | Never is there a moment with no traveller under way | `ExecutorPool` moves new stays to another executor now and then. `steps` needed no change |
+| How does a scout find keys? | By hopping on among stand-ins, or by whole trials at its origin | It hops until the first busy object, and then makes trials. The prototype measured 188,000 against 182,000, and trials fetch in parallel |
+| What runs heavy requests? | Rehearsals with reservations, as in rounds | A second host with the full limits. It needed no new protocol. The price is that a long run holds its objects even if it only reads them |
+| What makes every request end? | The model only observes that they do: a later stamp can strike an overdue request for ever | A position reserved ahead of all others, with the time held. Pausing the sequencer instead would deadlock, since batches that wait for positions hold luggage that cannot be recalled |
+| What is an age? | A time, or a count | The settled position at admission, times the number of shards, plus the shard. It needs no clock, and is also the request's name and return address |
+| When may an owner forget stamps? | The model never does | Once they are below the settled position. No request that can still count is below that |
+| Who holds an answer? | The host, or the origin | The origin, which hears of each manifest anyway. That saves a leg |
+| Snapshots | Drain first, or epochs | Epochs at once. Draining needed the saves and the marks too, and epochs added about 40 lines |
+| A hint that is out of date | The host pulls the object back, or the owner redirects | The host passes the request to the object's owner, luggage and all. So hints can last a second |
+
+## The model's rules
+
+`async-bugs.txt` has 45 edits of the engine's sources, each of which removes one rule. `AsyncPlantedBugsTest` compiles each, and the campaign must fail. The actors have over 50 assertions besides.
+
+- **Not in this code,** and judged by `simulate faults`: fencing, the floors of position and time, the names of logged batches, appending before reporting, replay's order, and a snapshot's wait for the settled position.
+- **True by construction,** with nothing to edit: an origin has no spare positions, a batch waits for no earlier batch of its actor, and a request keeps its age.
+- **Needless,** since objects change hosts only through their owners: tickets, saving before passing, and both rules for late saves.
+- **Added:** five rules for reservations, and three for budgets and undo.
+
+## What failed, and our wrong guesses
+
+1. **"Luggage always has earlier stamps",** since it is taken before its batch is sealed. That holds in the model, and was an assertion. Storm seed 300 broke it: a request at a reserved position had written the object. Now luggage is checked like the rest.
+   That was the only fault that the campaigns found.
+2. **Overdue requests caused a collapse.** A queue at a hot event misses each new section together, so all of it was struck until it was overdue. Each then had a batch of its own and barred the rest: one sale a round trip. A real worker sold 135 a second
+   of 30,000 offered. A request is now not struck towards that while an older one waits for the same key.
+3. **Reading ahead gained almost nothing at first.** It fetched two periods ahead, and the sweep gave back what had been idle for one.
+4. **A stand-in that throws makes a writer look like a reader.** The host then fetched a copy, and was struck again. It now asks to write the classes that it mostly writes.
+5. **Three planted bugs went unnoticed at first.** A batch listed without its sources showed only if a crash came in time, so the simulator now tries a recovery after a quarter of the manifests. No finite traffic can starve a request,
+   so a storm keeps sending for as long as one waits. And our first request that should have needed a reservation guessed its keys from stand-ins.
+
+All on one event, on four cores of a host with a load of 80 to 140, so only the ratios mean anything. Each row is one run, or the last two of three.
+
+| with | real worker, sold a second | `actors`: misses a request | µs on the host's thread |
+| --- | --- | --- | --- |
+| nothing | 135 | | |
+| reading ahead | 3,689 | | |
+| no strike behind another | 4,214 | 5.2 to 6.0 | 66 to 82 |
+| guesses kept, and written classes fetched to write | REAL | 0 to 0.5 | 5 to 12 |
+
+`Keeping` follows the prototype, where it gave five times the rate on `exchange`. KEEPING
+
+## What is left
+
+The aim is 2.5 µs on the hot thread and 25 in all. `actors` shows about 6 and 45 on the busy host above.
+
+**To finish on real workers.** Nothing below has been seen to fail, unless it says so.
+
+1. Run the fault scenarios and the promise check on real processes with the setting on. Only `bench` and `mix` have run on it.
+2. `AsyncScheduler.metrics` has no hottest keys, deferrals or gauges, and its counters have no help text. `bench` counts batches by the round scheduler's names. `Heat` has what the first needs.
+3. `MemberActors.report` appends each large batch by itself, with no hedging and no bound on jobs. Keep one append in flight for each worker, and hedge as `InputAppender` does.
+4. Memory is counted only in part. Nothing bounds the bytes of what a host's requests have pinned by guessing, of stays, or of results that wait for a manifest. An origin bounds requests by count. Admit by measured time and by the heap.
+5. A reply may name a position above the settled one. The feed and marks read only below that, so check each route that compares the two.
+6. The straggler detector and `DrainRate` still assume that every batch waits for every worker.
+7. The simulator's own scenarios (`verification/simulator`'s tests), and those of `conformance.schedule` for large, hostile and long requests, run only on rounds. Port them before deleting that.
+
+**To win, and become the default.**
+
+1. **Threads.** A worker has one shard, on the engine's thread, which also does the network and admission. `HostLane` runs decoder, host and encoder in one job, and every envelope passes through the engine's thread.
+   Give each actor a thread and a queue, as `actors` does. Several shards need an overlay, a `PendingIndex` and a crash marker each, and one `Ready.Cut` for all of them.
+2. **Keys that cannot be guessed** cost a round trip each. After a batch, run its struck requests in sequence without undoing between them, and ask for all that they lack. To keep half the rate, that must run on past the end of the queue.
+3. **Bad stand-ins.** A sold-out sample ends a trial before it finds the wallet, and then every request fetches that from the host: 101 grants for 100 requests in one run. Prefer samples with which trials commit.
+   A host also waits for each object that a scout has named, even a wrong guess.
+4. **Placement.** A hot object goes to the host beside its owner, and a host pulls whatever it misses, however hot. So dense traffic will gather on one thread, or two hosts will pull one group back and forth.
+   Redirect a request to the hotter object's host, with a bound on moves, and let groups that seldom meet part again. Give the hottest group a host of its own.
+5. **Long chains** of dependent keys run again from the start at each miss, which is quadratic. A slow host could resume the continuation instead. A workflow that is always heavy should go straight to a slow host.
+6. **Shared reads** depend on the undo log's view of a write, which counts a temporary array. Compare the encodings before upgrading a copy.
+7. Then measure every mix against rounds, make it the default, and [delete rounds](120-the-schedulers-interface.md). `BatchSettings.asyncScheduler` goes with them.
+
+**To grow.**
+
+1. A host encodes all its unsaved objects at once when an epoch begins, and sweeps its whole table at once. Spread both out, saving an object on its first use in the new epoch. Encode what it gives back on the encoder's thread.
+2. Replay runs on one worker. Each batch's keys are in the log, so batches that share none can run side by side. Sources are not logged yet.
+3. Each actor sends a mark to each shard, and the sequencer sends each manifest to each actor. Beyond some dozens of workers, add marks and seals up by row, pass commits down the tree, and relay envelopes through the grid.
+4. A failure still ends the generation and voids all loans, and a frozen leader stops everybody.
