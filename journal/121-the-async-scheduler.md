@@ -45,7 +45,7 @@ Except where there are figures, we built only the option that we chose.
    of 30,000 offered. A request is now not struck towards that while an older one waits for the same key.
 3. **Reading ahead gained almost nothing at first.** It fetched two periods ahead, and the sweep gave back what had been idle for one.
 4. **A stand-in that throws makes a writer look like a reader.** The host then fetched a copy, and was struck again. It now asks to write the classes that it mostly writes.
-5. **Three planted bugs went unnoticed at first.** A batch listed without its sources showed only if a crash came in time, so the simulator now tries a recovery after a quarter of the manifests. No finite traffic can starve a request,
+5. **Three planted bugs went unnoticed at first.** A batch listed without its sources showed only if a crash came in time, so the simulator now checks each batch's sources against what a replay reads. No finite traffic can starve a request,
    so a storm keeps sending for as long as one waits. And our first request that should have needed a reservation guessed its keys from stand-ins.
 
 All on one event, on four cores of a host with a load of 80 to 140, so only the ratios mean anything. Each row is one run, or the last two of three.
@@ -55,9 +55,9 @@ All on one event, on four cores of a host with a load of 80 to 140, so only the 
 | nothing | 135 | | |
 | reading ahead | 3,689 | | |
 | no strike behind another | 4,214 | 5.2 to 6.0 | 66 to 82 |
-| guesses kept, and written classes fetched to write | REAL | 0 to 0.5 | 5 to 12 |
+| guesses kept, and written classes fetched to write | | 0 to 0.5 | 5 to 12 |
 
-`Keeping` follows the prototype, where it gave five times the rate on `exchange`. KEEPING
+`Keeping` follows the prototype, where it gave five times the rate on `exchange`. Its gain here has not been measured.
 
 ## What is left
 

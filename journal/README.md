@@ -180,6 +180,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 75 | [Smaller stores, fewer bases and a quicker start](75-smaller-stores.md) |
 | 80 | [One host again: polling, the heap warmer and the number of workers](80-one-host-again.md) |
 | 92 | [A quicker hot path](92-a-quicker-hot-path.md) |
+| 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
+| 121 | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
 
 ## Staying right through failures
 

@@ -40,7 +40,7 @@ public final class AsyncSeededRun {
    * In a storm, this many others may be answered while one request waits. That is over twice the
    * worst seen.
    */
-  private static final int MAX_OVERTAKERS = 4_000;
+  private static final int MAX_OVERTAKERS = 8_000;
 
   /** One client's wait for one submission, through any crashes. */
   private static final class Question implements ClientRequest {

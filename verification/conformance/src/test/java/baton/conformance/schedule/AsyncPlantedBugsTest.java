@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Shows that the campaign notices the loss of each of the async scheduler's rules. The bugs are
  * edits to its sources, in {@code async-bugs.txt}. With {@code -Dbaton.judge-only=true} the
  * scheduler's own assertions are taken out too, and {@code -Dbaton.bugs=REGEX} picks some of the
- * bugs.
+ * bugs. {@code -Dbaton.first-seed=N} shows that a catch was no luck.
  */
 @Tag("campaign")
 class AsyncPlantedBugsTest {
@@ -100,7 +100,8 @@ class AsyncPlantedBugsTest {
   static final class Search implements BiFunction<String, Integer, String> {
     @Override
     public String apply(String campaign, Integer seedCount) {
-      for (int seed = 0; seed < seedCount; seed++) {
+      int first = Integer.getInteger("baton.first-seed", 0);
+      for (int seed = first; seed < first + seedCount; seed++) {
         try {
           AsyncCampaign.valueOf(campaign).run(seed, null);
         } catch (AssertionError | RuntimeException caught) {

@@ -292,6 +292,7 @@ public final class AsyncCluster {
   }
 
   private void reported(BatchReport report) {
+    history.reported(report);
     sequencer.reported(report.firstPosition());
     commits.reported(
         report.firstPosition(),

@@ -1,5 +1,6 @@
 package baton.simulator.async;
 
+import baton.engine.async.common.BatchReport;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.SubmissionReply;
@@ -27,6 +28,7 @@ public final class AsyncHistory {
   private final Program program;
   private final TreeMap<Long, BatchSimulator.Logged> batches = new TreeMap<>();
   private final Map<String, SubmissionReply> gapReplies = new HashMap<>();
+  private final ReportedSources sources = new ReportedSources();
   private Map<StateKey, byte[]> snapshot = new HashMap<>();
   private long snapshotPosition;
   private long settledPosition;
@@ -62,6 +64,10 @@ public final class AsyncHistory {
   /** Whether the snapshot holds every position that was given out. */
   public boolean isAllInSnapshot() {
     return snapshotPosition == next.firstPosition();
+  }
+
+  void reported(BatchReport report) {
+    sources.add(report, settledPosition);
   }
 
   void commit(Manifest manifest) {
@@ -127,6 +133,7 @@ public final class AsyncHistory {
       before = batches.get(settledPosition).batch();
       settledPosition = batches.get(settledPosition).endPosition();
     }
+    sources.forgetFrom(settledPosition);
     snapshot = replayTo(settledPosition);
     snapshotPosition = settledPosition;
     return next;
@@ -134,7 +141,7 @@ public final class AsyncHistory {
 
   private Map<StateKey, byte[]> replayTo(long position) {
     Map<StateKey, byte[]> state = new HashMap<>(snapshot);
-    new InOrderReplay(program, state, FINGERPRINT_KEY)
+    new InOrderReplay(program, state, FINGERPRINT_KEY, sources)
         .run(
             batches.subMap(snapshotPosition, position).values(),
             (requestId, reply) -> {

@@ -19,7 +19,9 @@ import baton.steps.Outcome;
 import baton.steps.PendingSummary;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.program.Program;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +36,17 @@ import java.util.function.BiConsumer;
 final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
   private final Map<StateKey, byte[]> state;
   private final long fingerprintKey;
+  private final ReportedSources sources;
   private final StepExecutor executor;
   private final Overlay overlay;
   private final PendingIndex pending;
   private final SlotTable<ValueSlot> slots = new SlotTable<>();
   private final Set<BatchPart.LoggedKey> loggedKeys = new HashSet<>();
+  private final Map<StateKey, Long> lastWrites = new HashMap<>();
 
-  InOrderReplay(Program program, Map<StateKey, byte[]> state, long fingerprintKey) {
+  InOrderReplay(
+      Program program, Map<StateKey, byte[]> state, long fingerprintKey, ReportedSources sources) {
+    this.sources = sources;
     this.state = state;
     this.fingerprintKey = fingerprintKey;
     executor = new StepExecutor(program, 0);
@@ -104,18 +110,28 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
       return new Outcome.Aborted(call.imposedError());
     }
     Outcome outcome = executor.runWhole(this, batch.factsAt(call.position()), call.call());
+    for (ValueSlot slot : slots.inOrder()) {
+      if (lastWrites.get(slot.name()) instanceof Long written) {
+        sources.requireNamed(batch.firstPosition(), written);
+      }
+    }
     if (outcome instanceof Outcome.Committed) {
-      slots.inOrder().stream().filter(ValueSlot::isChanged).forEach(this::write);
+      slots.inOrder().stream()
+          .filter(ValueSlot::isChanged)
+          .forEach(slot -> write(slot, call.position()));
     }
     executor.undo().clear();
     slots.clear();
     return outcome;
   }
 
-  private void write(ValueSlot slot) {
+  private void write(ValueSlot slot, long position) {
     byte[] before = overlay.read(slot.name());
     slot.keepWrites();
     byte[] after = executor.encode(slot);
+    if (!Arrays.equals(before, after == ValueSlot.ABSENT ? null : after)) {
+      lastWrites.put(slot.name(), position);
+    }
     if (after == ValueSlot.ABSENT) {
       overlay.delete(slot.name());
     } else {
