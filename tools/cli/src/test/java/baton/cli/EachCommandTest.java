@@ -41,6 +41,7 @@ class EachCommandTest {
           age += years;
         }
         @Workflow public void leave() { delete(); }
+        @Workflow public void leaveAndLook() { delete(); Entity.get(Member.class, key()); }
         @Workflow public static int joined() { return Entity.find(Tally.class, "t").map(t -> t.count).orElse(0); }
         // more
       }
@@ -108,6 +109,8 @@ class EachCommandTest {
       assertThat(joined()).isEqualTo(MEMBERS);
 
       Path leavers = write("leavers.csv", List.of("key", "m1", "m2", "m1"));
+      assertThat(run("each", "Member.leaveAndLook", "--job", "look", "--from", leavers).lines())
+          .endsWith(summary("look", 0, 2, 1));
       Output left = run("each", "Member.leave", "--job", "leave", "--from", leavers);
       assertThat(left.status()).isZero();
       assertThat(left.lines()).containsExactly(summary("leave", 2, 0, 1));

@@ -112,6 +112,11 @@ final class HttpRouter {
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.check(exchange)),
         post(
+            "v1/requests",
+            CALLERS_AND_OPERATORS,
+            CallRoutes.MAX_BATCH_BYTES,
+            (exchange, _) -> calls.lookUpAll(exchange)),
+        post(
             "v1/call/*/*",
             CALLERS,
             CallRoutes.MAX_CALL_BYTES,

@@ -11,6 +11,7 @@ import baton.server.http.backend.CallGroup;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +153,29 @@ class ContractTest extends ServerFixture {
     assertThat(doubt.status()).isEqualTo(503);
     assertThat(doubt.headers()).containsKey("retry-after");
     assertThat(doubt.body()).startsWith("{\"id\":\"k\",\"status\":\"retry\"");
+  }
+
+  @Test
+  void manyIdsAreLookedUpAtOnceOrNotAtAll() throws Exception {
+    RawClient client = connect();
+    for (String body : List.of("", "{}", "[]", "[1]", "[\"\"]", "[\"a\"", "[\"a\"] 1")) {
+      assertThat(client.ask(post("/v1/requests", body)).status()).as(body).isEqualTo(400);
+    }
+    String most = "[" + "\"a\",".repeat(9_999);
+    assertThat(client.ask(post("/v1/requests", most + "\"a\"]")).json()).hasSize(10_000);
+    assertThat(client.ask(post("/v1/requests", most + "\"a\",\"a\"]")).status()).isEqualTo(400);
+
+    backend.keepsCallGroups = true;
+    client.send(post("/v1/requests", "[\"a\", \"b\", \"c\"]"));
+    CallGroup lookups = backend.kept.take();
+    lookups.answer(0, new SubmissionReply(SubmissionReply.Status.COMMITTED, 0, 0, new byte[0]));
+    lookups.answer(1, new SubmissionReply(SubmissionReply.Status.UNKNOWN, 0, 0, new byte[0]));
+    lookups.answer(2, new SubmissionReply(SubmissionReply.Status.ABORTED, 0, 0, new byte[0]));
+    assertThat(client.read().body()).isEqualTo("[true,false,true]");
+
+    client.send(post("/v1/requests", "[\"a\"]"));
+    backend.kept.take().retryRest();
+    assertThat(client.read().status()).isEqualTo(503);
   }
 
   @Test

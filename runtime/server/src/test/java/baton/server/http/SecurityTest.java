@@ -66,6 +66,7 @@ class SecurityTest extends ServerFixture {
             "POST /v1/check",
             "POST /v1/call/*/*",
             "POST /v1/call/*/*/*",
+            "POST /v1/requests",
             "GET /v1/requests/*",
             "GET /v1/runs/*/*",
             "GET /v1/openapi.json");

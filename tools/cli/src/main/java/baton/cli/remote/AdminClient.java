@@ -19,8 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -107,30 +105,12 @@ final class AdminClient {
     return send("GET", path, new byte[0], this::exchangeInTime);
   }
 
-  /** That of the request with this ID, if the cluster has a reply to it. */
-  Optional<Long> positionOf(String requestId) throws InterruptedException {
-    String reply =
-        send(
-            "GET",
-            "/v1/requests/" + encode(requestId),
-            new byte[0],
-            this::exchangeInTime,
-            Set.of(404, 410, 422));
-    return Optional.ofNullable(ArgumentText.read(reply).get("position")).map(JsonNode::asLong);
-  }
-
   /** For one segment of a path. */
   static String encode(String segment) {
     return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private String send(String method, String path, byte[] body, Exchange exchange)
-      throws InterruptedException {
-    return send(method, path, body, exchange, Set.of());
-  }
-
-  private String send(
-      String method, String path, byte[] body, Exchange exchange, Set<Integer> alsoAccepted)
       throws InterruptedException {
     Instant deadline = Instant.now().plus(timeout);
     try (HttpClient http = settings.newHttpClient()) {
@@ -141,8 +121,7 @@ final class AdminClient {
         request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         try {
           HttpResponse<String> response = exchange.run(http, worker, request);
-          int status = response.statusCode();
-          return accept(alsoAccepted.contains(status) ? 200 : status, response.body(), worker);
+          return accept(response.statusCode(), response.body(), worker);
         } catch (SSLException e) {
           throw new UsageException("TLS with " + worker + " failed; check the URL and --ca.", e);
         } catch (IOException e) {

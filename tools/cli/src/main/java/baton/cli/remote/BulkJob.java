@@ -36,17 +36,26 @@ record BulkJob(String name, String className, String method, List<Item> items) {
     }
   }
 
-  Call<JsonNode> callOf(Item item) {
-    return Call.named(className, item.key(), method, ArgumentText.read(item.argumentsJson()))
-        .withId(idOf(item));
+  /** Whether its calls are known by their places, as those of a static workflow are. */
+  boolean isNumbered() {
+    return !items.isEmpty() && items.getFirst().key() == null;
   }
 
-  /** Later versions must give the same IDs, or they would run a resumed job again. */
-  String idOf(Item item) {
+  Call<JsonNode> callAt(int index) {
+    Item item = items.get(index);
+    return Call.named(className, item.key(), method, ArgumentText.read(item.argumentsJson()))
+        .withId(idAt(index));
+  }
+
+  /**
+   * Later versions must give the same IDs, or they would run a resumed job again. A numbered job
+   * has IDs beyond its end too. Blank lines have none, since editors add and remove those.
+   */
+  String idAt(int index) {
     String lowerCase = name.toLowerCase(Locale.ROOT);
     long millis = DatedIds.millisOf(lowerCase);
     boolean isDated = millis != DatedIds.UNDATED;
-    String subject = item.key() == null ? "line " + item.line() : "key " + item.key();
+    String subject = isNumbered() ? "line " + (index + 1) : "key " + items.get(index).key();
     ByteBuffer digest = digestOf(name.length() + " " + (isDated ? lowerCase : name) + subject);
     return isDated
         ? DatedIds.of(millis + DATED_AHEAD.toMillis(), withVariant(digest))

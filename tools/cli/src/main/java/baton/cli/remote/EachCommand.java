@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,7 +90,7 @@ public final class EachCommand implements Callable<Integer> {
           tooMany);
     }
     check(job, cluster);
-    JobRunner.Earlier earlier = findEarlierRun(job, cluster);
+    BitSet earlier = EarlierCalls.of(job, cluster);
     PrintWriter out = spec.commandLine().getOut();
     try (BatonClient client = new BatonClient(settings.withDeadline(cluster.timeout()))) {
       JobRunner runner =
@@ -136,20 +136,5 @@ public final class EachCommand implements Callable<Integer> {
       String place = misfit.item().line() > 0 ? file + ", " + misfit.item() : workflow;
       throw new UsageException("Nothing was run. %s: %s.".formatted(place, misfit.problem()));
     }
-  }
-
-  /** Calls are sent in order, so a binary search finds roughly where an earlier run stopped. */
-  private static JobRunner.Earlier findEarlierRun(BulkJob job, AdminClient cluster)
-      throws InterruptedException {
-    long position = -1;
-    int low = 0;
-    for (int high = job.items().size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      Optional<Long> found = cluster.positionOf(job.idOf(job.items().get(middle)));
-      position = Math.max(position, found.orElse(position));
-      low = found.isPresent() ? middle + 1 : low;
-      high = found.isPresent() ? high : middle;
-    }
-    return new JobRunner.Earlier(low, position);
   }
 }

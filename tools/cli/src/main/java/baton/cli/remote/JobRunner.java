@@ -1,6 +1,7 @@
 package baton.cli.remote;
 
 import baton.client.BatonClient;
+import baton.client.Call;
 import baton.client.Expired;
 import baton.client.InDoubt;
 import baton.client.Rejected;
@@ -10,7 +11,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +24,6 @@ import java.util.concurrent.atomic.LongAdder;
  * record of its own: a call that ran before is sent again, and gets its first reply.
  */
 final class JobRunner {
-  /** As many as the client sends at once. */
-  private static final int MAX_UNANSWERED = 32_000;
-
   private static final long MAX_UNANSWERED_CHARACTERS = 64 << 20;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -33,49 +32,42 @@ final class JobRunner {
 
   private static final int GONE_LINES_SHOWN = 5;
 
-  /**
-   * How far an earlier run of the job came.
-   *
-   * @param count of the first items, which have all run, or nearly all
-   * @param position any reply up to this one was given before this run began
-   */
-  record Earlier(int count, long position) {}
-
-  private record Sent(BulkJob.Item item, Future<Reply> reply) {}
+  private record Sent(int index, Future<Reply> reply) {}
 
   private final BulkJob job;
   private final BatonClient client;
-  private final Earlier earlier;
+  private final BitSet earlier;
   private final PrintWriter out;
   private final PrintWriter err;
   private final ProgressBar progress;
-  private final long intervalNanos;
-  private final int window;
+  private final Double rate;
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
   private final LongAdder answered = new LongAdder();
   private long unansweredCharacters;
-  private long nextSendNanos = System.nanoTime();
+  private volatile boolean isOver;
+  private long nextSendNanos;
   private long committed;
   private long aborted;
   private long gone;
 
-  /** The rate is in calls a second, or null. */
+  /**
+   * @param earlier the indexes of the calls that have run already
+   * @param rate in calls a second, or null
+   */
   JobRunner(
       BulkJob job,
       BatonClient client,
-      Earlier earlier,
+      BitSet earlier,
       Double rate,
       PrintWriter out,
       PrintWriter err) {
     this.job = job;
     this.client = client;
     this.earlier = earlier;
+    this.rate = rate;
     this.out = out;
     this.err = err;
     progress = new ProgressBar(err, job.items().size());
-    intervalNanos = rate == null ? 0 : (long) Math.ceil(1e9 / rate);
-    // What waits through an outage runs all at once afterwards, so it is a second's calls at most.
-    window = rate == null ? MAX_UNANSWERED : Math.clamp(rate.longValue(), 1, MAX_UNANSWERED);
   }
 
   /**
@@ -83,10 +75,13 @@ final class JobRunner {
    * sent. So if lines have moved in the file, that shows before one can run under a second ID.
    */
   boolean run() throws InterruptedException {
+    BitSet rest = (BitSet) earlier.clone();
+    rest.flip(0, job.items().size());
     try {
-      sendAll(job.items().subList(0, earlier.count()));
-      sendAll(job.items().subList(earlier.count(), job.items().size()));
+      sendAll(earlier, Double.POSITIVE_INFINITY);
+      sendAll(rest, rate == null ? Double.POSITIVE_INFINITY : rate);
     } finally {
+      isOver = true;
       progress.end(answered.sum(), aborted);
     }
     ObjectNode summary = ArgumentText.JSON.createObjectNode().put("job", job.name());
@@ -94,12 +89,21 @@ final class JobRunner {
     return aborted == 0;
   }
 
-  private void sendAll(List<BulkJob.Item> items) throws InterruptedException {
-    for (BulkJob.Item item : items) {
-      awaitTurn();
-      unanswered.add(
-          new Sent(item, client.submitForReply(job.callOf(item)).thenApply(this::noteAnswered)));
-      unansweredCharacters += item.characters();
+  private void sendAll(BitSet indexes, double perSecond) throws InterruptedException {
+    // What waits through an outage runs all at once afterwards, so it is a second's calls at most.
+    CallWindow window = new CallWindow(Math.max(1, (int) perSecond));
+    long intervalNanos = (long) Math.ceil(1e9 / perSecond);
+    nextSendNanos = System.nanoTime();
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      awaitRoom(window, index);
+      awaitTurn(intervalNanos);
+      window.noteSent();
+      long sentNanos = System.nanoTime();
+      Future<Reply> reply =
+          send(job.callAt(index))
+              .whenComplete((_, _) -> window.noteEnded(System.nanoTime() - sentNanos));
+      unanswered.add(new Sent(index, reply));
+      unansweredCharacters += job.items().get(index).characters();
     }
     while (!unanswered.isEmpty()) {
       settleOldest(TICK_NANOS);
@@ -107,19 +111,33 @@ final class JobRunner {
   }
 
   /**
-   * The bar counts replies as they come, since one slow call holds up the report of all after it.
+   * A call may wait behind the job's others for any time, so it fails only if none of those has
+   * been answered meanwhile. The bar counts replies as they come, since one slow call holds up the
+   * report of all after it.
    */
-  private Reply noteAnswered(Reply reply) {
-    answered.increment();
-    return reply;
+  private CompletableFuture<Reply> send(Call<?> call) {
+    long answeredBefore = answered.sum();
+    return client
+        .submitForReply(call)
+        .whenComplete((reply, _) -> answered.add(reply == null ? 0 : 1))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof InDoubt && answered.sum() > answeredBefore && !isOver
+                    ? send(call)
+                    : CompletableFuture.failedFuture(failure));
   }
 
-  private void awaitTurn() throws InterruptedException {
-    while (unanswered.size() >= window
-        || unansweredCharacters > MAX_UNANSWERED_CHARACTERS
-        || (!unanswered.isEmpty() && unanswered.peek().reply().isDone())) {
+  private void awaitRoom(CallWindow window, int index) throws InterruptedException {
+    while (unanswered.peek() instanceof Sent oldest
+        && (window.isFull()
+            || index >= CallWindow.endFrom(oldest.index())
+            || unansweredCharacters > MAX_UNANSWERED_CHARACTERS
+            || oldest.reply().isDone())) {
       settleOldest(TICK_NANOS);
     }
+  }
+
+  private void awaitTurn(long intervalNanos) throws InterruptedException {
     for (long early; (early = nextSendNanos - System.nanoTime()) > 0; ) {
       settleOldest(Math.min(early, TICK_NANOS));
     }
@@ -134,28 +152,23 @@ final class JobRunner {
       TimeUnit.NANOSECONDS.sleep(patienceNanos);
       return;
     }
+    BulkJob.Item item = job.items().get(oldest.index());
     try {
-      count(oldest.item(), oldest.reply().get(patienceNanos, TimeUnit.NANOSECONDS));
-      unansweredCharacters -= unanswered.remove().item().characters();
+      count(item, oldest.reply().get(patienceNanos, TimeUnit.NANOSECONDS));
+      unanswered.remove();
+      unansweredCharacters -= item.characters();
     } catch (TimeoutException notYet) {
       // The caller asks again, once the progress has been shown.
     } catch (ExecutionException failure) {
-      throw new UsageException(
-          "Stopped at " + oldest.item() + ": " + explain(failure.getCause()), failure);
+      throw new UsageException("Stopped at " + item + ": " + explain(failure.getCause()), failure);
     }
   }
 
   private void count(BulkJob.Item item, Reply reply) {
-    if (!reply.isRead() && reply.position() <= earlier.position()) {
-      nextSendNanos -=
-          intervalNanos; // It has not run again, so it does not count against the rate.
-    }
     JsonNode error = reply.json().path("error");
     if (reply.hasResult()) {
       committed++;
-    } else if (item.key() != null
-        && error.path("type").asText().equals("baton.NotFound")
-        && error.path("message").asText().equals(job.className() + "/" + item.key())) {
+    } else if (isGone(item, error)) {
       noteGone(item);
     } else {
       aborted++;
@@ -163,6 +176,14 @@ final class JobRunner {
       line = item.key() == null ? line.put("line", item.line()) : line.put("key", item.key());
       print(line.set("error", error));
     }
+  }
+
+  /** With a trace, the workflow ran: it deleted its entity, looked for it again, and was undone. */
+  private boolean isGone(BulkJob.Item item, JsonNode error) {
+    return item.key() != null
+        && error.path("type").asText().equals("baton.NotFound")
+        && error.path("message").asText().equals(job.className() + "/" + item.key())
+        && error.path("trace").isEmpty();
   }
 
   /** In a file, such a key may be a heading or a mistake, so the first few are named. */

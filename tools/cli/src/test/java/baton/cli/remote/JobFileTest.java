@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -123,7 +124,8 @@ class JobFileTest {
   }
 
   private static String idOf(String job, BulkJob.Item item) {
-    return new BulkJob(job, "Member", "join", List.of()).idOf(item);
+    return new BulkJob(job, "Member", "join", Collections.nCopies(item.line(), item))
+        .idAt(item.line() - 1);
   }
 
   private JobFile file(String name, String text) throws IOException {

@@ -75,6 +75,28 @@ public final class CallRoutes {
         exchange, List.of(new Submission.Lookup(id)), callGroup -> single(id, callGroup.reply(0)));
   }
 
+  /** Says of each ID in a JSON array whether it has a stored reply. */
+  public void lookUpAll(HttpExchange exchange) {
+    exchange.id = null;
+    exchange.parse(
+        () -> RequestIds.allIn(exchange).stream().<Submission>map(Submission.Lookup::new).toList(),
+        lookups -> submit(exchange, lookups, callGroup -> areAnswered(callGroup.replies())));
+  }
+
+  private static Response areAnswered(List<SubmissionReply> replies) {
+    JsonWriter json = new JsonWriter().mark('[');
+    for (SubmissionReply reply : replies) {
+      if (reply == null) {
+        return Response.refusing(null, Refusal.unavailable("this worker could not look up an ID"));
+      }
+      boolean isAnswered =
+          reply.status() == SubmissionReply.Status.COMMITTED
+              || reply.status() == SubmissionReply.Status.ABORTED;
+      json.ascii(json.size() > 1 ? "," : "").ascii(String.valueOf(isAnswered));
+    }
+    return Response.json(200, json.mark(']'));
+  }
+
   public void batch(HttpExchange exchange) {
     exchange.id = null;
     requireRoom();
