@@ -47,7 +47,10 @@ final class PlainRun<R> {
       body.resume();
     } finally {
       // The caller may catch what the first stretch throws, and start the run again.
-      state = body.hasThrown() ? State.NEW : state;
+      if (body.hasThrown()) {
+        state = State.NEW;
+        result = null;
+      }
     }
   }
 
@@ -66,7 +69,13 @@ final class PlainRun<R> {
     }
     beforeChange();
     wait = null;
-    end(State.CANCELLED);
+    Instant deletion;
+    try {
+      deletion = timeOfDeletion();
+    } catch (RuntimeException thrown) {
+      deletion = null; // Force must end any run, and no default time is safe, so the run stays.
+    }
+    end(State.CANCELLED, deletion);
     return true;
   }
 
@@ -173,21 +182,24 @@ final class PlainRun<R> {
 
   private void runToEnd() {
     world.enter();
-    R returned;
+    State last = State.DONE;
     try {
-      returned = run.run();
+      result = run.run();
     } catch (Cancelled cancelled) {
-      end(State.CANCELLED);
-      return;
+      last = State.CANCELLED;
     }
-    end(State.DONE);
-    result = returned;
+    end(last, timeOfDeletion());
   }
 
-  private void end(State last) {
-    if (run instanceof Deletable) {
-      deleteTime = rounded(world.time().plus(Objects.requireNonNull(run.keepFor(), "keepFor()")));
-    }
+  /** Null if the run is to stay. */
+  private Instant timeOfDeletion() {
+    return run instanceof Deletable
+        ? rounded(world.time().plus(Objects.requireNonNull(run.keepFor(), "keepFor()")))
+        : null;
+  }
+
+  private void end(State last, Instant deletion) {
+    deleteTime = deletion;
     state = last;
     isCancelPending = false;
   }

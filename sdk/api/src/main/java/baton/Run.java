@@ -30,7 +30,10 @@ public abstract class Run<R> extends Entity implements Sender {
    */
   protected abstract R run();
 
-  /** How long a run that is also {@link Deletable} stays after its end. Any other run stays. */
+  /**
+   * How long a run that is also {@link Deletable} stays after its end. Any other run stays. It is
+   * called as the run ends, and may depend on {@link #result}.
+   */
   protected Duration keepFor() {
     return Duration.ofDays(1);
   }

@@ -72,6 +72,13 @@ class RunsTest {
         }
       }
 
+      class Offer extends Run<Integer> implements Deletable {
+        Offer(String key) { super(key); }
+        @Workflow public static void make() { new Offer("o").start(); }
+        @Override protected Duration keepFor() { return Duration.ofSeconds(result().orElseThrow()); }
+        @Override protected Integer run() { sleep("open", Duration.ZERO); return 30; }
+      }
+
       class Peek extends Run<Void> {
         final List<String> names = new ArrayList<>(List.of("a"));
         final int[] cells = {0};
@@ -214,6 +221,27 @@ class RunsTest {
     assertThat(kit.cancel(SALE, true).json()).isEqualTo("false");
     assertThat(kit.state().get(SALE)).isEqualTo("{offers=[], ending=\"\"} is cancelled");
     assertThat(kit.dueTime(SALE)).contains(second(160));
+  }
+
+  @ParameterizedTest
+  @MethodSource("both")
+  void howLongARunIsKeptMayDependOnItsResult(Testkit kit) {
+    kit.run(Call.of("Offer", "make")).result();
+
+    kit.wake("Offer/o", second(5)).result();
+
+    assertThat(kit.dueTime("Offer/o")).contains(second(35));
+  }
+
+  @ParameterizedTest
+  @MethodSource("both")
+  void forceEndsARunWhoseKeepForThrowsAndThatRunStays(Testkit kit) {
+    kit.run(Call.of("Offer", "make")).result();
+
+    assertThat(kit.cancel("Offer/o", true).json()).isEqualTo("true");
+
+    assertThat(kit.status("Offer/o").json()).isEqualTo("{\"state\":\"cancelled\"}");
+    assertThat(kit.dueTime("Offer/o")).isEmpty();
   }
 
   @ParameterizedTest

@@ -104,6 +104,29 @@ class RunCommandsTest {
     }
   }
 
+  @Test
+  void aRunAtADroppedWaitIsDeletedThoughNothingTouchesIt() throws Exception {
+    String deletable =
+        SOURCE
+            .replace("Run<Job.Ending> {", "Run<Job.Ending> implements Deletable {")
+            .replace("Job of, ", "")
+            .replace("this, ", "")
+            .replace(
+                "String signer;",
+                "String signer; protected java.time.Duration keepFor() { return java.time.Duration.ofSeconds(1); }");
+    try (DevProcess dev =
+        new DevProcess(port, sources("first", deletable), folder.resolve("data"))) {
+      dev.call(List.of(DevProcess.request("o1", "Job", "open", "old")));
+      Path next = sources("second", deletable.replace("signer, copies", "signer, 2 * copies"));
+      command("deploy", next.toString(), "--drop-wait", "Job.signature");
+      dev.call(List.of(DevProcess.request("o2", "Job", "open", "new")));
+
+      Await.until(() -> errorOf(dev.get("/v1/runs/Job/old")).contains("there is no"));
+
+      assertThat(dev.get("/v1/runs/Job/new").path("at").asText()).isEqualTo("signature");
+    }
+  }
+
   private Path sources(String name, String source) throws Exception {
     Path app = Files.createDirectories(folder.resolve(name));
     Files.writeString(app.resolve("Job.java"), source);

@@ -27,7 +27,8 @@ import java.util.function.BiConsumer;
 /**
  * Has each entity stored anew whose bytes still hold the value of a dropped field. Bases and
  * compaction only copy bytes, so a purge would keep those values otherwise. A deploy ends with a
- * snapshot, and what is written after it has none, so the latest snapshot shows them all.
+ * snapshot, and what is written after it has none, so the latest snapshot shows them all. A run at
+ * a dropped wait counts as such an entity, and storing it anew sets its timer.
  */
 final class DroppedValueRemover {
   private static final int MAX_AT_ONCE = 256;

@@ -46,6 +46,10 @@ final class PurgeSchedule implements Runnable {
   private final HashDisk disk;
   private final long startNanos = System.nanoTime();
   private boolean isLogUpgraded;
+
+  /** The version for which dropped runs were last looked for. */
+  private String sweptCodeHash;
+
   private long nextRenewalNanos = System.nanoTime();
   private long nextStoreTryNanos = System.nanoTime();
 
@@ -93,6 +97,11 @@ final class PurgeSchedule implements Runnable {
     boolean isLeader = status.members().getFirst().equals(self);
     if (isLeader && !isLogUpgraded) {
       isLogUpgraded = purger.finishUpgrade();
+    }
+    if (isLeader && !status.codeHash().equals(sweptCodeHash)) {
+      // A sweep that fails is left to the periodic purge, since each try reads all of the state.
+      sweptCodeHash = status.codeHash();
+      purger.endDroppedRuns();
     }
     if (System.nanoTime() - startNanos < periodFor(0).toNanos() / PERIOD_IN_WARM_UPS) {
       return;

@@ -91,6 +91,15 @@ final class Purger {
   }
 
   /**
+   * Has the runs at dropped waits woken, so that their {@code keepFor()} need not await a purge.
+   */
+  void endDroppedRuns() {
+    if (reader.program(reader.head().code()).hasDroppedWaits()) {
+      droppedValues.removeAll();
+    }
+  }
+
+  /**
    * Asks for a base while the state rests on records that a retention time could expire, and
    * returns whether that is over. The input and the control stream need nothing, since recovery
    * reads them only from the latest snapshot on.

@@ -83,6 +83,11 @@ public final class TypeDictionary {
     return new TypeDictionary(all, inInitialValues);
   }
 
+  /** How many layouts are read as that class. */
+  public long countLayoutsOf(String className) {
+    return entries.stream().filter(entry -> entry.description.name().equals(className)).count();
+  }
+
   /** The names of the classes whose objects a later dictionary reads as that other class. */
   public Set<String> namesReadAs(String className, TypeDictionary later) {
     return IntStream.range(0, Math.min(size(), later.size()))

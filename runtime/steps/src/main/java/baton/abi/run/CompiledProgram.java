@@ -24,6 +24,8 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
+import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
@@ -226,9 +228,15 @@ public final class CompiledProgram implements Program {
     return (type, key, state) -> reader.json(type, key, state, StateJson.Length.WHOLE);
   }
 
+  /** One layout is the class's own, and any other is that of a dropped wait. */
+  @Override
+  public boolean hasDroppedWaits() {
+    return codecs.dictionary().countLayoutsOf(HiddenRun.WAIT_CLASS) > 1;
+  }
+
   @Override
   public Optional<StateTest> newDroppedValueTest() {
-    if (codecs.retired().counts().isEmpty()) {
+    if (codecs.retired().counts().isEmpty() && !hasDroppedWaits()) {
       return Optional.empty();
     }
     StepRunner reader = new StepRunner(this, null);
@@ -363,6 +371,12 @@ public final class CompiledProgram implements Program {
     execution.journal.record(
         (Restorable) (_, _, _) -> entity.batonEarlierForm = earlier, 0, 0, null);
     entity.batonEarlierForm = null;
+    if (HiddenRun.of(entity).filter(HiddenRun::isAtADroppedWait).isPresent()) {
+      // Only a wake can begin its keepFor(), and the wait may have had no deadline.
+      long timer = HiddenState.replaceTimer(entity, TimersAndEffects.timerFor(Requests.time()));
+      execution.journal.record(
+          (Restorable) (_, _, _) -> HiddenState.replaceTimer(entity, timer), 0, 0, null);
+    }
     return true;
   }
 

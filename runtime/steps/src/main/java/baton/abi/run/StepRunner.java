@@ -358,8 +358,9 @@ final class StepRunner implements Runner {
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
-    var _ = decode(type, key, state, null);
-    return execution.values.hasDecodedDroppedValues();
+    Entity entity = decode(type, key, state, null);
+    return execution.values.hasDecodedDroppedValues()
+        || HiddenRun.of(entity).filter(HiddenRun::isAtADroppedWait).isPresent();
   }
 
   /** Whether a pending effect's body has a member of one of those names that it would now lack. */

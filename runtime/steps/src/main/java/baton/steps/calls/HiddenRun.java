@@ -82,6 +82,11 @@ public final class HiddenRun {
     }
   }
 
+  /** Whether a deploy has dropped its wait, and no wake has yet begun its {@code keepFor()}. */
+  public boolean isAtADroppedWait() {
+    return wait != null && !wait.getClass().isAnnotationPresent(CompiledWait.class);
+  }
+
   /** How many waits a wake has ended. */
   public int resumptions() {
     return (int) read("Resumptions");

@@ -46,6 +46,18 @@ public final class HiddenState {
     return new PendingSummary(dueMillis, EffectIds.timeMillisOf(oldest), outbox.lastSendPosition());
   }
 
+  /** Returns the value that the field had. The caller must journal the change. */
+  public static long replaceTimer(Entity entity, long timer) {
+    Field field = BY_CLASS.get(entity.getClass()).fields.get(HiddenMembers.TIMER);
+    try {
+      long before = field.getLong(entity);
+      field.setLong(entity, timer);
+      return before;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   public static boolean hasEffects(Entity entity) {
     return read(entity, HiddenMembers.OUTBOX) != null;
   }

@@ -71,7 +71,12 @@ public interface Program {
     return this::stateJson;
   }
 
-  /** Finds the stored forms that hold the value of a dropped field. Empty if none was dropped. */
+  /** Whether any deploy up to this version has dropped a wait. */
+  default boolean hasDroppedWaits() {
+    return false;
+  }
+
+  /** Finds the stored forms that hold a dropped field or wait. Empty if none was dropped. */
   default Optional<StateTest> newDroppedValueTest() {
     return Optional.empty();
   }

@@ -76,7 +76,10 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
       runStretch();
     } finally {
       // The caller may catch what the first stretch throws, and start the run again.
-      $runPhase = $runPhase == RUNNING ? NEW : $runPhase;
+      if ($runPhase == RUNNING) {
+        $runPhase = NEW;
+        $runResult = null;
+      }
     }
   }
 
@@ -280,7 +283,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
     try {
       returned = run();
     } catch (Cancelled cancelled) {
-      end(CANCELLED);
+      end(CANCELLED, timeOfDeletion());
       return;
     }
     if ($runPhase == WAITING) {
@@ -292,8 +295,8 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
         batonNoteChange(false);
       }
     } else {
-      end(DONE);
-      $runResult = returned;
+      $runResult = returned; // keepFor() may depend on it.
+      end(DONE, timeOfDeletion());
     }
   }
 
@@ -319,15 +322,24 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   /** A forced cancel drops the wait, as a deploy may. So every version knows a dropped wait. */
   private void endByForce() {
     $runWait = new StoredWait();
-    end(CANCELLED);
+    long deletion;
+    try {
+      deletion = timeOfDeletion();
+    } catch (RuntimeException thrown) {
+      deletion = NEVER; // Force must end any run, and no default time is safe, so the run stays.
+    }
+    end(CANCELLED, deletion);
   }
 
-  private void end(byte phase) {
-    $runDeadline =
-        this instanceof Deletable
-            ? TimersAndEffects.timerFor(
-                Request.time().plus(Objects.requireNonNull(keepFor(), "keepFor()")))
-            : NEVER;
+  private long timeOfDeletion() {
+    return this instanceof Deletable
+        ? TimersAndEffects.timerFor(
+            Request.time().plus(Objects.requireNonNull(keepFor(), "keepFor()")))
+        : NEVER;
+  }
+
+  private void end(byte phase, long deletion) {
+    $runDeadline = deletion;
     $timer = $runDeadline;
     $runPhase = phase;
     $runWait = null;

@@ -26,11 +26,10 @@ import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -75,7 +74,7 @@ final class RunWriter {
   record Written(List<WaitLayout> layouts, List<CodeLocation> conditions) {}
 
   /** A site on the way to a wait, and by how much the slots of its method have moved. */
-  private record Level(Site site, int shift) {}
+  private record Level(MethodNode method, Site site, int shift) {}
 
   private final Method run;
   private final RunCalls runCalls;
@@ -137,11 +136,11 @@ final class RunWriter {
     MethodNode node = method.method().node();
     int shift = shifts.get(method);
     for (Wait wait : method.waits()) {
-      Code code = waitAt(wait, with(callers, new Level(wait.site(), shift)), node);
+      Code code = waitAt(wait, with(callers, new Level(node, wait.site(), shift)), node);
       Instructions.replace(node, wait.site().call(), code);
     }
     for (Call call : method.calls()) {
-      rewrite(call.callee(), with(callers, new Level(call.site(), shift)));
+      rewrite(call.callee(), with(callers, new Level(node, call.site(), shift)));
       inline(call, node);
     }
   }
@@ -215,17 +214,12 @@ final class RunWriter {
     runCalls.add(code.add(tested).self().load(Type.BOOLEAN_TYPE, resultSlot), "batonEndCondition");
   }
 
-  /** Overloads share a name, so a variable of the inner one may need a mark to be told apart. */
   private List<Variable> variablesOf(Wait wait, List<Level> levels) {
     List<Variable> variables = new ArrayList<>();
-    Set<String> names = new HashSet<>();
     for (Level level : levels) {
+      String prefix = nameOf(level.method(), levels) + CompiledWait.SEPARATOR;
       for (Variable variable : level.site().variables()) {
-        String name = variable.fieldName();
-        while (!names.add(name)) {
-          name += "'";
-        }
-        variables.add(new Variable(name, variable.node()));
+        variables.add(new Variable(prefix + variable.fieldName(), variable.node()));
       }
     }
     if (wait.kind() == WaitKind.ANSWER) {
@@ -237,6 +231,19 @@ final class RunWriter {
                   name, ANSWER.getDescriptor(), wait.answerSignature(), null, null, argumentSlot)));
     }
     return variables;
+  }
+
+  /**
+   * Overloads on the way to one wait are all named with their parameters. If one kept the bare
+   * name, an edit could pass that name, and so its stored values, to another.
+   */
+  private String nameOf(MethodNode method, List<Level> levels) {
+    long namesakes = levels.stream().filter(each -> each.method().name.equals(method.name)).count();
+    return namesakes == 1 || method == run.node()
+        ? method.name
+        : Stream.of(Type.getArgumentTypes(method.desc))
+            .map(type -> type.getClassName().replace('.', '_').replace("[]", "*"))
+            .collect(Collectors.joining(",", method.name + "(", ")"));
   }
 
   private void resumeAt(LabelNode poll, WaitLayout layout, List<Level> levels) {

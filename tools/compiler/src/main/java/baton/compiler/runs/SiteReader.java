@@ -2,7 +2,6 @@ package baton.compiler.runs;
 
 import static org.objectweb.asm.Opcodes.ISTORE;
 
-import baton.abi.CompiledWait;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Locations;
@@ -179,18 +178,17 @@ final class SiteReader {
     return variables;
   }
 
-  /** Kotlin lets a variable hide another of its name, so the inner one gets a number. */
+  /**
+   * Kotlin lets a variable hide another of its name. Each then gets a number, so that an edit which
+   * removes the outer one cannot pass its stored value to the inner one.
+   */
   private String fieldNameOf(LocalVariableNode variable, MethodInsnNode call) {
-    int rank =
+    List<LocalVariableNode> namesakes =
         recipes.variablesAt(call).stream()
             .filter(other -> other.name.equals(variable.name))
             .sorted(Comparator.comparingInt(other -> other.index))
-            .toList()
-            .indexOf(variable);
-    return method.node().name
-        + CompiledWait.SEPARATOR
-        + variable.name
-        + (rank == 0 ? "" : "#" + (rank + 1));
+            .toList();
+    return variable.name + (namesakes.size() == 1 ? "" : "#" + (namesakes.indexOf(variable) + 1));
   }
 
   private Map<AbstractInsnNode, List<Type>> readReturns() {

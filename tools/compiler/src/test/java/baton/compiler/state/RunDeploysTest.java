@@ -92,6 +92,47 @@ class RunDeploysTest {
     assertThat(signalAndLook("b")).isEqualTo("null 7b");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', true", "'', false", "n, true", "n, false"})
+  void aPurgeErasesADroppedWaitAndBeginsItsRunsKeepFor(String variable, boolean isWaitKept) {
+    String waiting =
+        "String n = \"secret\" + key(); await(\"go\", () -> false); return \"\"%s;"
+            .formatted(variable.isEmpty() ? "" : " + n");
+    String deletable =
+        SOURCE
+            .replace("Run<String> {", "Run<String> implements Deletable {")
+            .replace(
+                "int signals;",
+                "int signals; protected Duration keepFor() { return Duration.ZERO; }");
+    deploys = new Deploys(deletable.formatted("", waiting, ""));
+    deploys.write("begin", "[\"a\"]");
+    String next = deletable.formatted("", isWaitKept ? waiting : "return \"\";", "");
+    assertThat(deploys.deployDroppingWaits(next, "Job.go")).isEmpty();
+
+    assertThat(deploys.purged("Job", "a")).doesNotContain("secret");
+    deploys.wake("Job", "a");
+    assertThat(deploys.holdsDroppedValues("Job", "a")).isFalse();
+    deploys.wake("Job", "a");
+
+    assertThat(deploys.status("Job", "a")).contains("baton.NotFound");
+  }
+
+  @Test
+  void overloadsNeverGetEachOthersVariables() {
+    String inner =
+        "private String step(String s, int n) { await(\"go\", () -> signals > 0); return s; }";
+    String outer = "private String step(String s) { return step(\"inner\", 1)%s; }";
+    String call = "return step(\"outer\");";
+    deploys = new Deploys(SOURCE.formatted("", call, outer.formatted(" + s") + inner));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(deploys.deploy(SOURCE.formatted("", "return step(\"inner\", 1);", inner)).getFirst())
+        .contains("the variable step.s at Job.go, which was not stored");
+    assertThat(deploys.deploy(SOURCE.formatted("", call, outer.formatted("") + inner))).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null inner");
+  }
+
   @Test
   void aWaitThatWasNeverStoredMayChangeFreely() {
     waitIn("await(\"go\", () -> signals > 0); sleep(\"later\", Duration.ZERO); return \"\";");
