@@ -46,7 +46,7 @@ The check that a condition changes nothing has the same trap, so the journal rec
 A wait's class is named after its entity class and the wait alone. So the kinds that a cluster has stored say which waits to review, even after `run()` has moved to a superclass.
 
 `--drop-wait` could have cancelled the runs one by one, but more may arrive at the wait until the deploy commits. Instead the deploy renames that wait's layouts in the dictionary of types, so
-they decode as a wait without a name, which means cancelled. That is atomic and costs nothing. Its flaw is that such a run has no end time until something touches it.
+they decode as a wait without a name, which means cancelled. That is atomic and costs nothing. Such a run has no end time until something touches it, [which the leader now does](157-attempts-on-runs.md).
 
 Retiring a dropped variable's name, as for a field, made two waits unable to merge once one had lost a variable. No deploy can give a stored wait a variable back, so it needs no retiring.
 

@@ -153,6 +153,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 107 | [`==` on strings is refused](107-strings-have-no-identity.md) |
 | 108 | [A stored lock gets its ID as it is decoded](108-ids-for-stored-locks.md) |
 | 135 | [Methods that wait](135-runs.md) |
+| 157 | [Attempts to break runs](157-attempts-on-runs.md) |
 | 152 | [Attempts to break the rules for values and text](152-attempts-on-values-and-text.md) |
 
 ## Scheduling and speed

@@ -240,7 +240,9 @@ public final class Checker {
     for (Observation seen : serial) {
       if (!replayUpTo(seen.position(), lines, pending) || !replayCall(seen)) {
         return;
-      } else if (!seen.isRead()) {
+      } else if (seen.isRead()) {
+        pending.read(seen.timeMillis());
+      } else {
         pending.ran(seen.position(), seen.timeMillis());
       }
     }

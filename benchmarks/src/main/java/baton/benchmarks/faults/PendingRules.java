@@ -91,6 +91,11 @@ final class PendingRules {
     }
   }
 
+  /** Call it after each read, which may move the serial run's time as a transaction does. */
+  void read(long timeMillis) {
+    lastTime = Instant.ofEpochMilli(Math.max(lastTime.toEpochMilli(), timeMillis));
+  }
+
   /** Call it if the run has reached the end of the history. */
   void finish() {
     unsentEvents.values().stream()

@@ -58,6 +58,7 @@ class PendingRulesTest {
         }
         @Workflow public static void begin(String key) { new Nap(key).start(); }
         @Workflow public static void rouse(Nap nap) { nap.roused = true; }
+        @Workflow(readOnly = true) public static boolean isRoused(Nap nap) { return nap.roused; }
         @Workflow public static int sleepers(Nap nap) { return nap.waitingAt() == null ? 0 : 1; }
       }
       """;
@@ -199,6 +200,18 @@ class PendingRulesTest {
 
     fromFeed("stretch", "wake", "Nap/n", 5, 1_010);
     assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void aLaterReadDoesNotHideARunThatIsNeverWoken() throws IOException {
+    call("begin", "Nap", "begin", "n", 2, 1_000, null);
+    call("rouse", "Nap", "rouse", "n", 3, 1_000, null);
+    ObjectNode reply = HttpEncoding.JSON.createObjectNode().put("id", "late").put("status", "read");
+    reply.put("asOf", 8).put("time", 2_000).put("result", true);
+    WorkloadCall read = WorkloadCall.of("late", "Nap", "isRoused", "[\"n\"]");
+    lines.put("late", HttpEncoding.JSON.valueToTree(new Observation(read, 9, 9, reply)));
+
+    assertBroken(Promise.TIMERS, "Nap/n was due");
   }
 
   private void assertBroken(Promise promise, String evidence) throws IOException {

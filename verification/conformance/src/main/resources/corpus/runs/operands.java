@@ -44,6 +44,7 @@ class Sum extends Run<List<Object>> {
     results.add(await("argument", ask(new Question(4))));
     results.add(new Line(key, total, total, TimeUnitLike.DAYS, await("new", ask(new Question(5)))));
     results.add(new Receipt(key, total % 2 == 0 ? await("branch", ask(new Question(6))) : -1));
+    results.add(new Line(key(), 0, 0, TimeUnitLike.DAYS, await("key", ask(new Question(11)))));
     box.add(await("final field", ask(new Question(7))));
     results.add(key + ":" + total + await("text", ask(new Question(8))));
     results.add(twice(total, await("before a call", ask(new Question(9)))));

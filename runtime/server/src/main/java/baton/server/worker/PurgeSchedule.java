@@ -8,6 +8,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
+import baton.steps.program.Program;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,22 +45,29 @@ final class PurgeSchedule implements Runnable {
   private final Purger purger;
   private final LogReader reader;
   private final HashDisk disk;
+  private final CodeVersions codeVersions;
   private final long startNanos = System.nanoTime();
   private boolean isLogUpgraded;
 
-  /** The version for which dropped runs were last looked for. */
-  private String sweptCodeHash;
+  /** The version for which the runs at dropped waits were last looked for. */
+  private Program sweptFor;
 
   private long nextRenewalNanos = System.nanoTime();
   private long nextStoreTryNanos = System.nanoTime();
 
   PurgeSchedule(
-      EngineThread engine, ClusterMember self, Purger purger, LogReader reader, HashDisk disk) {
+      EngineThread engine,
+      ClusterMember self,
+      Purger purger,
+      LogReader reader,
+      HashDisk disk,
+      CodeVersions codeVersions) {
     this.engine = engine;
     this.self = self;
     this.purger = purger;
     this.reader = reader;
     this.disk = disk;
+    this.codeVersions = codeVersions;
   }
 
   /** The time between two rewrites of that many bytes. */
@@ -98,9 +106,12 @@ final class PurgeSchedule implements Runnable {
     if (isLeader && !isLogUpgraded) {
       isLogUpgraded = purger.finishUpgrade();
     }
-    if (isLeader && !status.codeHash().equals(sweptCodeHash)) {
+    if (isLeader
+        && codeVersions.program() instanceof Program program
+        && program != sweptFor
+        && program.hasDroppedWaits()) {
       // A sweep that fails is left to the periodic purge, since each try reads all of the state.
-      sweptCodeHash = status.codeHash();
+      sweptFor = program;
       purger.endDroppedRuns();
     }
     if (System.nanoTime() - startNanos < periodFor(0).toNanos() / PERIOD_IN_WARM_UPS) {

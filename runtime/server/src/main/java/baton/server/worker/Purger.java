@@ -94,9 +94,7 @@ final class Purger {
    * Has the runs at dropped waits woken, so that their {@code keepFor()} need not await a purge.
    */
   void endDroppedRuns() {
-    if (reader.program(reader.head().code()).hasDroppedWaits()) {
-      droppedValues.removeAll();
-    }
+    droppedValues.removeAll();
   }
 
   /**

@@ -73,7 +73,14 @@ public final class RunningWorker {
     VisitWatch.start(parts.settings(), parts.markers(), engine::fail);
     Admin admin =
         new WorkerAdmin(
-            engine, self, loadPoller, pending, platform.events(), parts.log(), parts.disk());
+            engine,
+            self,
+            loadPoller,
+            pending,
+            platform.events(),
+            parts.log(),
+            parts.disk(),
+            codeVersions);
     AbortTracer tracer =
         new AbortTracer(
             new TracerClusterAccess(engine, codeVersions, parts.log()), parts.settings().limits());

@@ -52,13 +52,14 @@ final class WorkerAdmin implements Admin {
       PendingCollector pending,
       RecentEvents events,
       PurgeableLog log,
-      HashDisk disk) {
+      HashDisk disk,
+      CodeVersions codeVersions) {
     logReader = new LogReader(log, LOG_TIMEOUT);
     purger = new Purger(engine, log, logReader, disk, self.name());
     Thread.ofPlatform()
         .name("purge schedule")
         .daemon()
-        .start(new PurgeSchedule(engine, self, purger, logReader, disk));
+        .start(new PurgeSchedule(engine, self, purger, logReader, disk, codeVersions));
     this.engine = engine;
     this.self = self;
     this.loadPoller = loadPoller;

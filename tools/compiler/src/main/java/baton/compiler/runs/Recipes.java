@@ -134,7 +134,7 @@ final class Recipes extends Interpreter<Recipe> {
 
   @Override
   public Recipe naryOperation(AbstractInsnNode instruction, List<? extends Recipe> values) {
-    return isBoxing(instruction)
+    return isBoxing(instruction) || (isKey(instruction) && values.getFirst().isThis())
         ? values.getFirst().then(instruction, 1)
         : Recipe.none(SIZES.naryOperation(instruction, List.of()).size);
   }
@@ -151,6 +151,13 @@ final class Recipes extends Interpreter<Recipe> {
     return instruction instanceof FieldInsnNode access
         && hierarchy.resolve(access) instanceof Field field
         && field.is(ACC_FINAL);
+  }
+
+  private boolean isKey(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.name.equals("key")
+        && hierarchy.resolve(call) instanceof Method callee
+        && callee.owner().name.equals(Hierarchy.ENTITY);
   }
 
   private static boolean isBoxing(AbstractInsnNode instruction) {
