@@ -42,6 +42,9 @@ final class Home extends ValueSlot {
 
   boolean isQueuedToForget;
 
+  /** Its place in that queue is due once this stamp is settled. */
+  long usedWhenQueued;
+
   Home(EntityType type, String key, HashedKey storedKey, int handle, int preferredHost) {
     super(type, key);
     this.storedKey = storedKey;

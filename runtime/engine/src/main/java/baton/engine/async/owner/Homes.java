@@ -127,6 +127,7 @@ final class Homes {
   void mayForget(Home home) {
     if (!home.isQueuedToForget) {
       home.isQueuedToForget = true;
+      home.usedWhenQueued = home.used;
       toForget.add(home);
     }
   }
@@ -137,11 +138,13 @@ final class Homes {
     while (!toForget.isEmpty()) {
       Home home = toForget.getFirst();
       boolean isIdle = home.isFree() && !home.isHeldBack;
-      if (isIdle && !isSettled(home, settledPosition)) {
+      if (isIdle && home.usedWhenQueued >= settledPosition) {
         return;
       }
       toForget.remove().isQueuedToForget = false;
-      if (isIdle) {
+      if (isIdle && !isSettled(home, settledPosition)) {
+        mayForget(home); // It goes to the back, or one that is read all the time would hold up all.
+      } else if (isIdle) {
         require(!home.hasWaiters(), "nobody waits for a free object", home);
         table.remove(home.type, home.key);
         byHandle.set(home.handle, null);

@@ -1,0 +1,34 @@
+package baton.engine.async.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.KeyTypes;
+import baton.engine.pending.PendingIndex;
+import baton.engine.state.Overlay;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HomesTest {
+  private static final int UNSETTLED = 10;
+
+  private final EntityType record = new KeyTypes(List.of()).record();
+  private final Overlay overlay = new Overlay(_ -> null);
+  private final Homes homes = new Homes(overlay, new PendingIndex(overlay), 0, new AsyncCounters());
+
+  /** A record is never hot, so clients that poll one ID keep raising its stamp at its owner. */
+  @Test
+  void aKeyThatIsReadAllTheTimeKeepsNoOtherFromBeingForgotten() {
+    for (long position = UNSETTLED; position < 1_000; position++) {
+      homes.get(record, "polled").raiseUsed(position);
+      homes.get(record, "once " + position).raiseUsed(position);
+      homes.forgetSettled(position - UNSETTLED);
+
+      assertThat(homes.size()).isLessThan(3 * UNSETTLED);
+      assertThat(homes.get(record, "polled").used).isEqualTo(position);
+    }
+    homes.forgetSettled(1_000);
+    assertThat(homes.size()).isZero();
+  }
+}
