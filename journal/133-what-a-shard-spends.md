@@ -37,6 +37,11 @@ We expected a fifth less, by the profile, and got 1% to 17%. The second trial ra
 
 The other table was a hash map from a stored hash to a list of homes. It won twice and lost once, which is within this host's noise, so it was not kept. It deserves another try on a quiet one.
 
+## With the host's read-ahead too
+
+One run of `checkout`, whose last two bursts are given, took 38 and 35 µs a request in all: 25 and 23 on the shards, and 6.8 and 5.9 on the host. On `all-hot` the host took 4.2 and 6.1.
+So the host misses its aim of 2.5 about twofold, and the total misses 25 by about half, on these cores.
+
 ## Not measured
 
 Other applications, in which later keys do depend on borrowed values. There the trials should keep finding keys, and so never be skipped.
