@@ -79,6 +79,17 @@ class RunsTest {
         @Override protected Integer run() { sleep("open", Duration.ZERO); return 30; }
       }
 
+      class Lender extends Run<Integer> {
+        Answer<Integer> kept;
+        Lender(String key) { super(key); }
+        @Workflow public static void lend() { new Lender("l").start(); }
+        @Override protected Integer run() {
+          Answer<Integer> answer = ask(new Sale.Charge(1));
+          new Lender("other").kept = answer;
+          return await("answer", answer);
+        }
+      }
+
       class Peek extends Run<Void> {
         final List<String> names = new ArrayList<>(List.of("a"));
         final int[] cells = {0};
@@ -254,6 +265,17 @@ class RunsTest {
           .isEqualTo(Reply.aborted("baton.Unsupported", RunStatus.PROBLEM_WITH_CONDITION));
     }
     assertThat(kit.run(Call.of("Peek", "peek", 10)).committed()).isTrue();
+  }
+
+  /** It would be better to refuse the stretch that gives the answer away. */
+  @Test
+  void knownIssueAnAnswerThatAnotherEntityStoresCannotBeFilled() {
+    Testkit kit = new CompiledTestkit(COMPILED, Mode.REMOTE);
+    kit.run(Call.of("Lender", "lend")).result();
+
+    Reply reply = kit.answer("Lender/l", kit.pendingEffects("Lender/l").getFirst().id(), "7");
+
+    assertThat(reply.errorMessage()).contains("a change to a shared StoredAnswer");
   }
 
   /** A worker backs off from a failing wake only for as long as its due time stays the same. */
