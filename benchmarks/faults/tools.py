@@ -6,6 +6,7 @@ from arcade import application as arcade, controls
 from harness.cluster import sized_by_heap
 from harness.host import run
 from harness.node import Node
+from hostel import controls as hostel_controls, judge as hostel_judge
 from town import drive, judge
 
 
@@ -52,3 +53,6 @@ def add_commands(commands):
     town.add_argument("--seconds", type=int, default=120, help="of load; a file named stop in DIR ends it early")
     town.add_argument("--urls", type=lambda text: text.split(","), help="without them, only compile the editions")
     add("town-judge", "Judges the town's record.", lambda flags: judge.judge(flags.dir) == 0, "dir")
+    add("hostel-judge", "Judges the record of runs-and-indexes.", lambda flags: hostel_judge.passes(flags.dir), "dir")
+    add("hostel-controls", "Spoils that record in 13 ways, and expects the judge to name each.",
+        lambda flags: hostel_controls.are_caught(flags.dir), "dir")
