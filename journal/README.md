@@ -203,6 +203,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 37 | [A third independent check, after the speed work](37-independent-check-again.md) |
 | 39 | [Three stalls, and a reading of the runtime](39-reading-the-runtime.md) |
 | 46 | [A fourth independent check: TLS, damage, full disks and clocks](46-independent-check-last.md) |
+| 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
 | 47 | [Deploys that lose nothing unasked](47-deploys-that-lose-nothing.md) |
 | 54 | [Settings: ranges, and the values that must agree](54-settings-that-must-agree.md) |
 | 58 | [An independent check of the deferring scheduler](58-independent-check-deferral.md) |
