@@ -1,5 +1,7 @@
 package baton.abi.util;
 
+import baton.abi.codec.ValueReader;
+import baton.abi.codec.ValueWriter;
 import baton.abi.values.Context;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -7,12 +9,64 @@ import java.util.SequencedSet;
 /** What {@code entrySet} gives. */
 final class Entries<K, V> extends MapSet<K, V, Map.Entry<K, V>>
     implements SequencedSet<Map.Entry<K, V>> {
+  /** Whether the first and last entries are handed out as copies. Iteration stays live. */
+  private boolean copiesEnds;
+
   Entries() {
     this(null);
   }
 
   Entries(TrackedMap<K, V> map) {
     super(map);
+  }
+
+  /** The view of a map that takes the JDK's {@link java.util.SequencedMap#sequencedEntrySet}. */
+  static <K, V> Entries<K, V> copyingEnds(TrackedMap<K, V> map) {
+    Entries<K, V> entries = new Entries<>(map);
+    entries.copiesEnds = !Context.runsLegacyJar();
+    return entries;
+  }
+
+  @Override
+  public Map.Entry<K, V> getFirst() {
+    return asEnd(SequencedSet.super.getFirst());
+  }
+
+  @Override
+  public Map.Entry<K, V> getLast() {
+    return asEnd(SequencedSet.super.getLast());
+  }
+
+  @Override
+  public Map.Entry<K, V> removeFirst() {
+    return asEnd(SequencedSet.super.removeFirst());
+  }
+
+  @Override
+  public Map.Entry<K, V> removeLast() {
+    return asEnd(SequencedSet.super.removeLast());
+  }
+
+  private Map.Entry<K, V> asEnd(Map.Entry<K, V> entry) {
+    return copiesEnds ? OrderedMap.snapshot((Node<K, V>) entry) : entry;
+  }
+
+  /** A null before the map marks a view that copies its ends, so others keep their stored form. */
+  @Override
+  public void writeContents(ValueWriter out) {
+    if (copiesEnds) {
+      out.writeValue(null);
+    }
+    super.writeContents(out);
+  }
+
+  @Override
+  public void readContents(ValueReader in) {
+    super.readContents(in);
+    copiesEnds = map == null;
+    if (copiesEnds) {
+      super.readContents(in);
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import baton.abi.codec.ValueWriter;
 import baton.abi.values.Barriers;
 import java.util.Iterator;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 
 /** A view of a map from its last entry to its first. */
 final class ReversedMap<K, V> extends TrackedMap<K, V> implements OrderedMap<K, V> {
@@ -85,6 +86,11 @@ final class ReversedMap<K, V> extends TrackedMap<K, V> implements OrderedMap<K, 
   @Override
   public SequencedMap<K, V> reversed() {
     return forwards instanceof SequencedMap<K, V> ordered ? ordered : new ReversedMap<>(this);
+  }
+
+  @Override
+  public SequencedSet<Entry<K, V>> sequencedEntrySet() {
+    return Entries.copyingEnds(this);
   }
 
   @Override
