@@ -6,9 +6,13 @@ import baton.Sender;
 import baton.Timed;
 import baton.Workflow;
 import baton.compiler.application.Application;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.UncompiledCalls;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** An application's uncompiled classes, loaded once. Safe to share between threads. */
@@ -16,17 +20,24 @@ public final class PlainApplication {
   private final Map<String, Class<? extends Entity>> entityClasses = new HashMap<>();
   private final Map<String, Method> workflows = new HashMap<>();
 
+  private final Map<String, Class<?>> owners = new HashMap<>();
+  private final UncompiledCalls calls;
+
   public PlainApplication(Application application) {
+    List<Class<?>> classes = new ArrayList<>();
     ClassLoader loader = new WatchingLoader(application.classPath());
     for (String name : application.classPath().own()) {
       try {
-        add(loader.loadClass(name.replace('/', '.')));
+        Class<?> type = loader.loadClass(name.replace('/', '.'));
+        add(type);
+        classes.add(type);
       } catch (ClassNotFoundException e) {
         throw new IllegalStateException(e);
       } catch (NoClassDefFoundError unusable) {
         // A class that no workflow uses may need a library that is not there.
       }
     }
+    calls = new UncompiledCalls(classes, loader);
   }
 
   /** A world with no entities yet, for one thread at a time. */
@@ -54,6 +65,7 @@ public final class PlainApplication {
       Method workflow = method.isBridge() ? method : marked(type, method);
       if (workflow != null && workflow.isAnnotationPresent(Workflow.class)) {
         workflow.setAccessible(true);
+        owners.putIfAbsent(type.getSimpleName() + "." + method.getName(), type);
         workflows.merge(
             type.getSimpleName() + "." + method.getName(),
             workflow,
@@ -89,6 +101,25 @@ public final class PlainApplication {
       throw new IllegalArgumentException("no such workflow: " + call);
     }
     return method;
+  }
+
+  /** Refuses the arguments that a worker refuses. */
+  void check(Call call) {
+    Method method = workflow(call);
+    Class<?> owner = owners.get(call.className() + "." + call.method());
+    refusing(() -> calls.check(owner, method, call.key(), call.argumentsJson()));
+  }
+
+  void checkAnswer(Class<?> effect, String json) {
+    refusing(() -> calls.checkAnswer(effect, json));
+  }
+
+  private static void refusing(Runnable check) {
+    try {
+      check.run();
+    } catch (BadCall refusal) {
+      throw new IllegalArgumentException(refusal.getMessage(), refusal);
+    }
   }
 
   Class<? extends Entity> entityClass(String simpleName) {

@@ -60,6 +60,7 @@ final class PlainTestkit extends Testkit {
 
   @Override
   public Reply run(String requestId, Facts facts, Call call) {
+    application.check(call);
     Method workflow = application.workflow(call);
     return transact(
         new Transaction(
@@ -227,6 +228,7 @@ final class PlainTestkit extends Testkit {
     if (sent == null) {
       return Reply.GAP;
     }
+    application.checkAnswer(sent.effect().getClass(), answer.json());
     try {
       Object value = arguments.readAnswer(sent.effect().getClass(), answer.json());
       return outcomeOf(

@@ -50,6 +50,14 @@ final class ArgumentEncoder {
     return encoder.out.toByteArray();
   }
 
+  /** Checks one value, which begins at the parser's next token. */
+  static void check(Shape shape, JsonParser json) throws IOException {
+    if (json.nextToken() == null) {
+      throw BadCall.malformed("the answer is empty");
+    }
+    new ArgumentEncoder(json).value(shape);
+  }
+
   private void byPosition(Endpoint endpoint) throws IOException {
     for (Member parameter : endpoint.parameters) {
       if (json.nextToken() == JsonToken.END_ARRAY) {
@@ -140,7 +148,11 @@ final class ArgumentEncoder {
     switch (token) {
       case VALUE_NULL -> tag(CallBytes.NULL, !shape.raw.isPrimitive(), shape);
       case VALUE_TRUE, VALUE_FALSE -> truth(token == JsonToken.VALUE_TRUE, shape);
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(readNumber(shape), shape);
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        if (!(isFraction(shape) && negativeZero(json.getText(), shape))) {
+          number(readNumber(shape), shape);
+        }
+      }
       case VALUE_STRING -> text(json.getText(), shape);
       case START_ARRAY -> elements(shape);
       case START_OBJECT -> object(shape);
@@ -151,6 +163,24 @@ final class ArgumentEncoder {
   private void truth(boolean value, Shape shape) throws IOException {
     boolean fits = shape.boxed.isAssignableFrom(Boolean.class);
     tag(value ? CallBytes.TRUE : CallBytes.FALSE, fits, shape);
+  }
+
+  private static boolean isFraction(Shape shape) {
+    return shape.form == JsonKind.FLOAT || shape.form == JsonKind.DOUBLE;
+  }
+
+  /** Writes the number and returns true if it is a zero with a sign, which a decimal would lose. */
+  private boolean negativeZero(String text, Shape shape) {
+    boolean isNegativeZero =
+        text.startsWith("-")
+            && !shape.shapes.isOutdated
+            && parseNumber(text, shape) instanceof Number number
+            && Double.doubleToLongBits(number.doubleValue()) == 0;
+    if (isNegativeZero) {
+      out.writeByte(CallBytes.DECIMAL).writeString(CallBytes.NEGATIVE_ZERO);
+      out.array()[0] |= CallBytes.HAS_NEGATIVE_ZERO;
+    }
+    return isNegativeZero;
   }
 
   private Object readNumber(Shape shape) throws IOException {
@@ -345,7 +375,9 @@ final class ArgumentEncoder {
 
   private void mapKey(String name, Shape shape) throws IOException {
     if (Number.class.isAssignableFrom(shape.boxed) && ScalarConversions.text(name, shape) == null) {
-      number(parseNumber(name, shape), shape);
+      if (!(isFraction(shape) && negativeZero(name, shape))) {
+        number(parseNumber(name, shape), shape);
+      }
     } else if (shape.form == JsonKind.BOOLEAN && (name.equals("true") || name.equals("false"))) {
       truth(name.equals("true"), shape);
     } else {

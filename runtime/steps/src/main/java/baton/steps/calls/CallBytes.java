@@ -22,6 +22,14 @@ import java.util.List;
 public final class CallBytes {
   static final int HAS_TARGET = 1;
   static final int HAS_SET_OR_MAP = 2;
+  static final int HAS_NEGATIVE_ZERO = 4;
+
+  /**
+   * The text of the DECIMAL that stands for a number such as {@code -0.0} in a float or a double.
+   * No BigDecimal prints so. Baton 0.2 logged such a number as zero, and a retry of that call must
+   * match it, so {@link #identity} takes this for zero.
+   */
+  static final String NEGATIVE_ZERO = "-0.0";
 
   /**
    * Begins an {@link InternalCall}, which has a form of its own. The zero is where a client's call
@@ -43,6 +51,9 @@ public final class CallBytes {
   static final int MAP = 10;
   static final int OBJECT = 11;
 
+  private static final byte[] ENCODED_NEGATIVE_ZERO =
+      new ByteWriter().writeByte(DECIMAL).writeString(NEGATIVE_ZERO).toByteArray();
+
   private CallBytes() {}
 
   /**
@@ -51,12 +62,13 @@ public final class CallBytes {
    * this returns the very array that was passed in.
    */
   public static byte[] identity(byte[] call) {
-    if (call.length == 0 || (call[0] & HAS_SET_OR_MAP) == 0) {
+    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | HAS_NEGATIVE_ZERO)) == 0) {
       return call;
     }
     try {
       ByteReader in = atArguments(call);
       ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
+      out.array()[0] &= ~HAS_NEGATIVE_ZERO;
       while (in.hasMore()) {
         copySorted(in, out);
       }
@@ -125,7 +137,10 @@ public final class CallBytes {
 
   private static void copySorted(ByteReader in, ByteWriter out) {
     int start = in.position();
-    if (!in.hasMore() || in.array()[start] < LIST) {
+    if (in.skipIf(ENCODED_NEGATIVE_ZERO)) {
+      out.writeByte(DOUBLE).writeLong(Double.doubleToLongBits(0.0));
+      return;
+    } else if (!in.hasMore() || in.array()[start] < LIST) {
       skipValue(in);
       out.writeRaw(in.array(), start, in.position() - start);
       return;

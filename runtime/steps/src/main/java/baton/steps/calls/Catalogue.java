@@ -243,8 +243,7 @@ public final class Catalogue {
     return encode(overloads(className, key, methodName), key, json, offset, length);
   }
 
-  private static byte[] encode(
-      List<Endpoint> overloads, String key, byte[] json, int offset, int length) {
+  static byte[] encode(List<Endpoint> overloads, String key, byte[] json, int offset, int length) {
     try {
       Endpoint endpoint =
           overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 /**
  * Makes the collections for a workflow's arguments. A declared type gets the first class in the
  * list that fits it. Compiled code names the stand-ins, so the JDK's own classes are listed only
- * for code that has not been compiled.
+ * for code that has not been compiled, whose calls are only checked. See {@link UncompiledCalls}.
  */
 final class Containers {
   /** The maker is given the class of the elements or keys. */
@@ -47,7 +47,9 @@ final class Containers {
           new Kind<>(java.util.ArrayDeque.class, java.util.ArrayDeque::new, false),
           new Kind<>(java.util.TreeSet.class, java.util.TreeSet::new, false),
           new Kind<>(java.util.LinkedList.class, java.util.LinkedList::new, true),
-          new Kind<>(java.util.PriorityQueue.class, java.util.PriorityQueue::new, false));
+          new Kind<>(java.util.PriorityQueue.class, java.util.PriorityQueue::new, false),
+          new Kind<>(java.util.Stack.class, java.util.Stack::new, true),
+          new Kind<>(java.util.EnumSet.class, false, Containers::enumSet));
 
   private static final List<Kind<Map<Object, Object>>> MAPS =
       List.of(
@@ -55,7 +57,8 @@ final class Containers {
           new Kind<>(TreeMap.class, TreeMap::new, true),
           new Kind<>(EnumMap.class, true, Containers::enumMap),
           new Kind<>(java.util.LinkedHashMap.class, java.util.LinkedHashMap::new, true),
-          new Kind<>(java.util.TreeMap.class, java.util.TreeMap::new, true));
+          new Kind<>(java.util.TreeMap.class, java.util.TreeMap::new, true),
+          new Kind<>(java.util.EnumMap.class, true, Containers::enumMap));
 
   private Containers() {}
 

@@ -88,8 +88,7 @@ public final class ResolvedCall {
         switch (tag) {
           case CallBytes.FALSE, CallBytes.TRUE -> tag == CallBytes.TRUE;
           case CallBytes.INTEGER -> ScalarConversions.integer(in.readSigned(), shape);
-          case CallBytes.DECIMAL ->
-              ScalarConversions.decimal(ScalarConversions.parseDecimal(in.readString()), shape);
+          case CallBytes.DECIMAL -> decimal(in.readString(), shape);
           case CallBytes.DOUBLE -> fraction(Double.longBitsToDouble(in.readLong()), shape);
           case CallBytes.STRING -> text(in.readString(), shape, resolver);
           case CallBytes.LIST, CallBytes.SET -> elements(in, shape, resolver);
@@ -109,6 +108,13 @@ public final class ResolvedCall {
       throw stale(shape);
     }
     return shape.form == JsonKind.OPTIONAL ? Optionals.of(shape.raw, null) : null;
+  }
+
+  private static Object decimal(String text, Shape shape) {
+    boolean isFraction = shape.form == JsonKind.FLOAT || shape.form == JsonKind.DOUBLE;
+    return isFraction && text.equals(CallBytes.NEGATIVE_ZERO)
+        ? fraction(-0.0, shape)
+        : ScalarConversions.decimal(ScalarConversions.parseDecimal(text), shape);
   }
 
   private static Object fraction(double value, Shape shape) {
@@ -144,7 +150,10 @@ public final class ResolvedCall {
 
   private Object fill(Collection<Object> values, ByteReader in, Shape shape, Resolver resolver) {
     while (!CallBytes.takeEnd(in)) {
-      values.add(value(in, shape.element(), resolver));
+      Object element = value(in, shape.element(), resolver);
+      if (!values.add(element) && !shape.shapes.isOutdated) {
+        MergedKeys.requireKept(values, element);
+      }
     }
     return values;
   }
@@ -156,7 +165,12 @@ public final class ResolvedCall {
     }
     Map<Object, Object> map = kind.maker().apply(shape.key().raw);
     while (!CallBytes.takeEnd(in)) {
-      map.put(value(in, shape.key(), resolver), value(in, shape.element(), resolver));
+      int size = map.size();
+      Object key = value(in, shape.key(), resolver);
+      map.put(key, value(in, shape.element(), resolver));
+      if (map.size() == size && !shape.shapes.isOutdated) {
+        throw MergedKeys.refusalOf(key);
+      }
     }
     return map;
   }

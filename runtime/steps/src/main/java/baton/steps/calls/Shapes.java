@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Makes the {@link Shape}s of one application from Java's generic signatures. */
 final class Shapes {
@@ -40,21 +41,30 @@ final class Shapes {
   /** The classes that another of the application's extends. Empty in a jar without marks. */
   final Set<Class<?>> superclasses = new HashSet<>();
 
-  private final Set<Class<?>> applicationClasses;
+  private final Predicate<Class<?>> applicationClasses;
   private final Map<String, EntityClass> entityClasses = new HashMap<>();
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
   private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
 
   Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, boolean isOutdated) {
+    this(classes, Set.copyOf(classes)::contains, types, isOutdated);
+  }
+
+  /** The test may admit more than the listed classes, such as dependencies not yet loaded. */
+  Shapes(
+      Collection<? extends Class<?>> classes,
+      Predicate<Class<?>> applicationClasses,
+      List<EntityType> types,
+      boolean isOutdated) {
     this.isOutdated = isOutdated;
-    applicationClasses = Set.copyOf(classes);
+    this.applicationClasses = applicationClasses;
     hasMarks = classes.stream().anyMatch(type -> type.isAnnotationPresent(FromJson.class));
     Map<String, EntityType> typesByName = new HashMap<>();
     types.forEach(type -> typesByName.put(type.name(), type));
     for (Class<?> candidate : classes) {
       if (hasMarks
           && candidate.getSuperclass() instanceof Class<?> parent
-          && applicationClasses.contains(parent)) {
+          && applicationClasses.test(parent)) {
         superclasses.add(parent);
       }
       if (JsonKind.of(candidate, true) == JsonKind.ENTITY) {
@@ -69,7 +79,7 @@ final class Shapes {
   /** A lazy value has no JSON form, since its fields would show when it was evaluated. */
   boolean isApplicationClass(Class<?> type) {
     return type != null
-        && applicationClasses.contains(type)
+        && applicationClasses.test(type)
         && !JdkNames.isSubstitute(type)
         && Arrays.stream(type.getDeclaredMethods())
             .noneMatch(method -> method.isAnnotationPresent(Memoising.class));

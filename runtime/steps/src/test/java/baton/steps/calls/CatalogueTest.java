@@ -48,6 +48,20 @@ class CatalogueTest {
   }
 
   @Test
+  void aNegativeZeroIsARetryOfTheZeroThatAnOutdatedJarLogged() {
+    Catalogue outdated =
+        Catalogue.of(
+            List.of(Shop.class.getNestMembers()), List.of(new EntityType(0, "Wallet")), true);
+    String json = "[{\"b\":1,\"s\":1,\"i\":1,\"l\":1,\"f\":%s,\"d\":%s}]";
+    byte[] logged = outdated.encode("Shop", null, "numbers", json.formatted("-0", "-0.0"));
+    byte[] retry = SHOP.encode("Shop", null, "numbers", json.formatted("-0", "-0.0"));
+
+    assertThat(logged).isEqualTo(SHOP.encode("Shop", null, "numbers", json.formatted(0, 0)));
+    assertThat(CallJson.of(retry).arguments()).contains("\"d\":-0.0", "\"f\":-0.0");
+    assertThat(CallBytes.identity(retry)).isEqualTo(logged);
+  }
+
+  @Test
   void aLoggedCallReadsAsJsonEvenWhereAMapHasNumbersForKeys() {
     String sent = "[[\"SMALL\"],[\"b\",\"a\"],[],{\"9\":1.5,\"1\":2.0}]";
     assertThat(CallJson.of(SHOP.encode("Shop", null, "containers", sent)))

@@ -4,6 +4,7 @@ import baton.Effect;
 import baton.Entity;
 import baton.NotFound;
 import baton.World;
+import baton.steps.calls.MergedKeys;
 import baton.steps.calls.PlainClass;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
@@ -17,11 +18,9 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -33,7 +32,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,8 +40,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Reads a workflow's arguments, left to right. What the application or a missing entity throws
- * meanwhile comes as an {@link InvocationTargetException}, because it aborts the transaction.
+ * Reads a workflow's arguments, left to right, once a worker's checks have accepted them. What the
+ * application or a missing entity throws meanwhile comes as an {@link InvocationTargetException},
+ * because it aborts the transaction.
  */
 public final class Arguments {
   private static final List<Supplier<Collection<Object>>> COLLECTIONS =
@@ -69,18 +68,9 @@ public final class Arguments {
       throws ReflectiveOperationException {
     JsonNode given = Json.parseArguments(json);
     Parameter[] parameters = method.getParameters();
-    if (given.isArray() && given.size() != parameters.length) {
-      throw new IllegalArgumentException(
-          method.getName() + " takes " + parameters.length + " arguments");
-    }
-    List<String> names = Arrays.stream(parameters).map(Parameter::getName).toList();
-    requireKnownNames(given, names);
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
       JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
-      if (node.isMissingNode()) {
-        throw new IllegalArgumentException("'" + names.get(i) + "' is missing");
-      }
       values[i] =
           value(
               node,
@@ -152,14 +142,6 @@ public final class Arguments {
     return raw.isRecord() ? record(node, type) : plainObject(node, type);
   }
 
-  private static void requireKnownNames(JsonNode node, List<String> names) {
-    for (Map.Entry<String, JsonNode> member : node.properties()) {
-      if (!names.contains(member.getKey())) {
-        throw new IllegalArgumentException("'" + member.getKey() + "' is not one of " + names);
-      }
-    }
-  }
-
   private Object untyped(JsonNode node) throws ReflectiveOperationException {
     return switch (node.getNodeType()) {
       case ARRAY -> collection(node, types.of(List.class));
@@ -189,7 +171,14 @@ public final class Arguments {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(type + " has no JSON form"));
     for (JsonNode element : node) {
-      collection.add(value(element, types.argument(type, Iterable.class, 0)));
+      Object value = value(element, types.argument(type, Iterable.class, 0));
+      try {
+        if (!collection.add(value)) {
+          MergedKeys.requireKept(collection, value);
+        }
+      } catch (RuntimeException thrown) {
+        throw new InvocationTargetException(thrown);
+      }
     }
     return collection;
   }
@@ -202,21 +191,20 @@ public final class Arguments {
         type.hasRawClass(EnumMap.class)
             ? new EnumMap(keyClass)
             : sorted ? new TreeMap<>() : new LinkedHashMap<>();
-    Set<Object> keys = new HashSet<>();
     for (Map.Entry<String, JsonNode> member : node.properties()) {
       Object key =
           keyClass == Object.class ? member.getKey() : ScalarReader.read(member.getKey(), keyClass);
-      if (!keys.add(key)) {
-        throw new IllegalArgumentException(member.getKey() + " is given twice, in two spellings");
-      }
+      int size = map.size();
       map.put(key, value(member.getValue(), types.argument(type, Map.class, 1)));
+      if (map.size() == size) {
+        throw new InvocationTargetException(MergedKeys.refusalOf(key));
+      }
     }
     return map;
   }
 
   private Object record(JsonNode node, JavaType type) throws ReflectiveOperationException {
     List<Field> fields = Fields.of(type.getRawClass());
-    requireKnownNames(node, fields.stream().map(Field::getName).toList());
     Object[] components = new Object[fields.size()];
     for (int i = 0; i < components.length; i++) {
       components[i] = value(node.path(fields.get(i).getName()), types.ofField(type, fields.get(i)));
@@ -231,7 +219,6 @@ public final class Arguments {
   private Object plainObject(JsonNode node, JavaType type) throws ReflectiveOperationException {
     List<Field> fields =
         Fields.of(type.getRawClass()).stream().filter(field -> !field.isSynthetic()).toList();
-    requireKnownNames(node, fields.stream().map(Field::getName).toList());
     SequencedMap<String, Object> given = new LinkedHashMap<>();
     for (Field field : fields) {
       if (node.has(field.getName())) {

@@ -1,12 +1,19 @@
 package baton.testkit.json;
 
+import baton.steps.calls.Catalogue;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NumericNode;
+import com.fasterxml.jackson.databind.node.ValueNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 
 /** JSON trees whose numbers are exact. */
 public final class Json {
@@ -28,17 +35,47 @@ public final class Json {
     }
   }
 
-  /** Refuses a name that is twice in one object, as a worker does. */
+  /** A zero keeps its sign in its text, since a float or a double has room for that. */
   static JsonNode parseArguments(String text) {
-    try {
-      return MAPPER
-          .reader()
-          .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-          .readTree(text);
-    } catch (MismatchedInputException e) {
-      throw new IllegalArgumentException("a name is given twice: " + text, e);
-    } catch (JsonProcessingException e) {
+    try (JsonParser parser = Catalogue.JSON.createParser(text)) {
+      JsonNodeFactory nodes =
+          new JsonNodeFactory() {
+            @Override
+            public NumericNode numberNode(int value) {
+              return value == 0 && hasSign(parser)
+                  ? new NegativeZero(BigDecimal.ZERO)
+                  : super.numberNode(value);
+            }
+
+            @Override
+            public ValueNode numberNode(BigDecimal value) {
+              return value.signum() == 0 && hasSign(parser)
+                  ? new NegativeZero(value)
+                  : super.numberNode(value);
+            }
+          };
+      return MAPPER.reader(nodes).readTree(parser);
+    } catch (IOException e) {
       throw new IllegalArgumentException("not JSON: " + text, e);
+    }
+  }
+
+  private static boolean hasSign(JsonParser parser) {
+    try {
+      return parser.getText().startsWith("-");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class NegativeZero extends DecimalNode {
+    NegativeZero(BigDecimal zero) {
+      super(zero);
+    }
+
+    @Override
+    public String asText() {
+      return "-" + super.asText();
     }
   }
 

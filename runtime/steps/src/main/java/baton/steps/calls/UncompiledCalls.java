@@ -1,0 +1,57 @@
+package baton.steps.calls;
+
+import baton.Effect;
+import baton.Entity;
+import baton.abi.EntityType;
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * Checks calls to classes that have not been compiled, by the code with which a worker checks them.
+ * Safe to share between threads.
+ */
+public final class UncompiledCalls {
+  private final Shapes shapes;
+
+  /** Takes the user's own classes, and the loader that defines them and their dependencies. */
+  public UncompiledCalls(List<Class<?>> classes, ClassLoader loader) {
+    List<EntityType> types =
+        classes.stream()
+            .filter(Entity.class::isAssignableFrom)
+            .map(type -> new EntityType(0, type.getSimpleName()))
+            .toList();
+    shapes = new Shapes(classes, type -> type.getClassLoader() == loader, types, false);
+  }
+
+  /**
+   * The owner is the class that the call names, and the key is null for a static workflow.
+   *
+   * @throws BadCall if a worker would refuse the call
+   */
+  public void check(Class<?> owner, Method workflow, String key, String argumentsJson) {
+    if (key != null && shapes.entityClass(owner.getSimpleName()) == null) {
+      throw BadCall.unknown(owner.getSimpleName() + " has no entities of its own");
+    }
+    byte[] json = (argumentsJson.isEmpty() ? "[]" : argumentsJson).getBytes(StandardCharsets.UTF_8);
+    var _ =
+        Catalogue.encode(
+            List.of(new Endpoint(0, owner, workflow, shapes)), key, json, 0, json.length);
+  }
+
+  /**
+   * @throws BadCall if a worker would refuse that answer to an effect of that class
+   */
+  public void checkAnswer(Class<?> effect, String json) {
+    try (JsonParser parser = Catalogue.JSON.createParser(json)) {
+      ArgumentEncoder.check(shapes.argument(shapes.of(effect), Effect.class, 0), parser);
+      if (parser.nextToken() != null) {
+        throw BadCall.malformed("there is more text after the answer");
+      }
+    } catch (IOException e) {
+      throw Catalogue.notJson(e);
+    }
+  }
+}
