@@ -35,6 +35,8 @@ An entity that holds a lock, an exception or one of the JDK's lambdas now costs 
 
 ## What is left
 
+[Page 153](153-unknown-caches-of-clones.md) has since fixed the empty cache, the reversed map, the testkit's arguments, `-0.0` and the merged keys.
+
 - **The clone of an object that is frozen for good has an empty cache.** Java's has the value if anything ever asked for it, and nothing records that. Refusing the clone refuses every prototype that is a constant.
   Keeping the doubt for one request, until the cache is cleared, still refuses a correct program that stores the clone or changes an unrelated field. Refusing only classes that never clear is one more guess, and misses those that sometimes do.
   An exact rule needs a stored field beside each cache, which refers to the clone's source. None of these was built. The case needs a program whose cache is stale in Java.

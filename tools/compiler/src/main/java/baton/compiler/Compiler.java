@@ -6,6 +6,7 @@ import baton.abi.jar.ProgramIndex;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.application.CarriedInput;
+import baton.compiler.application.Field;
 import baton.compiler.check.Checks;
 import baton.compiler.check.StringTests;
 import baton.compiler.check.reach.InitialiserFeedback;
@@ -62,6 +63,7 @@ import baton.compiler.values.MarkCaches;
 import baton.compiler.values.MarkLazyValues;
 import baton.compiler.values.MarkMovableArguments;
 import baton.compiler.values.SureCompareAndSets;
+import baton.compiler.values.TrackCloneSources;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.StoredCode;
 import java.io.PrintStream;
@@ -189,7 +191,7 @@ public final class Compiler {
     Reachability reach = check();
     Set<String> checkedClasses = checkedClasses(reach);
     Set<String> unmade = reach.unmadeClasses();
-    lower();
+    List<Field> cloneableCaches = lower();
     StoredCode storedCode = new StoredCode(unmade, BodyDigests.of(application));
     CodeGraphBuilder graph = new CodeGraphBuilder(application);
     Set<String> hashKeepers = graph.keepersOfHashCodes();
@@ -217,6 +219,7 @@ public final class Compiler {
     MarkSuppressionDisabled.note(application);
     NoteNullCauses.note(application);
     replaceTheJdk(holdsBuilders);
+    TrackCloneSources.run(application, cloneableCaches);
     trackState(valueRecords);
     NoteHashCodes.run(application, hashKeepers);
 
@@ -247,15 +250,17 @@ public final class Compiler {
         .collect(Collectors.toSet());
   }
 
-  private void lower() {
+  /** Returns the caches of cloneable classes. */
+  private List<Field> lower() {
     MarkConstants.run(application);
     MarkLazyValues.run(application);
-    MarkCaches.run(application);
+    List<Field> cloneableCaches = MarkCaches.run(application);
     LowerLambdas.run(application);
     InheritOldNames.run(application);
     LowerFieldAccess.run(application);
     DeclareInherited.run(application);
     NoteChanges.run(application);
+    return cloneableCaches;
   }
 
   private SplitProgram split() {

@@ -44,6 +44,7 @@ public final class ValueWriter {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean stored;
   private boolean entersConstants;
+  private boolean omitsNames;
   private boolean isForStorage;
   private ObjectVisitor walk;
 
@@ -70,6 +71,7 @@ public final class ValueWriter {
     bytes = out;
     stored = false;
     entersConstants = false;
+    omitsNames = false;
     isForStorage = false;
     nextNumber = 0;
     lastStringNumber = BackReferences.NEW;
@@ -91,6 +93,12 @@ public final class ValueWriter {
   ValueWriter enteringConstants() {
     entersConstants = true;
     return this;
+  }
+
+  /** Until the next {@link #begin}, constants and frozen objects look like any others. */
+  public ValueWriter withoutNames() {
+    omitsNames = true;
+    return enteringConstants();
   }
 
   void writeReference(Entity entity) {
@@ -330,7 +338,7 @@ public final class ValueWriter {
       return;
     }
     nextNumber++;
-    if (frozen) {
+    if (frozen && !omitsNames) {
       bytes.writeByte(Tags.FROZEN).writeLong(mark);
     }
     writeWhole(codec, value);

@@ -289,6 +289,11 @@ public final class Meter {
     return pending;
   }
 
+  /** Lets the transaction go on after an abort that only Baton's own trial of a method has met. */
+  public void withdraw(Abort raised) {
+    pending = pending == raised ? null : pending;
+  }
+
   /** The abort that takes the place of whatever was thrown (perhaps nothing), or else null. */
   public Abort verdict(Throwable thrown) {
     if (pending == null && thrown instanceof StackOverflowError) {

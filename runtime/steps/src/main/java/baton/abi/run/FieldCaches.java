@@ -5,6 +5,7 @@ import baton.abi.journal.Leaves;
 import baton.abi.journal.MarkWord;
 import baton.abi.values.Barriers;
 import baton.abi.values.BorrowNotes;
+import baton.abi.values.CloneSources;
 import baton.abi.values.Context;
 import baton.abi.values.Values;
 
@@ -46,6 +47,24 @@ public final class FieldCaches extends LegacyCaches {
       values.borrows.notes.beginFill(owner, number, value);
     }
     return true;
+  }
+
+  /** Takes the place of {@link #admits} in a cloneable class. A primitive value comes boxed. */
+  public static boolean admitsIfCloneable(Object owner, Object value, int number, long inputs) {
+    if (Context.current() instanceof Execution) {
+      if (CloneSources.notesTrial(owner, value, number)) {
+        return false;
+      }
+      CloneSources.beforeFilling(owner, value, number, FieldCaches::inputs, inputs);
+    }
+    return admits(owner, value, number, inputs);
+  }
+
+  /** Precedes each other end of such a method, if the cache is empty there. */
+  public static void beforeLeavingEmpty(Object owner, int number, long inputs) {
+    if (Context.current() instanceof Execution execution && execution.meter.pending() == null) {
+      CloneSources.beforeLeavingEmpty(owner, number, FieldCaches::inputs, inputs);
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import baton.abi.codec.Sizes;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.Tracked;
 import baton.abi.values.Barriers;
+import baton.abi.values.CloneSources;
 import baton.abi.values.Context;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -89,7 +90,16 @@ public final class Identity {
       Barriers.beforeReadingField(first);
       Barriers.beforeReadingField(second);
     }
-    return haveOneName(first, second);
+    if (haveOneName(first, second)) {
+      return true;
+    } else if (CloneSources.mayBeOne(first, second) && !Context.runsLegacyJar()) {
+      throw Context.current()
+          .meter
+          .unsupported(
+              "== between the cached values of a shared object and its clones, which may be one"
+                  + " object. Clear the cache in clone()");
+    }
+    return false;
   }
 
   private static boolean haveOneName(Object first, Object second) {

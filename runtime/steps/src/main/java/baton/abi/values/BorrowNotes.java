@@ -66,6 +66,10 @@ public final class BorrowNotes {
     return notes.isEmpty();
   }
 
+  boolean isRefilling() {
+    return isRefilling;
+  }
+
   void clear() {
     notes.clear();
     byNumber = null;

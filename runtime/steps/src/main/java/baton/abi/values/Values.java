@@ -17,6 +17,7 @@ import baton.abi.journal.MarkWord;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class Values {
   public final Borrows borrows;
 
   final MovableArguments movable = new MovableArguments();
+
+  /** Null except while {@link CloneSources} tries a method. */
+  CloneSources.Trial lastTrial;
 
   private final Context context;
   private final Journal journal;
@@ -139,6 +143,11 @@ public final class Values {
    * equal marks.
    */
   public void freezeNew(Object value, long name) {
+    freezeNew(value, name, 0);
+  }
+
+  /** The same, with those bits flipped in each mark. */
+  void freezeNew(Object value, long name, long variant) {
     borrows.noteFrozenForGood();
     int[] count = {0};
     ObjectVisitor freezing =
@@ -149,7 +158,7 @@ public final class Values {
           } else if (MarkWord.isInState(mark)) {
             throw new Unencodable("changeable part of an entity", false);
           } else if (SizeAccounting.canStore(part)) {
-            journal.freeze(part, MarkWord.name(name, count[0]++));
+            journal.freeze(part, MarkWord.name(name, count[0]++) ^ variant);
           } else if (context.isLegacy()) {
             borrows.borrow(part);
           } else {
@@ -182,6 +191,38 @@ public final class Values {
           return SizeAccounting.canStore(part) && seen.add(part) && parts.add(part);
         });
     return parts;
+  }
+
+  /** Whether two values differ only in their identities. The visitor sees the first's parts. */
+  boolean areAlike(Object first, Object second, ObjectVisitor visitor) {
+    return contentsOf(first, visitor).equals(contentsOf(second, ObjectVisitor.PLAIN));
+  }
+
+  /** The value's bytes without any names, and then the objects in it that have no encoding. */
+  private List<Object> contentsOf(Object value, ObjectVisitor visitor) {
+    List<Object> contents = new ArrayList<>();
+    ObjectVisitor tolerant =
+        new ObjectVisitor() {
+          @Override
+          public boolean meet(Object part, Object holder) {
+            return visitor.meet(part, holder);
+          }
+
+          @Override
+          public boolean tolerate(Object part) {
+            return contents.add(new MarkWord.Key(part, null));
+          }
+        };
+    ByteWriter bytes = new ByteWriter();
+    ValueWriter writer = new ValueWriter(codecs).begin(bytes, tolerant, Long.MAX_VALUE);
+    try {
+      writer.withoutNames().writeValue(value);
+    } catch (Unencodable problem) {
+      throw abort(problem, "a clone would cache");
+    }
+    context.meter.spendTicks(writer.sizeBytes() / BOUND_BYTES_PER_TICK);
+    contents.addFirst(ByteBuffer.wrap(bytes.toByteArray()));
+    return contents;
   }
 
   private void walkCached(Object value, ObjectVisitor visitor) {

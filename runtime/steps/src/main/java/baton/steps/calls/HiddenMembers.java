@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.abi.values.CloneSources;
 import java.lang.reflect.Method;
 
 /**
@@ -48,7 +49,10 @@ public final class HiddenMembers {
   }
 
   public static boolean isField(String name) {
-    return name.equals(TIMER) || name.equals(OUTBOX) || name.startsWith(RUN_FIELD_PREFIX);
+    return name.equals(TIMER)
+        || name.equals(OUTBOX)
+        || name.startsWith(RUN_FIELD_PREFIX)
+        || name.endsWith(CloneSources.SUFFIX);
   }
 
   /** Whether it is the field by which Baton tells one lock from another. */

@@ -5,9 +5,11 @@ import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -15,6 +17,7 @@ import baton.abi.FillsCache;
 import baton.abi.run.FieldCaches;
 import baton.compiler.application.Application;
 import baton.compiler.application.CacheFields;
+import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
@@ -29,6 +32,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
  * Lets a method that fills a {@linkplain CacheFields cache} run on a frozen object, and in a
@@ -37,7 +41,8 @@ import org.objectweb.asm.tree.MethodNode;
 public final class MarkCaches {
   private MarkCaches() {}
 
-  public static void run(Application application) {
+  /** Returns the caches that need {@link TrackCloneSources}. */
+  public static List<Field> run(Application application) {
     record Cache(Method filler, FieldNode field, boolean worksIfFrozen) {}
     List<Cache> caches = new ArrayList<>();
     for (ClassNode type : application.classes()) {
@@ -55,18 +60,34 @@ public final class MarkCaches {
         }
       }
     }
+    List<Field> ofCloneables = new ArrayList<>();
     for (Cache cache : caches) {
       MethodNode method = cache.filler.node();
       AbstractInsnNode write =
           CacheFields.accesses(method, PUTFIELD, cache.filler.owner(), cache.field).getFirst();
       if (cache.worksIfFrozen) {
-        askBeforeWriting(cache.filler.owner(), method, cache.field, write);
+        Field field = new Field(cache.filler.owner(), cache.field);
+        boolean isCloneable = mayBeCloned(field.owner(), application.hierarchy());
+        askBeforeWriting(field, method, write, isCloneable);
+        if (isCloneable) {
+          ofCloneables.add(field);
+        }
       }
       method.instructions.insertBefore(
           write, new Code().call(FieldCaches.class, "beforeFilling").instructions());
       method.instructions.insert(
           write, new Code().call(FieldCaches.class, "afterFilling").instructions());
     }
+    return ofCloneables;
+  }
+
+  static int numberOf(Field cache) {
+    return (cache.owner().name + "." + cache.node().name).hashCode();
+  }
+
+  private static boolean mayBeCloned(ClassNode type, Hierarchy hierarchy) {
+    return hierarchy.subtypes(type.name).stream()
+        .anyMatch(each -> hierarchy.isSubtype(each.name, "java/lang/Cloneable"));
   }
 
   /** Its JSON form is its contents, so nothing shows whether a copy's field has been filled. */
@@ -84,22 +105,52 @@ public final class MarkCaches {
         .anyMatch(method -> !CacheFields.accesses(method, GETFIELD, type, field).isEmpty());
   }
 
+  /** A method may also return or throw without filling its cache. */
+  private static void checkOtherEnds(Field cache, MethodNode method, int inputs) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (Instructions.isReturn(instruction)) {
+        method.instructions.insertBefore(instruction, checkIfEmpty(cache, inputs).instructions());
+      }
+    }
+    LabelNode start = new LabelNode();
+    LabelNode handler = new LabelNode();
+    method.instructions.insert(start);
+    method.instructions.add(handler);
+    method.instructions.add(checkIfEmpty(cache, inputs).op(ATHROW).instructions());
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+    method.maxStack++;
+  }
+
+  private static Code checkIfEmpty(Field cache, int inputs) {
+    Type type = Type.getType(cache.node().desc);
+    LabelNode filled = new LabelNode();
+    Code code = new Code().self().field(GETFIELD, cache.owner().name, cache.node().name, type);
+    code.jump(Types.isReference(type) ? IFNONNULL : IFNE, filled);
+    code.self().push(numberOf(cache)).load(Type.LONG_TYPE, inputs);
+    return code.call(FieldCaches.class, "beforeLeavingEmpty").add(filled);
+  }
+
   private static void askBeforeWriting(
-      ClassNode owner, MethodNode method, FieldNode field, AbstractInsnNode write) {
-    int number = (owner.name + "." + field.name).hashCode();
+      Field field, MethodNode method, AbstractInsnNode write, boolean isCloneable) {
+    int number = numberOf(field);
     method.visitAnnotation(Type.getDescriptor(FillsCache.class), true).visit("value", number);
-    Type type = Type.getType(field.desc);
+    Type type = Type.getType(field.node().desc);
     int inputs = Math.max(Instructions.freeSlot(method), method.maxLocals);
     int value = inputs + 2;
+    if (isCloneable) {
+      checkOtherEnds(field, method, inputs);
+    }
     method.instructions.insert(
         new Code().call(FieldCaches.class, "inputs").store(Type.LONG_TYPE, inputs).instructions());
 
     LabelNode stores = new LabelNode();
     Code code = new Code().store(type, value).op(DUP);
-    (Types.isReference(type) ? code.load(type, value) : code.op(ACONST_NULL))
+    (Types.isReference(type) || isCloneable
+            ? code.load(type, value).box(type)
+            : code.op(ACONST_NULL))
         .push(number)
         .load(Type.LONG_TYPE, inputs)
-        .call(FieldCaches.class, "admits")
+        .call(FieldCaches.class, isCloneable ? "admitsIfCloneable" : "admits")
         .jump(IFNE, stores)
         .op(POP)
         .load(type, value);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Both cases are in the known issues. */
 class ClonedCachesTest {
   private static final String SOURCE =
       """
@@ -39,11 +38,28 @@ class ClonedCachesTest {
   private final OneWorker worker = new OneWorker(OneWorker.compile(SOURCE), Map.of());
 
   @Test
-  void knownIssueTheCloneOfAnObjectThatIsFrozenForGoodLacksItsCache() {
-    String reply = worker.run("ofAConstant", "[]");
+  void aChangedCloneOfAConstantCannotReadACacheThatItMayHaveInherited() {
+    assertThat(worker.run("ofAConstant", "[]"))
+        .contains("baton.Unsupported", "Clear the cache in clone()");
+  }
 
-    assertThatThrownBy(() -> assertThat(reply).isEqualTo("2")).isInstanceOf(AssertionError.class);
-    assertThat(reply).isEqualTo("6");
+  @Test
+  void aStoredCloneKeepsItsDoubtAcrossDeploysThatNameNoHiddenField() {
+    String source =
+        SOURCE
+            .replace("final Quote quote = new Quote();", "final Quote quote = STANDARD.times(5);")
+            .replace(
+                "static final Quote STANDARD",
+                "@Workflow public static void open() { new Shop(\"s\"); } @Workflow public static int first() { return Entity.get(Shop.class, \"s\").quote.first(); } static final Quote STANDARD");
+    Deploys deploys = new Deploys(source);
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(source.replace("int price = 1;", "int price = 1; int more;")))
+        .isEmpty();
+    assertThat(deploys.write("first", "[]")).contains("Clear the cache in clone()");
+    assertThat(deploys.deploy(source.replace("int price = 1;", "int price = 2; int more;")))
+        .isEmpty();
+    assertThat(deploys.write("first", "[]")).contains("Clear the cache in clone()");
   }
 
   @Test
