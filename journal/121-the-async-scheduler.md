@@ -37,10 +37,15 @@ Except where there are figures, we built only the option that we chose.
 - **Needless,** since objects change hosts only through their owners: tickets, saving before passing, and both rules for late saves.
 - **Added:** five rules for reservations, and three for budgets and undo.
 
+## What passed
+
+Once reading ahead and keeping were in: 1,500 seeds each of the races, reads, pending work, runs, callbacks and storms, 400 of the mixed scenarios, and 650 of whole clusters under faults. Before that, 3,300 under faults.
+Each counter but that of imposed aborts has met a crash before a snapshot held it, which `AsyncCampaignTest` requires. Three real workers passed `bench`'s audit through a kill of the leader, at only 1,500 a second.
+
 ## What failed, and our wrong guesses
 
 1. **"Luggage always has earlier stamps",** since it is taken before its batch is sealed. That holds in the model, and was an assertion. Storm seed 300 broke it: a request at a reserved position had written the object. Now luggage is checked like the rest.
-   That was the only fault that the campaigns found.
+   That was the only fault that the campaigns found. A second reading found that one key which is read all the time kept an owner from forgetting any later one.
 2. **Overdue requests caused a collapse.** A queue at a hot event misses each new section together, so all of it was struck until it was overdue. Each then had a batch of its own and barred the rest: one sale a round trip. A real worker sold 135 a second
    of 30,000 offered. A request is now not struck towards that while an older one waits for the same key.
 3. **Reading ahead gained almost nothing at first.** It fetched two periods ahead, and the sweep gave back what had been idle for one.
@@ -61,14 +66,16 @@ All on one event, on four cores of a host with a load of 80 to 140, so only the 
 
 ## What is left
 
-The aim is 2.5 µs on the hot thread and 25 in all. `actors` shows about 6 and 45 on the busy host above.
+The aim is 2.5 µs on the hot thread and 25 in all. At best `actors` showed about 6 and 44 for checkouts with one host, on the busy machine above.
+With three hosts it showed 85 to 98 in all, and over one miss a request. Three real workers on those four cores fell to 36 to 206 sales in some seconds, of 5,000 offered. We did not find out whether the machine or placement was the cause.
 
 **To finish on real workers.** Nothing below has been seen to fail, unless it says so.
 
-1. Run the fault scenarios and the promise check on real processes with the setting on. Only `bench` and `mix` have run on it.
-2. `AsyncScheduler.metrics` has no hottest keys, deferrals or gauges, and its counters have no help text. `bench` counts batches by the round scheduler's names. `Heat` has what the first needs.
+1. Run the fault scenarios and the promise check on real processes with the setting on. Only `bench` has run on it.
+2. `AsyncScheduler.metrics` has no hottest keys, deferrals or gauges, and its counters have no help text. So `bench --fault kill:hot` finds no victim, and it reports no batches. `Heat` has what the first needs.
 3. `MemberActors.report` appends each large batch by itself, with no hedging and no bound on jobs. Keep one append in flight for each worker, and hedge as `InputAppender` does.
-4. Memory is counted only in part. Nothing bounds the bytes of what a host's requests have pinned by guessing, of stays, or of results that wait for a manifest. An origin bounds requests by count. Admit by measured time and by the heap.
+4. **Memory is counted only in part, and that has been seen to fail:** with a heap of 384 MB, one post that touched 400 entities of 1 MB gave an `OutOfMemoryError`, where rounds commits them all.
+   A host asks at once for all that its requests need, so put sizes in `Busy` and `Need`, and give it a backlog by bytes that holds no luggage. Nothing bounds the bytes of what a host's requests have pinned by guessing, of stays, or of results that wait for a manifest. An origin bounds requests by count. Admit by measured time and by the heap.
 5. A reply may name a position above the settled one. The feed and marks read only below that, so check each route that compares the two.
 6. The straggler detector and `DrainRate` still assume that every batch waits for every worker.
 7. The simulator's own scenarios (`verification/simulator`'s tests), and those of `conformance.schedule` for large, hostile and long requests, run only on rounds. Port them before deleting that.
