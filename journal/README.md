@@ -184,6 +184,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 92 | [A quicker hot path](92-a-quicker-hot-path.md) |
 | 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
 | 121 | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
+| 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 
 ## Staying right through failures
 
