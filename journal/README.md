@@ -154,6 +154,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 108 | [A stored lock gets its ID as it is decoded](108-ids-for-stored-locks.md) |
 | 135 | [Methods that wait](135-runs.md) |
 | 157 | [Attempts to break runs](157-attempts-on-runs.md) |
+| 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
 | 152 | [Attempts to break the rules for values and text](152-attempts-on-values-and-text.md) |
 | 153 | [The unknown cache of a clone, and three smaller wrong answers](153-unknown-caches-of-clones.md) |
 

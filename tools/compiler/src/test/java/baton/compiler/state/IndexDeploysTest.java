@@ -80,6 +80,31 @@ class IndexDeploysTest {
     assertThat(deploys.deploy(without(""))).isEmpty();
   }
 
+  @Test
+  void knownIssueAnIndexThatIsNoStaticMayChangeItsType() {
+    String members =
+        """
+        @Workflow public static void put() { Index.<%1$s>named("counts").put(1, %1$s.valueOf(5)); }
+        @Workflow public static long get() { return Index.<%1$s>named("counts").find(1).get(); }
+        """;
+    assertThat(deploys.deploy(with("Note", members.formatted("Integer"), NOTE))).isEmpty();
+    deploys.write("put", "[]");
+
+    assertThat(deploys.deploy(with("Note", members.formatted("Long"), NOTE))).isEmpty();
+
+    assertThat(deploys.read("get", "[]")).contains("ClassCastException");
+  }
+
+  @Test
+  void knownIssueARecordOfValuesMayBecomeAClass() {
+    String plain =
+        "class Note { int number; String text; Note(int n, String t) { number = n; text = t; } }";
+
+    assertThat(deploys.deploy(with("Note", WRITES, plain))).isEmpty();
+
+    assertThat(deploys.read("fill", "[]")).contains("baton.Unsupported");
+  }
+
   private static String with(String type, String members, String classes) {
     return program(
         """
