@@ -64,6 +64,22 @@ All on one event, on four cores of a host with a load of 80 to 140, so only the 
 
 `Keeping` follows the prototype, where it gave five times the rate on `exchange`. Its gain here has not been measured.
 
+## On a whole host it collapses
+
+```sh
+bin/baton bench --workers 10 --scale 0.05 --bulk 100 --rate 260000 --in-flight 100000 --seconds 10 --warmup 15 --worker-flag=--set=asyncScheduler=true
+```
+
+On a quiet host of 32 EPYC cores, in turn with 85fa863e, and overloaded on purpose:
+
+| | sold a second | CPU a sale | the log's part |
+| --- | --- | --- | --- |
+| 85fa863e | 179,697; 159,144; 171,448 | 90, 95 and 90 µs | 8 to 9 µs |
+| async, at e6ca0998 | **nothing for all ten seconds, and then no audit within 125 s**; 13,770; 12,576 | 667 and 686 µs | 93 and 95 µs |
+
+The two runs that ended passed their audits. We have not looked for the cause. So the fall that three workers showed was not the busy machine's fault. Nothing bounds what is admitted by time, and nothing places hot groups:
+start with those. The log used as much CPU in all as under rounds, for a thirteenth of the sales, which suggests many tiny manifests.
+
 ## What is left
 
 The aim is 2.5 µs on the hot thread and 25 in all. At best `actors` showed about 6 and 44 for checkouts with one host, on the busy machine above.

@@ -72,6 +72,6 @@ in 300,430 replies and 466,816 wakes and answers.
 That is not flat, but it is no more than [plain timers](63-timers-and-effects.md) take. Most of it is arrays of `long` and `int`, and no run is among it.
 `baton runs` took 171 s to count those ten million. It holds 100,000 at a time and reads the recent snapshots again for each such page, so its time grows faster than the state.
 
-**A checkout is slower as a run.** In turn, `run.py pending-speed sales` gave 2,058 and 1,912 whole sales a second, and the [state machine](../benchmarks/faults/pending/timed/Reservation.java) 2,818 and 3,031.
+**A checkout is slower as a run.** In turn, `run.py pending-speed sales` gave 2,058 and 1,912 whole sales a second, and the state machine (`benchmarks/faults/pending/timed/Reservation.java`) 2,818 and 3,031.
 The likely cause is that a sale is now five transactions instead of three, since the signal and the answer each leave the next stretch to a wake. The aim is 50,000 a second on 32 cores, where the
 state machine gave about 24,000. That has not been measured, and nothing here suggests that it is met.

@@ -153,10 +153,11 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 107 | [`==` on strings is refused](107-strings-have-no-identity.md) |
 | 108 | [A stored lock gets its ID as it is decoded](108-ids-for-stored-locks.md) |
 | 135 | [Methods that wait](135-runs.md) |
-| 157 | [Attempts to break runs](157-attempts-on-runs.md) |
-| 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
+| 138 | [Indexes](138-indexes.md) |
 | 152 | [Attempts to break the rules for values and text](152-attempts-on-values-and-text.md) |
 | 153 | [The unknown cache of a clone, and three smaller wrong answers](153-unknown-caches-of-clones.md) |
+| 157 | [Attempts to break runs](157-attempts-on-runs.md) |
+| 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
 
 ## Scheduling and speed
 
@@ -185,6 +186,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 92 | [A quicker hot path](92-a-quicker-hot-path.md) |
 | 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
 | 121 | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
+| 131 | [Manifests of many batches](131-manifests-of-many-batches.md) |
+| 132 | [Replay in order on one worker](132-replay-in-order.md) |
+| 133 | [What a shard spends on a request](133-what-a-shard-spends.md) |
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 
 ## Staying right through failures
@@ -206,7 +210,6 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 37 | [A third independent check, after the speed work](37-independent-check-again.md) |
 | 39 | [Three stalls, and a reading of the runtime](39-reading-the-runtime.md) |
 | 46 | [A fourth independent check: TLS, damage, full disks and clocks](46-independent-check-last.md) |
-| 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
 | 47 | [Deploys that lose nothing unasked](47-deploys-that-lose-nothing.md) |
 | 54 | [Settings: ranges, and the values that must agree](54-settings-that-must-agree.md) |
 | 58 | [An independent check of the deferring scheduler](58-independent-check-deferral.md) |
@@ -235,7 +238,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 111 | [Only `init` founds a cluster](111-only-init-founds-a-cluster.md) |
 | 112 | [A lone worker asks the log for the time](112-a-lone-worker-asks-the-log-for-the-time.md) |
 | 130 | [Formats that can grow](130-formats-that-can-grow.md) |
+| 150 | [Attempts to break the review of a deploy](150-attempts-on-deploys.md) |
 | 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
+| 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
 
 ## The ways in
 
@@ -256,6 +261,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 115 | [No text is read as something else](115-text-read-as-something-else.md) |
 | 116 | [A mark is one token](116-a-mark-is-one-token.md) |
 | 117 | [What leaves a worker unasked](117-transient-fields-and-exposure.md) |
+| 139 | [`baton each`](139-each.md) |
 
 ## Reading the code
 

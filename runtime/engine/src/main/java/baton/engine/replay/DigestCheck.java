@@ -76,7 +76,10 @@ public final class DigestCheck {
     return new FatalException(
         ("Replaying the log up to position %d gave other results than the first run did. %s."
                 + " Baton stops rather than contradict its replies. If the JDK or Baton has changed,"
-                + " start with the old one, which loses nothing.%s If data of 0.2 has moved between `baton dev` and a cluster, start once with -Dbaton.trace=true (from dev) or -Dbaton.trace=false (from a cluster) in _JAVA_OPTIONS. Otherwise %s, which gives up the"
+                + " start with the old one, which loses nothing.%s 0.2 cannot read this log any"
+                + " more, so it needs a backup that it took itself. If data of 0.2 has moved between"
+                + " `baton dev` and a cluster, start once with -Dbaton.trace=true (from dev) or"
+                + " -Dbaton.trace=false (from a cluster) in _JAVA_OPTIONS. Otherwise %s, which gives up the"
                 + " acknowledged requests at positions %d to %d.")
             .formatted(
                 logged.endPosition(),
