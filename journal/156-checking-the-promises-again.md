@@ -22,10 +22,31 @@ Every run is listed, in order. Each had eight cores of a host of 32, which build
 | 0a82759c | [default](results/promise-checks/default-2544.txt) | 2544 | 31 to 113 | 272,361 | 76 | none |
 | 0a82759c | [runs-and-indexes](results/promise-checks/runs-and-indexes-26919.txt) | 26919 | 29 to 161 | 225,859 | 19 | none |
 | e6ca0998 | [smoke](results/promise-checks/smoke-24605.txt) | 24605 | 93 to 133 | 102,442 | 61 | none |
+| 6c6684a6 | [storm](results/promise-checks/storm-18591.txt) | 18591 | 13 to 58 | 189,429 | 39 | **P8 only-time** |
+| 6c6684a6 | [lonely](results/promise-checks/lonely-17142.txt) | 17142 | 55 to 113 | 14,248 | 45 | none |
 
 - **`runs-and-indexes` with the seed 1 failed by the judge's own mistake.** It took the first position to be above 0, which no document says. Judged again, that record passes.
   It was a first try with two clients and two kills, beside `storm` 5153 on the same cores. One before it was stopped while it compiled, for a mistake in the twin.
+- **`storm` 18591 broke P8:** the log never came back, for the reason [below](#an-old-disk-beside-an-empty-one).
 - **P13 held narrowly.** In `default` 2544 a walk waited 27.4 s on the cold cluster, where 30 are allowed. [That issue](bug-overload-long-waits.md) is still open.
+
+## An old disk beside an empty one
+
+At the end of `storm` 18591 one loss of power left log node 1 on an old disk, and node 2 on an empty one. Node 0 kept its disk. Nothing was answered in the 180 s until the check gave up, and both nodes said `This disk is behind`.
+Our first guess was the known issue of a copy from before a wipe, but this copy was made a minute after its node's wipe.
+
+Node 0 had been the controller, and had just been told to stop, so node 1 had probably taken over. `RejoinCheck` holds back a node that the others take for a leader, if its disk does not show that, until they have elected another.
+Node 0 and an empty node cannot elect one. To test that, we copied the disks, made the controller change, killed all three nodes, and started them on one old, one empty and one whole disk. Each row is one run.
+
+| build | the old disk is that of | result |
+| --- | --- | --- |
+| 6c6684a6 | the controller | no answer in 60 s. After [the steps for two lost disks](../docs/recovery.md#when-two-log-disks-are-lost) it served in 6 s, with its data |
+| 0.2.1 | the controller | no answer in 60 s |
+| 6c6684a6 | another node | served in 12 s |
+
+So the bug is not new, and it is open. It fails safe, but the owner's rule allows a restart to cost only time, and no document had this case. It is now a known issue, and has no test.
+
+The check did not mean to spoil two disks at once. It asks whether the last spoilt node is in sync before it stops any victim, and so passed both. We left it as it is, since it found a real bug.
 
 ## With the asynchronous scheduler
 
@@ -33,7 +54,7 @@ It is off by default. These runs differ only in `asyncScheduler=true` on every w
 
 | commit | plan | seed | load | request IDs | held | broken |
 | --- | --- | --- | --- | --- | --- | --- |
-
+| e6ca0998 | [storm](results/promise-checks/storm-13937-async.txt) | 13937 | 44 to 121 | 48,235 | 52 | none |
 
 ## Is the adapted check as strict?
 
@@ -64,4 +85,4 @@ It asks that a wait ends at last, and not how soon.
 ## The edits to the list
 
 Since 0.2.1 the list had moved, and some rows were reworded. P20, P60, P100 and P104 follow the product and ask no less, and P46's figure is now a link.
-P88 had lost "an `after` past the end gets 409", which still holds, so that is back. L12 quoted a sentence that is gone. Two known issues give wrong answers and one limits erasure, and the list did not have them; they are L15 to L17.
+P88 had lost "an `after` past the end gets 409", which still holds, so that is back. L12 quoted a sentence that is gone. The list lacked a known issue that gives wrong answers, and a limit on erasure; they are L15 and L16.
