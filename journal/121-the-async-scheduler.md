@@ -77,7 +77,7 @@ On a quiet host of 32 EPYC cores, in turn with 85fa863e, and overloaded on purpo
 | 85fa863e | 179,697; 159,144; 171,448 | 90, 95 and 90 µs | 8 to 9 µs |
 | async, at e6ca0998 | **nothing for all ten seconds, and then no audit within 125 s**; 13,770; 12,576 | 667 and 686 µs | 93 and 95 µs |
 
-The two runs that ended passed their audits. We have not looked for the cause. So the fall that three workers showed was not the busy machine's fault. Nothing bounds what is admitted by time, and nothing places hot groups:
+The two runs that ended passed their audits. We have not looked for the cause. So it falls on a quiet machine too. Nothing bounds what is admitted by time, and nothing places hot groups:
 start with those. The log used as much CPU in all as under rounds, for a thirteenth of the sales, which suggests many tiny manifests.
 
 ## What is left

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.server.policy.AlterConfigPolicy;
 import org.junit.jupiter.api.AfterEach;
@@ -190,10 +192,13 @@ class TopicOnKafkaTest {
     config.put("retention.ms", "-1");
     config.put("segment.ms", "1000");
     config.put("message.timestamp.type", "CreateTime");
-    admin
-        .createTopics(List.of(new NewTopic(topic, Streams.COUNT, (short) 3).configs(config)))
-        .all()
-        .get();
+    NewTopic created = new NewTopic(topic, Streams.COUNT, (short) 3).configs(config);
+    try {
+      admin.createTopics(List.of(created)).all().get();
+    } catch (ExecutionException failed) {
+      // Kafka sends a request again if its answer is lost, and then finds its own first attempt.
+      assertThat(failed).hasCauseInstanceOf(TopicExistsException.class);
+    }
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(client(), bytes, bytes)) {
       for (int stream : WRITTEN) {
