@@ -24,11 +24,15 @@ Every run is listed, in order. Each had eight cores of a host of 32, which build
 | e6ca0998 | [smoke](results/promise-checks/smoke-24605.txt) | 24605 | 93 to 133 | 102,442 | 61 | none |
 | 6c6684a6 | [storm](results/promise-checks/storm-18591.txt) | 18591 | 13 to 58 | 189,429 | 39 | **P8 only-time** |
 | 6c6684a6 | [lonely](results/promise-checks/lonely-17142.txt) | 17142 | 55 to 113 | 14,248 | 45 | none |
+| 6c6684a6 | [minority](results/promise-checks/minority-18795.txt) | 18795 | 107 to 151 | 6,772 | 44 | none |
+| 6fff35fc | [runs-and-indexes](results/promise-checks/runs-and-indexes-27154.txt) | 27154 | 93 to 139 | 200,288 | 19 | none |
+| 6fff35fc | [default](results/promise-checks/default-26015.txt) | 26015 | 33 to 170 | 269,733 | 75 | **P13 chains** |
 
 - **`runs-and-indexes` with the seed 1 failed by the judge's own mistake.** It took the first position to be above 0, which no document says. Judged again, that record passes.
   It was a first try with two clients and two kills, beside `storm` 5153 on the same cores. One before it was stopped while it compiled, for a mistake in the twin.
 - **`storm` 18591 broke P8:** the log never came back, for the reason [below](#an-old-disk-beside-an-empty-one).
-- **P13 held narrowly.** In `default` 2544 a walk waited 27.4 s on the cold cluster, where 30 are allowed. [That issue](bug-overload-long-waits.md) is still open.
+- **`default` 26015 broke P13,** which is [still open](bug-overload-long-waits.md). On the cold cluster a walk waited 31.8 s at a load of about 130, where 30 are allowed. In `default` 2544 it was 27.4 s.
+  We then ran that spell alone, once on each build, at a load of about 55. The slowest walk waited 24.5 s on 0.2.1, and 15.1 s on 6fff35fc. That shows no slowing, and does not undo the failure.
 
 ## An old disk beside an empty one
 
@@ -36,7 +40,7 @@ At the end of `storm` 18591 one loss of power left log node 1 on an old disk, an
 Our first guess was the known issue of a copy from before a wipe, but this copy was made a minute after its node's wipe.
 
 Node 0 had been the controller, and had just been told to stop, so node 1 had probably taken over. `RejoinCheck` holds back a node that the others take for a leader, if its disk does not show that, until they have elected another.
-Node 0 and an empty node cannot elect one. To test that, we copied the disks, made the controller change, killed all three nodes, and started them on one old, one empty and one whole disk. Each row is one run.
+Node 0 and an empty node cannot elect one. To test that, we copied the disks, made the controller change, killed all three nodes, and started them on one old, one empty and one whole disk. Each row is one run. They shared their cores with `lonely` 17142 and `minority` 18795.
 
 | build | the old disk is that of | result |
 | --- | --- | --- |
@@ -45,6 +49,9 @@ Node 0 and an empty node cannot elect one. To test that, we copied the disks, ma
 | 6c6684a6 | another node | served in 12 s |
 
 So the bug is not new, and it is open. It fails safe, but the owner's rule allows a restart to cost only time, and no document had this case. It is now a known issue, and has no test.
+
+As the run stopped early, the check never learnt the deploy's position, and judged the serial run only up to it. We gave it that position in a copy of the record. Our first choice, from the time of a worker's message, was one batch late:
+a reply before it differed by the 7 that the new code adds. With the start of that batch's generation, [all else held](results/promise-checks/storm-18591-judged.txt), for 192,717 replies. The last 1,850 were not replayed, and nothing was read back or restored.
 
 The check did not mean to spoil two disks at once. It asks whether the last spoilt node is in sync before it stops any victim, and so passed both. We left it as it is, since it found a real bug.
 
