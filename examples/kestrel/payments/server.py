@@ -5,8 +5,8 @@
     bin/baton dev examples/kestrel/src/main/java \\
         --effect Charge=http://127.0.0.1:9000/charge --effect Refund=http://127.0.0.1:9000/refund
 
-A card whose token begins with "bad" is declined. GET /books lists what was charged and refunded.
-The one thing that it does right is what every receiver must: it acts once for each effect ID.
+A card whose token begins with "bad" is declined. GET /books lists the effects that came, each with its key.
+The one thing that it does right is what every receiver must: it acts once for each Idempotency-Key.
 """
 import argparse
 import base64
@@ -28,16 +28,18 @@ class Books:
     def __init__(self):
         self.lock = threading.Lock()
         self.effects = {}
+        self.payments = {}
 
-    def record(self, event):
-        """Returns the answer, which is the same for every delivery of one effect."""
+    def record(self, key, event):
+        """Returns the answer, which is the same for every delivery with one key."""
         with self.lock:
-            entry = self.effects.setdefault(event["id"], {"event": event, "deliveries": 0})
+            entry = self.effects.setdefault(event["id"], {"event": event, "key": key, "deliveries": 0})
             entry["deliveries"] += 1
             if entry["event"] != event:
                 entry["changed"] = True
             if event["type"] == "Charge" and "answer" not in entry:
-                entry["answer"] = {"ok": not event["data"]["card"].startswith("bad"), "ref": f"pay-{len(self.effects)}"}
+                payment = {"ok": not event["data"]["card"].startswith("bad"), "ref": f"pay-{len(self.effects)}"}
+                entry["answer"] = self.payments.setdefault(key, payment)
             return json.dumps(entry["answer"]).encode() if "answer" in entry else b""
 
     def to_json(self):
@@ -60,7 +62,7 @@ class Handler(BaseHTTPRequestHandler):
         if trouble == "refuse":
             return self.respond(503, b"try later")
         event = json.loads(body)
-        answer = books.record(event)
+        answer = books.record(self.headers["Idempotency-Key"], event)
         if trouble == "slow":
             time.sleep(random.uniform(0, options.slow_seconds))
         elif trouble == "twice" and options.baton:

@@ -17,9 +17,20 @@ import java.time.Instant;
 public final class Reservation extends Run<CardOrder> implements Deletable {
   public record Payment(boolean ok, String ref) {}
 
-  public record Charge(Reservation of, String card, long cents) implements Effect<Payment> {}
+  public record Charge(Reservation of, String card, long cents) implements Effect<Payment> {
+    /** A token is good for one try. Its length keeps two pairs of texts from giving one key. */
+    @Override
+    public String idempotencyKey() {
+      return "charge-" + of.key() + "-" + card + "-" + card.length();
+    }
+  }
 
-  public record Refund(Reservation of, String ref) implements Effect<Void> {}
+  public record Refund(Reservation of, String ref) implements Effect<Void> {
+    @Override
+    public String idempotencyKey() {
+      return "refund-" + ref;
+    }
+  }
 
   private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 

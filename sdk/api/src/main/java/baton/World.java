@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class World {
   /** An effect that has been sent, and has no answer yet. */
-  public record Sent(Entity sender, String id, Effect<?> effect) {}
+  public record Sent(Entity sender, String id, Effect<?> effect, String idempotencyKey) {}
 
   private record Due(Entity entity, Instant time) {}
 
@@ -350,10 +350,10 @@ public final class World {
   Sent send(Entity sender, Effect<?> effect) {
     requireAlive(sender);
     Objects.requireNonNull(effect, "effect");
+    String key = EffectIds.keyAsSent(effect.idempotencyKey());
     int count = sendCounts.merge(sender, 1, Integer::sum) - 1;
-    Sent sent =
-        new Sent(
-            sender, EffectIds.of(time.toEpochMilli(), position, count, sender.toString()), effect);
+    String id = EffectIds.of(time.toEpochMilli(), position, count, sender.toString());
+    Sent sent = new Sent(sender, id, effect, key == null ? id : key);
     onSend.accept(sent);
     putEffect(sendCount++, sent);
     undo.add(() -> removeEffect(sent));

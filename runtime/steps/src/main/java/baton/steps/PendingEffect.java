@@ -6,9 +6,15 @@ package baton.steps;
  * @param name the simple name that its class had when it was sent
  * @param json its components, as they were when it was sent
  * @param className the simple name that its class has now
+ * @param idempotencyKey the key that it chose when it was sent, or else its ID
  */
-public record PendingEffect(String id, String name, String json, String className) {
+public record PendingEffect(
+    String id, String name, String json, String className, String idempotencyKey) {
   public PendingEffect(String id, String name, String json) {
-    this(id, name, json, name);
+    this(id, name, json, name, id);
+  }
+
+  public boolean hasOwnKey() {
+    return !idempotencyKey.equals(id);
   }
 }

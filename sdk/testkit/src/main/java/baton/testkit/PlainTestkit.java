@@ -116,11 +116,13 @@ final class PlainTestkit extends Testkit {
   public List<PendingEffect> pendingEffects(String entity) {
     return find(entity).stream()
         .flatMap(sender -> world.sentBy(sender).stream())
-        .map(
-            sent ->
-                new PendingEffect(
-                    sent.id(), sent.effect().getClass().getSimpleName(), bodies.get(sent)))
+        .map(this::asPending)
         .toList();
+  }
+
+  private PendingEffect asPending(World.Sent sent) {
+    String name = sent.effect().getClass().getSimpleName();
+    return new PendingEffect(sent.id(), name, bodies.get(sent), name, sent.idempotencyKey());
   }
 
   @Override

@@ -28,6 +28,9 @@ class PendingTest {
       record Note(List<String> lines) implements Effect<String> {
         public void onAnswer(String answer) {}
       }
+      record Pay(String name) implements Effect<Void> {
+        public String idempotencyKey() { return name.equals("far") ? "lines-" + Job.diary().read().size() : name; }
+      }
       class Diary extends Entity {
         final List<Object> lines = new ArrayList<>();
         Diary(String key) { super(key); }
@@ -47,6 +50,7 @@ class PendingTest {
         @Workflow public static void reopen() { new Job("j"); }
         @Workflow public void fail(boolean on) { fails = on; }
         @Workflow public void ask() { send(new Ask(this, 1)); send(new Ask(this, 2)); }
+        @Workflow public void pay(String name) { send(new Pay(name)); }
         @Workflow public void note() {
           List<String> lines = new ArrayList<>(List.of("sent"));
           send(new Note(lines));
@@ -132,6 +136,23 @@ class PendingTest {
     testkit.run(Call.on("Job", "j", "note")).result();
     assertThat(testkit.pendingEffects("Job/j").getFirst().json())
         .isEqualTo("{\"lines\":[\"sent\"]}");
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void anEffectKeepsTheKeyThatItChoseWhenItWasSent(Testkit testkit) {
+    for (String name : List.of("a/{b}", "far", "two\r\nlines", "x".repeat(256))) {
+      testkit.run(Call.on("Job", "j", "pay", name)).result();
+    }
+    testkit.wake("Job/j", Instant.ofEpochMilli(10)).result();
+    assertThat(testkit.run(Call.on("Job", "j", "pay", " ")).errorMessage()).endsWith("is blank");
+    assertThat(testkit.pendingEffects("Job/j"))
+        .map(PendingEffect::idempotencyKey)
+        .map(key -> key.replaceFirst("^[0-9a-f]{64}$", "a digest"))
+        .containsExactly("a/{b}", "lines-0", "a digest", "a digest");
+    assertThat(testkit.pendingEffects("Job/j").getFirst())
+        .extracting(PendingEffect::name, PendingEffect::json)
+        .containsExactly("Pay", "{\"name\":\"a/{b}\"}");
   }
 
   @ParameterizedTest

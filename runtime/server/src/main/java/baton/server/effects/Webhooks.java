@@ -128,14 +128,14 @@ public final class Webhooks {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(urls.get(effect.name()))
             .header("Content-Type", "application/cloudevents+json")
-            .header("Idempotency-Key", effect.id())
-            .header("webhook-id", effect.id())
+            .header("Idempotency-Key", effect.idempotencyKey())
+            .header("webhook-id", effect.idempotencyKey())
             .header("webhook-timestamp", Long.toString(seconds))
             .POST(HttpRequest.BodyPublishers.ofString(body));
     traceHeaders.forEach(request::header);
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
-      signatures.add(signer.sign(effect.id(), seconds, body));
+      signatures.add(signer.sign(effect.idempotencyKey(), seconds, body));
     }
     return (signatures.isEmpty()
             ? request
@@ -149,6 +149,9 @@ public final class Webhooks {
     out.ascii(",\"subject\":").string(sender.toString());
     out.ascii(",\"time\":")
         .string(Instant.ofEpochMilli(EffectIds.timeMillisOf(effect.id())).toString());
+    if (effect.hasOwnKey()) {
+      out.ascii(",\"idempotencykey\":").string(effect.idempotencyKey());
+    }
     out.ascii(",\"data\":").raw(effect.json().getBytes(StandardCharsets.UTF_8)).mark('}');
     return new String(out.toByteArray(), StandardCharsets.UTF_8);
   }

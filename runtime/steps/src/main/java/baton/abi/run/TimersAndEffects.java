@@ -48,13 +48,24 @@ public final class TimersAndEffects {
     return EffectIds.of(Requests.time().toEpochMilli(), position, count, execution.cell.toString());
   }
 
+  public static void requireSendable(Object effect) {
+    requireAlive();
+    Objects.requireNonNull(effect, "effect");
+  }
+
+  public static String keyAsSent(String key) {
+    if (key != null) {
+      Execution.current().meter.spendTicks(TICKS_FOR_AN_ID + key.length());
+    }
+    return EffectIds.keyAsSent(key);
+  }
+
   /**
    * The body of an effect's request. It is written when the effect is sent, and stored, so that no
    * later deploy can change what is delivered.
    */
   public static String jsonOf(Object effect) {
-    requireAlive();
-    Objects.requireNonNull(effect, "effect");
+    requireSendable(effect);
     Execution execution = Execution.current();
     Catalogue catalogue = execution.program.catalogue();
     if (!catalogue.canAnswer(execution.cell.type.name(), effect.getClass().getSimpleName())) {

@@ -76,11 +76,14 @@ public final class HiddenState {
   /** The code of 0.2.0 keeps no name in front of the JSON. */
   private static PendingEffect pending(String id, Object effect, String body) {
     String className = effect.getClass().getSimpleName();
+    if (!body.startsWith("@")) {
+      String name = OldEffectNames.of(effect.getClass()).orElse(className);
+      return new PendingEffect(id, name, body, className, id);
+    }
     int end = body.indexOf(' ');
-    return body.startsWith("@")
-        ? new PendingEffect(id, body.substring(1, end), body.substring(end + 1), className)
-        : new PendingEffect(
-            id, OldEffectNames.of(effect.getClass()).orElse(className), body, className);
+    String[] nameAndKey = body.substring(1, end).split("/", 2);
+    String key = nameAndKey.length == 2 ? nameAndKey[1] : id;
+    return new PendingEffect(id, nameAndKey[0], body.substring(end + 1), className, key);
   }
 
   /** Whether a body has more members of one of those names than its effect would now be given. */

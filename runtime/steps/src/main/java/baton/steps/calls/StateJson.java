@@ -347,6 +347,9 @@ public final class StateJson {
         json.writeStartObject();
         json.writeStringField("id", effect.id());
         json.writeStringField("type", effect.name());
+        if (effect.hasOwnKey()) {
+          json.writeStringField("idempotencyKey", effect.idempotencyKey());
+        }
         json.writeFieldName("data");
         json.writeRawValue(effect.json());
         json.writeEndObject();

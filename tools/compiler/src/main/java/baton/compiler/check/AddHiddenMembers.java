@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
@@ -136,14 +137,18 @@ final class AddHiddenMembers {
   private void addOutbox() {
     entity.fields.add(
         new FieldNode(ACC_PRIVATE, HiddenMembers.OUTBOX, OUTBOX.getDescriptor(), null, null));
-    // The JSON comes first, since an accessor of the effect may itself send one.
-    Code send =
-        new Code()
-            .load(Code.OBJECT, 1)
-            .call(TimersAndEffects.class, "jsonOf")
-            .store(Code.STRING, 2);
-    outbox(send.self().self(), GETFIELD).load(Code.OBJECT, 1).load(Code.STRING, 2);
-    send.add(callOfOutbox("add", OUTBOX, OUTBOX, Code.OBJECT, Code.STRING));
+    // The key and the JSON come first, since a method of the effect may itself send one.
+    Code send = new Code().load(Code.OBJECT, 1).call(TimersAndEffects.class, "requireSendable");
+    send.load(Code.OBJECT, 1)
+        .add(
+            new MethodInsnNode(
+                INVOKEINTERFACE, OptIns.EFFECT, "idempotencyKey", "()Ljava/lang/String;"))
+        .call(TimersAndEffects.class, "keyAsSent")
+        .store(Code.STRING, 2);
+    send.load(Code.OBJECT, 1).call(TimersAndEffects.class, "jsonOf").store(Code.STRING, 3);
+    outbox(send.self().self(), GETFIELD).load(Code.OBJECT, 1);
+    send.load(Code.STRING, 2).load(Code.STRING, 3);
+    send.add(callOfOutbox("add", OUTBOX, OUTBOX, Code.OBJECT, Code.STRING, Code.STRING));
     define(outbox(send, PUTFIELD).op(RETURN), "send", "(Lbaton/Effect;)V");
   }
 

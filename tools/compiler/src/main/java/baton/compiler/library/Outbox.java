@@ -11,7 +11,10 @@ import java.util.Map;
 public final class Outbox {
   private final Map<String, Object> effects = new LinkedHashMap<>();
 
-  /** Each is {@code @Name json}, since a deploy may rename the class but not what was sent. */
+  /**
+   * Each is {@code @Name json} or {@code @Name/key json}, since a deploy may change the class but
+   * not what was sent.
+   */
   private final Map<String, String> bodies = new LinkedHashMap<>();
 
   private long lastSendPosition = -1;
@@ -19,8 +22,8 @@ public final class Outbox {
 
   private Outbox() {}
 
-  /** The outbox may be null. Returns the one to keep. */
-  public static Outbox add(Outbox existing, Object effect, String json) {
+  /** The outbox and the key may be null. Returns the outbox to keep. */
+  public static Outbox add(Outbox existing, Object effect, String key, String json) {
     Outbox outbox = existing == null ? new Outbox() : existing;
     long position = TimersAndEffects.position();
     if (position != outbox.lastSendPosition) {
@@ -29,7 +32,8 @@ public final class Outbox {
     }
     String id = TimersAndEffects.effectId(position, outbox.sendsAtThatPosition++);
     outbox.effects.put(id, effect);
-    outbox.bodies.put(id, "@" + effect.getClass().getSimpleName() + " " + json);
+    String name = effect.getClass().getSimpleName();
+    outbox.bodies.put(id, "@" + (key == null ? name : name + "/" + key) + " " + json);
     return outbox;
   }
 
