@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -12,10 +13,12 @@ import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -97,7 +100,7 @@ class TopicOnKafkaTest {
             .formatted(AnyChange.class.getName()));
     noRetentionTimeExpiresARecordOfThisReleaseOrTheLast();
     aPurgeStillBeginsNewFiles();
-    knownIssueARetentionTimeExpiresAClosedSegmentOfTheLastReleasesCode();
+    codeOfTheLastReleaseOutlastsItsClosedSegment();
     aWorkerReadsTheClocksWithoutTheStatusPorts("new");
   }
 
@@ -155,23 +158,40 @@ class TopicOnKafkaTest {
         .hasMessageContaining("retention.ms must be -1");
   }
 
-  /** Later deploys and backups read all code that has ever run, and nothing writes it anew. */
-  private void knownIssueARetentionTimeExpiresAClosedSegmentOfTheLastReleasesCode()
-      throws Exception {
+  /** Later deploys and backups read all code that has ever run. */
+  private void codeOfTheLastReleaseOutlastsItsClosedSegment() throws Exception {
     writeAsTheLastReleaseDid("closed");
+    byte[][] code = {new byte[1], new byte[Log.MAX_RECORD_BYTES], {2}};
+    new Random(1).nextBytes(code[1]);
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(client(), bytes, bytes)) {
+      producer.send(new ProducerRecord<>("closed", Streams.CODE, 0L, null, code[1])).get();
       // A later date closes the segment, as 64 MB of code would.
-      producer.send(new ProducerRecord<>("closed", Streams.CODE, 5_000L, null, new byte[1])).get();
+      producer.send(new ProducerRecord<>("closed", Streams.CODE, 5_000L, null, code[2])).get();
     }
     Topic.await(settings("closed"));
-    try (KafkaLog log = new KafkaLog(settings("closed"))) {
-      log.finishUpgrade();
+    List<Integer> recordCounts = new ArrayList<>();
+    for (int leader = 0; leader < 2; leader++) {
+      try (KafkaLog log = new KafkaLog(settings("closed"))) {
+        log.finishUpgrade();
+        recordCounts.add(Writers.patiently(() -> log.readFrom(Streams.CODE, 0)).size());
+      }
     }
+    assertThat(recordCounts)
+        .as("only the first leader copies")
+        .containsOnly(recordCounts.getFirst());
 
     nodes.configure("closed", "retention.ms", "86400000");
-    while (firstOffset("closed", Streams.CODE) == 0) {
-      Thread.sleep(100);
+    for (int node = 0; node < 3; node++) {
+      Path segment = folder.resolve("log-%d/closed-%d/%020d.log".formatted(node, Streams.CODE, 0));
+      while (Files.exists(segment)) {
+        Thread.sleep(100);
+      }
+    }
+    assertThat(firstOffset("closed", Streams.CODE)).isEqualTo(2);
+    try (KafkaLog log = new KafkaLog(settings("closed"))) {
+      assertThat(Writers.patiently(() -> log.read(Streams.CODE, new long[] {0, 1, 2})))
+          .containsExactly(code);
     }
   }
 

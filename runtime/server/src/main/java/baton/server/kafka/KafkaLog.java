@@ -6,9 +6,11 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.files.PurgeableLog;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -16,6 +18,7 @@ import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DeleteRecordsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +42,11 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private final KnownEnds knownEnds = new KnownEnds();
   private final AtomicLong nextAppendCheckNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong nextReadCheckNanos = new AtomicLong(System.nanoTime() + CHECK_NANOS);
+
+  /** It outlasts a failure of {@link #finishUpgrade}, so that the next try goes on from there. */
+  private final Map<Long, Long> copiedSoFar = new ConcurrentHashMap<>();
+
+  private volatile CodeCopies codeCopies = CodeCopies.NONE;
   private volatile KafkaClients clients;
   private boolean closed;
   private Admin admin;
@@ -110,7 +118,42 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   @Override
   public List<byte[]> read(int stream, long[] offsets) {
+    return stream == Streams.CODE ? readCode(offsets) : readAt(stream, offsets);
+  }
+
+  private List<byte[]> readAt(int stream, long[] offsets) {
     return withClients(each -> each.read(stream, offsets));
+  }
+
+  /** Few logs ever lose an original, so only a failure makes it look for the copies. */
+  private List<byte[]> readCode(long[] offsets) {
+    long[] tried = codeCopies.locate(offsets);
+    try {
+      return readAt(Streams.CODE, tried);
+    } catch (LogUnavailable failure) {
+      try {
+        findCodeCopies();
+      } catch (LogUnavailable alsoFailed) {
+        failure.addSuppressed(alsoFailed);
+      } catch (InterruptedException interrupted) {
+        Thread.currentThread().interrupt();
+      }
+      long[] located = codeCopies.locate(offsets);
+      if (Arrays.equals(located, tried)) {
+        throw failure;
+      }
+      return readAt(Streams.CODE, located);
+    }
+  }
+
+  /** Reads their table, and returns whether the log has one. */
+  private boolean findCodeCopies() throws InterruptedException {
+    OffsetSpec dated = OffsetSpec.forTimestamp(RecordDates.TABLE_MILLIS);
+    long offset = RecordDates.findInCode(admin(), settings, dated);
+    if (offset >= 0) {
+      codeCopies = CodeCopies.decode(readAt(Streams.CODE, new long[] {offset}).getFirst());
+    }
+    return offset >= 0;
   }
 
   @Override
@@ -166,6 +209,21 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   @Override
   public void finishUpgrade() throws InterruptedException {
+    releaseSegments();
+    long end = expirableEnds()[Streams.CODE];
+    if (end > 0 && !findCodeCopies()) {
+      // The table comes last, so that the next leader repeats a step that was cut short.
+      long first = RecordDates.findInCode(admin(), settings, OffsetSpec.earliest());
+      for (long offset = first; offset < end; offset++) {
+        copiedSoFar.computeIfAbsent(
+            offset, own -> append(Streams.CODE, readAt(Streams.CODE, new long[] {own}))[0]);
+      }
+      List<byte[]> table = List.of(new CodeCopies(copiedSoFar).encode());
+      clients.appenderFor(Streams.CODE).append(Streams.CODE, table, RecordDates.TABLE_MILLIS);
+    }
+  }
+
+  private void releaseSegments() throws InterruptedException {
     Config config = config();
     if (RecordDates.areSegmentsHeld(config)) {
       for (int stream = 0; stream < Streams.COUNT; stream++) {
@@ -183,7 +241,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   /** Kafka deletes only whole segments. */
   @Override
   public long[] beginNewFiles() throws InterruptedException {
-    finishUpgrade();
+    releaseSegments();
     RecordDates.resumeSegments(admin(), settings, config());
     long dateMillis = RecordDates.ofNewSegments(admin(), settings);
     long[] offsets = new long[Streams.COUNT];

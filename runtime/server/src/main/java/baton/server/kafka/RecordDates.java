@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class RecordDates {
   static final long USUAL_MILLIS = Instant.parse("9000-01-01T00:00:00Z").toEpochMilli();
 
+  /** In the code's stream only the table of {@link CodeCopies} has it, so Kafka can find that. */
+  static final long TABLE_MILLIS = USUAL_MILLIS + 1;
+
   private static final Logger LOG = LoggerFactory.getLogger(RecordDates.class);
   private static final long SEGMENT_MILLIS = 1_000;
   private static final String SEGMENT_TIME = "segment.ms";
@@ -136,13 +139,23 @@ final class RecordDates {
         .toArray();
   }
 
+  /** Kafka's answer for the code's stream, which is negative if there is no such record. */
+  static long findInCode(Admin admin, KafkaSettings settings, OffsetSpec wanted)
+      throws InterruptedException {
+    return find(admin, settings, wanted, IntStream.of(Streams.CODE)).getFirst().offset();
+  }
+
   /** Returns Kafka's answer for each stream, in order. */
   private static List<ListOffsetsResultInfo> find(
       Admin admin, KafkaSettings settings, OffsetSpec wanted) throws InterruptedException {
+    return find(admin, settings, wanted, IntStream.range(0, Streams.COUNT));
+  }
+
+  private static List<ListOffsetsResultInfo> find(
+      Admin admin, KafkaSettings settings, OffsetSpec wanted, IntStream numbers)
+      throws InterruptedException {
     List<TopicPartition> streams =
-        IntStream.range(0, Streams.COUNT)
-            .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
-            .toList();
+        numbers.mapToObj(stream -> new TopicPartition(settings.topic(), stream)).toList();
     try {
       var questions = streams.stream().collect(Collectors.toMap(stream -> stream, _ -> wanted));
       return streams.stream().map(admin.listOffsets(questions).all().get()::get).toList();
