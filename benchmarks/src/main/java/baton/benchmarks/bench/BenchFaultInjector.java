@@ -87,7 +87,7 @@ final class BenchFaultInjector {
     return series.contains("\"" + key + "\"") || series.contains("/" + key + "\"");
   }
 
-  /** It may take several looks, since a worker's hottest keys are a sample of one batch. */
+  /** It may take several looks, since a worker's hottest keys are only a recent sample. */
   private NodeProcess showing(Predicate<String> series, BenchFault.Victim whom)
       throws IOException, InterruptedException {
     for (int look = 0; look < MAX_LOOKS; look++) {

@@ -30,7 +30,8 @@ record Measurement(
     Map<String, Double> gauges) {
 
   private static final Pattern CLUSTER_WIDE = Pattern.compile("baton_(batches|rounds)_total");
-  private static final Pattern SCHEDULING = Pattern.compile(".*(defer|struck|rehears|attempt).*");
+  private static final Pattern SCHEDULING =
+      Pattern.compile(".*(defer|struck|rehears|attempt|stands|recalls|manifests).*");
 
   static Measurement of(
       MixSender.Span span, List<Outcome> outcomes, Metrics before, Metrics after) {

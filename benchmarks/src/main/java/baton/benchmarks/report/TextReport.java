@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 
 /** A report in words. Its last line is the result, in a form that scripts may rely on. */
 public final class TextReport {
@@ -70,10 +71,14 @@ public final class TextReport {
         format(
             "  %s; driver %.1f us a request; memory %.1f GB",
             cpu(summary), summary.driverCpuMicrosPerRequest(), usage.memoryBytes() / 1e9));
-    lines.add(
-        format(
-            "  %.0f batches, each with %.1f rounds and %.1f re-executions",
-            usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
+    if (usage.roundsPerBatch() > 0) {
+      lines.add(
+          format(
+              "  %.0f batches, each with %.1f rounds and %.1f re-executions",
+              usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
+    } else {
+      lines.addAll(scheduling(usage));
+    }
     if (usage.rises("baton_continuations_sent_total").getSum() > 0) {
       lines.add("  " + messages(usage, Math.max(1, summary.answered())));
     }
@@ -81,6 +86,29 @@ public final class TextReport {
       lines.add("  " + recovery(summary.recovery()));
     }
     return lines;
+  }
+
+  private static List<String> scheduling(Usage usage) {
+    ToDoubleFunction<String> sum = name -> usage.rises("baton_" + name + "_total").getSum();
+    double requests = Math.max(1, sum.applyAsDouble("transactions"));
+    ToDoubleFunction<String> percent = name -> 100 * sum.applyAsDouble(name) / requests;
+    return List.of(
+        format(
+            "  %.0f batches in %.0f manifests; %.1f%% of requests stood, and the busiest worker hosted %.1f%%",
+            usage.batches(),
+            sum.applyAsDouble("manifests_committed"),
+            percent.applyAsDouble("stands"),
+            100 * Math.max(0, usage.rises("baton_hosted_requests_total").getMax()) / requests),
+        format(
+            "  100 requests took %.0f trials, %.1f recalls and %.1f packets; struck: %.1f travelling, %.1f at a deadline, %.1f missing an object, %.1f late, %.1f barred",
+            percent.applyAsDouble("trials"),
+            percent.applyAsDouble("recalls") + percent.applyAsDouble("copy_recalls"),
+            percent.applyAsDouble("packets_sent"),
+            percent.applyAsDouble("struck_on_the_way"),
+            percent.applyAsDouble("struck_at_deadline"),
+            percent.applyAsDouble("struck_for_missing_object"),
+            percent.applyAsDouble("struck_for_later_stamp"),
+            percent.applyAsDouble("struck_as_barred")));
   }
 
   private static String messages(Usage usage, long requests) {

@@ -1,4 +1,4 @@
 package baton.engine.batch;
 
-/** An entity, and how many transactions of one batch touched it. */
+/** An entity, and how many transactions have lately touched it. */
 public record HotKey(String name, int transactionCount) {}

@@ -91,8 +91,7 @@ final class WorkerMetrics {
   private void registerFixed(MeterRegistry registry) {
     hottest =
         MultiGauge.builder("baton.hot_key_transactions")
-            .description(
-                "Transactions of one recent batch on each of this worker's hottest objects")
+            .description("Recent transactions on each of this worker's hottest objects")
             .register(registry);
     gauge("ready", now -> now.ready() ? 1 : 0, registry);
     gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);

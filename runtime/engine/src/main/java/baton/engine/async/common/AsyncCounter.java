@@ -8,6 +8,13 @@ import java.util.Locale;
 public enum AsyncCounter {
   // Origins.
   SUBMISSIONS,
+  /** The positions that the whole cluster has given to requests, as far as this one has heard. */
+  REQUESTS_ORDERED,
+  /** Submissions whose outcome has reached their origin. */
+  TRANSACTIONS,
+  /** Travellers that have set out, and that have come back. */
+  DEPARTURES,
+  ARRIVALS,
   STANDING_BATCHES,
   /** Requests whose run as a continuation was the real one. */
   STANDS,
@@ -19,12 +26,16 @@ public enum AsyncCounter {
   HINT_HITS,
   JOINS,
   /** Retries that were answered with the stored reply. */
-  STORED_REPLIES,
+  DUPLICATE_REQUESTS,
   /** Answers that left while a batch at a lower position was not yet committed. */
   ANSWERS_OUT_OF_ORDER,
   // Owners.
-  HOPS,
-  HOPS_TO_PARKED_FRAMES,
+  /** Runs of a transaction's steps up to its next hop or its end. Hosts count theirs too. */
+  VISITS,
+  CONTINUATIONS_SENT,
+  CONTINUATION_BYTES_SENT,
+  /** Continuations that came back to a frame which was parked here. */
+  RETURNS_RECEIVED,
   /** Reads by a traveller that took nothing. */
   PEEKS,
   STOPS_AT_LATER_STAMPS,

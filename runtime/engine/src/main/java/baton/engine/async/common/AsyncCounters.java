@@ -14,6 +14,10 @@ public final class AsyncCounters {
     totals[counter.ordinal()]++;
   }
 
+  public void add(AsyncCounter counter, long amount) {
+    totals[counter.ordinal()] += amount;
+  }
+
   public void incrementIf(boolean condition, AsyncCounter counter) {
     totals[counter.ordinal()] += condition ? 1 : 0;
   }

@@ -135,6 +135,7 @@ public final class BatchHost {
       outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
     }
     wakeAtNanos = Math.min(wakeAtNanos, sealQueued());
+    wakeAtNanos = Math.min(wakeAtNanos, run.contention().advance(nowNanos));
     Output output =
         new Output(
             closed, outbox.take(), turns.isEmpty() && resumable.isEmpty() ? wakeAtNanos : nowNanos);
@@ -154,6 +155,11 @@ public final class BatchHost {
 
   public AsyncCounters counters() {
     return counters;
+  }
+
+  /** Any thread may call it. */
+  public Contention.Report contention() {
+    return run.contention().report();
   }
 
   private void admit(Parcel parcel) {
@@ -339,6 +345,7 @@ public final class BatchHost {
   }
 
   private void conclude(Parcel parcel, HostBatch batch, HostRun.Verdict verdict) {
+    run.contention().ran(parcel, verdict != HostRun.Verdict.FINISHED, nowNanos);
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       batch.finished.add(parcel);

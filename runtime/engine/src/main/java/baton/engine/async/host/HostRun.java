@@ -53,6 +53,7 @@ final class HostRun {
   private final Residents residents;
   private final AsyncCounters counters;
   private final RunAhead<HostedSlot> standIns;
+  private final Contention contention;
   private final Scope scope = new Scope();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -92,9 +93,14 @@ final class HostRun {
     this.counters = counters;
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
+    contention = new Contention(context.program());
     roomBytes = context.budgets().budgetBytes();
     writeScores = new int[context.types().count()];
     standIns = new RunAhead<>(context.types().count(), HostedSlot::new);
+  }
+
+  Contention contention() {
+    return contention;
   }
 
   void settled(long position) {
@@ -131,7 +137,7 @@ final class HostRun {
     }
     executor.undo().clear();
     if (verdict == Verdict.FINISHED && outcome == null) {
-      counters.incrementIf(reply.position() != position, AsyncCounter.STORED_REPLIES);
+      counters.incrementIf(reply.position() != position, AsyncCounter.DUPLICATE_REQUESTS);
       parcel.reply = reply;
       stampAll(batch, null);
     } else if (verdict == Verdict.FINISHED) {
@@ -177,6 +183,7 @@ final class HostRun {
     if (record != null) {
       record.setChanged(true);
     }
+    counters.increment(AsyncCounter.VISITS);
     Outcome outcome = executor.runOnce(scope, facts, call);
     if (hasMissed) {
       standIns.finish(
@@ -308,6 +315,7 @@ final class HostRun {
    */
   private void useResident(HostedSlot slot, HostBatch batch) {
     residents.used(slot);
+    contention.used(slot);
     int type = slot.type.number();
     writeScores[type] =
         Math.clamp(

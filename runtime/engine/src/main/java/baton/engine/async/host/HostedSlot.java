@@ -36,6 +36,10 @@ final class HostedSlot extends ValueSlot {
   /** The first position of the last batch that logged its key. */
   long loggedInBatch = -1;
 
+  // For Contention: the last period in which it was used, and how often.
+  int usePeriod;
+  int periodUses;
+
   /** Null unless it is in its host's table. */
   Residence residence;
 

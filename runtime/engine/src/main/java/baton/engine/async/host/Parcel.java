@@ -40,6 +40,10 @@ public final class Parcel {
   int strikeCount;
   boolean isOverdue;
 
+  // For Contention: its runs on this host, and the time of the first.
+  int attemptCount;
+  long firstAttemptNanos;
+
   /** The requests that wait for this one to end. Null if there are none. */
   List<Parcel> barred;
 

@@ -46,6 +46,7 @@ public final class PositionSequencer {
   private Batch next;
 
   private long reservedPosition = NONE;
+  private long orderedCount;
   private int epoch;
 
   public PositionSequencer(AsyncContext context) {
@@ -89,9 +90,10 @@ public final class PositionSequencer {
   /** Says that a manifest is committed, with the batches that begin at those positions. */
   public void committed(long settledPosition, long[] batchPositions) {
     outbox.sendToEachShard(
-        new AsyncMessage.Committed(settledPosition, next.timeMillis(), batchPositions));
+        new AsyncMessage.Committed(
+            settledPosition, next.timeMillis(), orderedCount, batchPositions));
     AsyncMessage settled =
-        new AsyncMessage.Committed(settledPosition, next.timeMillis(), new long[0]);
+        new AsyncMessage.Committed(settledPosition, next.timeMillis(), orderedCount, new long[0]);
     for (int host = context.topology().host(0); host < context.topology().sequencer(); host++) {
       outbox.send(host, settled);
     }
@@ -158,6 +160,7 @@ public final class PositionSequencer {
   private void give(Sealed sealed, long position) {
     Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
     ranges.add(new Range(batch, position + sealed.seal.count(), false));
+    orderedCount += sealed.seal.count();
     outbox.send(
         sealed.from,
         new AsyncMessage.Placed(

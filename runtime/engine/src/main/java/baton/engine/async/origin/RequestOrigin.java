@@ -133,6 +133,9 @@ public final class RequestOrigin {
       }
       case AsyncMessage.Committed committed -> {
         timeMillis = Math.max(timeMillis, committed.timeMillis());
+        counters.add(
+            AsyncCounter.REQUESTS_ORDERED,
+            committed.orderedCount() - counters.get(AsyncCounter.REQUESTS_ORDERED));
         answers.committed(committed);
       }
     }
@@ -220,6 +223,7 @@ public final class RequestOrigin {
   }
 
   private void depart(OpenRequest request, long position, long batchMillis, IdRules idRules) {
+    counters.increment(AsyncCounter.DEPARTURES);
     Submission submission = request.submission();
     Need first = RequestRules.firstKeyOf(submission, context.types());
     outbox.send(
@@ -231,6 +235,7 @@ public final class RequestOrigin {
   }
 
   private void arrived(OpenRequest request, AsyncMessage.Arrived arrived) {
+    counters.increment(AsyncCounter.ARRIVALS);
     List<Loan> luggage = codec.luggageOf(arrived.ticket());
     if (request.score != null) {
       request.score.note(arrived.hasEnded());
@@ -273,7 +278,7 @@ public final class RequestOrigin {
               standing.batch,
               position);
       require(reply != null, "a request that may run does");
-      counters.incrementIf(reply.position() != position, AsyncCounter.STORED_REPLIES);
+      counters.incrementIf(reply.position() != position, AsyncCounter.DUPLICATE_REQUESTS);
     } else {
       Submission.Call call = (Submission.Call) request.submission();
       reply = RequestRules.replyOf(call, outcome, standing.batch, position);
@@ -329,6 +334,7 @@ public final class RequestOrigin {
 
   private void answer(
       OpenRequest request, long batchPosition, SubmissionReply reply, RequestLog log) {
+    counters.increment(AsyncCounter.TRANSACTIONS);
     byAge.remove(request.age);
     answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
   }

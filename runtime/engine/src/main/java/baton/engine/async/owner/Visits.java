@@ -111,8 +111,7 @@ public final class Visits {
 
   private void resume(AsyncMessage.Visit visit) {
     begin(visit.ticket());
-    counters.increment(
-        visit.key() == null ? AsyncCounter.HOPS_TO_PARKED_FRAMES : AsyncCounter.HOPS);
+    counters.incrementIf(visit.key() == null, AsyncCounter.RETURNS_RECEIVED);
     // A continuation cannot be turned away from its target once it has resumed.
     boolean runs = visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null;
     follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
@@ -131,6 +130,7 @@ public final class Visits {
   /** Sends the traveller on or home. The outcome is null if nothing has run in this visit. */
   private void follow(Outcome outcome) {
     if (outcome != null) {
+      counters.increment(AsyncCounter.VISITS);
       isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
@@ -146,10 +146,17 @@ public final class Visits {
           ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : outcome));
     } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
       outbox.sendToOwner(key, new AsyncMessage.Visit(next, type, key, message));
+      countSent(message);
     } else if (outcome instanceof Outcome.Return(int shard, byte[] message)) {
       outbox.send(shard, new AsyncMessage.Visit(next, null, null, message));
+      countSent(message);
     }
     stay = null;
+  }
+
+  private void countSent(byte[] continuation) {
+    counters.increment(AsyncCounter.CONTINUATIONS_SENT);
+    counters.add(AsyncCounter.CONTINUATION_BYTES_SENT, continuation.length);
   }
 
   /** Returns the shards on which the traveller has a stay. Its origin will end each. */

@@ -161,7 +161,7 @@ public final class AsyncCodec {
       case AsyncMessage.Cut m -> out.writeByte(CUT).writeUnsigned(m.epoch());
       case AsyncMessage.Committed m -> {
         out.writeByte(COMMITTED).writeUnsigned(m.settledPosition()).writeSigned(m.timeMillis());
-        writePositions(out, m.batchPositions());
+        writePositions(out.writeUnsigned(m.orderedCount()), m.batchPositions());
       }
     }
   }
@@ -245,7 +245,8 @@ public final class AsyncCodec {
               readInt(in));
       case CUT -> new AsyncMessage.Cut(readInt(in));
       case COMMITTED ->
-          new AsyncMessage.Committed(in.readUnsigned(), in.readSigned(), readPositions(in));
+          new AsyncMessage.Committed(
+              in.readUnsigned(), in.readSigned(), in.readUnsigned(), readPositions(in));
       default -> throw new MalformedBytes("an unknown kind of message");
     };
   }

@@ -145,8 +145,9 @@ public sealed interface AsyncMessage {
    *
    * @param settledPosition every position before it is committed or void
    * @param timeMillis the latest that has been given out
+   * @param orderedCount how many positions this generation has given to requests
    * @param batchPositions where each of its batches begins
    */
-  record Committed(long settledPosition, long timeMillis, long[] batchPositions)
+  record Committed(long settledPosition, long timeMillis, long orderedCount, long[] batchPositions)
       implements ToOrigin {}
 }

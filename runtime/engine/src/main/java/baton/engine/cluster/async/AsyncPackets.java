@@ -6,6 +6,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Sends the async scheduler's packets. An envelope's kind says which of two workers' actors it is
@@ -23,6 +24,8 @@ final class AsyncPackets {
 
   private final MemberChannel channel;
   private final int workerCount;
+  private long sentCount;
+  private long sentBytes;
 
   AsyncPackets(MemberChannel channel) {
     this.channel = channel;
@@ -63,6 +66,15 @@ final class AsyncPackets {
   }
 
   void send(int worker, int kind, byte[] bytes) {
+    if (worker != channel.self()) {
+      sentCount++;
+      sentBytes += bytes.length;
+    }
     channel.send(worker, new Message.Packet(kind, bytes));
+  }
+
+  void addCountersTo(Map<String, Long> totals) {
+    totals.put("packets_sent", sentCount);
+    totals.put("packet_bytes_sent", sentBytes);
   }
 }

@@ -139,7 +139,11 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   @Override
-  public void tick() {}
+  public void tick() {
+    if (actors != null) {
+      actors.tick();
+    }
+  }
 
   @Override
   public void stored() {
@@ -172,7 +176,8 @@ public final class AsyncScheduler implements Scheduler {
     if (ordering != null) {
       ordering.addCountersTo(totals);
     }
-    return new SchedulerMetrics(totals, Map.of(), List.of(), Map.of());
+    packets.addCountersTo(totals);
+    return AsyncMetrics.of(totals, actors == null ? List.of() : actors.contention());
   }
 
   @Override

@@ -3,6 +3,7 @@ package baton.engine.cluster.async;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.host.BatchHost;
+import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostDecoder;
 import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.Envelope;
@@ -72,6 +73,10 @@ final class HostLane {
   /** While a job is under way, they may lag a little. */
   AsyncCounters counters() {
     return host.counters();
+  }
+
+  Contention.Report contention() {
+    return host.contention();
   }
 
   void close() {

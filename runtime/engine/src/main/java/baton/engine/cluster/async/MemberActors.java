@@ -2,17 +2,13 @@ package baton.engine.cluster.async;
 
 import baton.engine.async.Shard;
 import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.BatchReport;
+import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
 import baton.engine.cluster.admission.AdmissionQueue;
-import baton.engine.cluster.format.Blobs;
-import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.CrashMarkers;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
-import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.pending.PendingIndex;
@@ -21,7 +17,6 @@ import baton.engine.run.RehearsalLane;
 import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -40,6 +35,7 @@ final class MemberActors implements HostLane.Results {
   private final Topology topology;
   private final Consumer<List<Change>> cut;
   private final Consumer<VisitFailure> failed;
+  private final BatchAppender appender;
   private final Shard shard;
   private final HostLane host;
   private final HostLane slowHost;
@@ -60,6 +56,7 @@ final class MemberActors implements HostLane.Results {
     this.failed = failed;
     platform = context.ports().platform();
     topology = actors.topology();
+    appender = new BatchAppender(context, packets::sendToLeader);
     int self = context.channel().self();
     CrashMarker marker = markerOf(CrashMarkers.WORKER_THREAD);
     marker.expectTurns(actors.first().limits().loopTurns());
@@ -90,7 +87,7 @@ final class MemberActors implements HostLane.Results {
     long nowNanos = context.clock().monotonicNanos();
     Shard.Output output = shard.advance(nowNanos);
     packets.send(output.envelopes());
-    output.reports().forEach(this::report);
+    output.reports().forEach(appender::add);
     if (output.part() != null) {
       cut.accept(output.part().changes());
     }
@@ -108,10 +105,18 @@ final class MemberActors implements HostLane.Results {
     wakeAt(Math.min(output.wakeAtNanos(), hostsNanos), nowNanos);
   }
 
+  void tick() {
+    appender.tick();
+  }
+
   void addCountersTo(Map<String, Long> totals) {
     shard.counters().addTo(totals);
     host.counters().addTo(totals);
     slowHost.counters().addTo(totals);
+  }
+
+  List<Contention.Report> contention() {
+    return List.of(host.contention(), slowHost.contention());
   }
 
   void close() {
@@ -123,40 +128,12 @@ final class MemberActors implements HostLane.Results {
   @Override
   public void encoded(HostEncoder.Output output) {
     packets.send(output.envelopes());
-    output.reports().forEach(this::report);
+    output.reports().forEach(appender::add);
   }
 
   @Override
   public void failed(VisitFailure failure) {
     failed.accept(failure);
-  }
-
-  /**
-   * The log takes only some thousands of appends a second, so small batches go inside the manifest.
-   */
-  private void report(BatchReport report) {
-    byte[] input = report.input();
-    if (input.length == 0) {
-      report(report, List.of());
-    } else if (input.length
-        <= Math.min(context.settings().batches().maxInlineBytes(), Log.MAX_RECORD_BYTES / 4)) {
-      report(report, List.of(new Payload.InlinePayload(input)));
-    } else {
-      Log log = context.ports().log();
-      int choice = context.channel().self();
-      // A retry moves on to another stream, which probably has another broker.
-      context
-          .jobs()
-          .insist(
-              failures -> Blobs.write(log, Streams.input(choice + failures), input),
-              blobRef -> report(report, List.of(blobRef)));
-    }
-  }
-
-  private void report(BatchReport report, List<Payload> parts) {
-    List<Long> sources = Arrays.stream(report.sources()).boxed().toList();
-    packets.sendToLeader(
-        new AsyncControl.Closed(report.firstPosition(), sources, parts, report.digest()));
   }
 
   /** The worker flushes after any event, so the timer's own has nothing to do. */

@@ -77,15 +77,7 @@ public final class RoundScheduler implements Scheduler {
     platform = context.ports().platform();
     channel = context.channel();
     ready = context.ready();
-    appender =
-        new InputAppender(
-            settings.batches(),
-            context.clock(),
-            context.telemetry(),
-            context.ports().log(),
-            context.jobs(),
-            channel,
-            batches);
+    appender = new InputAppender(context, batches);
     batchQueue =
         new BatchQueue(
             settings.tuning().budgetBytes(),

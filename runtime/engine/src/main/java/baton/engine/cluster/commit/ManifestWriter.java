@@ -158,10 +158,13 @@ public final class ManifestWriter {
       entries.add(timeline);
     }
     entries.add(manifest);
-    controlLog.record(entries, () -> finish(manifest));
+    long startNanos = context.clock().monotonicNanos();
+    controlLog.record(entries, () -> finish(manifest, startNanos));
   }
 
-  private void finish(Manifest manifest) {
+  private void finish(Manifest manifest, long startNanos) {
+    context.telemetry().count("manifests_committed", 1);
+    context.telemetry().count("manifest_nanos", context.clock().monotonicNanos() - startNanos);
     queue.committed();
     for (LoggedBatch logged : unsettled.add(manifest)) {
       unsnapshotted.add(logged);

@@ -20,7 +20,9 @@ import baton.steps.Range;
  *     usual, is sent twice.
  * @param asyncScheduler whether to use the scheduler without rounds, with which one slow worker
  *     holds up only the requests that need it. It is off because it is unfinished, and slower on
- *     dense traffic. Turn it on only to measure or test it. See journal/121.
+ *     dense traffic. Turn it on only to measure or test it. See journal/121. With {@code
+ *     BATON_SCHEDULER=async} in the environment it is the default, so that any test and its child
+ *     processes can run on it.
  */
 public record BatchSettings(
     @Agreed @Range(min = 1, max = 64) int maxUndurableBatches,
@@ -49,7 +51,7 @@ public record BatchSettings(
           /* hedgeMillis= */ 75,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false,
-          /* asyncScheduler= */ false);
+          /* asyncScheduler= */ "async".equals(System.getenv("BATON_SCHEDULER")));
 
   public BatchSettings {
     RangeCheck.require(

@@ -55,7 +55,7 @@ export function showVersions(deployPositions, codeHash) {
   replaceRows('versions', rows.toReversed());
 }
 
-/** A report covers one batch, and a huddle moves objects about, so take each key's recent peak. */
+/** A report covers a short time, and objects move about, so take each key's recent peak. */
 function showHottest(members) {
   const reported = members.flatMap(member =>
     (member.report?.hottest ?? []).map(key => ({...key, worker: member.name})));

@@ -14,7 +14,7 @@ export function showTraffic(status) {
   }
   previous = {status, seconds};
   const last = samples.at(-1) ?? {};
-  for (const id of ['throughput', 'batches', 'rounds', 'aborted', 'retried']) {
+  for (const id of ['throughput', 'answered', 'aborted', 'retried']) {
     byId(id).textContent = formatCount(last[id]);
   }
   byId('p99').textContent = formatMillis(last.p99);
@@ -36,8 +36,7 @@ function sample(before, after, elapsedSeconds, seconds) {
     seconds,
     // Not the position, which jumps after a restore and in a replay.
     throughput: rate('counters', 'requests_ordered'),
-    batches: rate('counters', 'batches'),
-    rounds: rate('counters', 'rounds') / rate('counters', 'batches'),
+    answered: rate('counters', 'submissions_answered'),
     aborted: rate('http', 'aborted'),
     retried: rate('http', 'retry'),
     p99: hasReplies ? after.http.latencyP99Millis : NaN,

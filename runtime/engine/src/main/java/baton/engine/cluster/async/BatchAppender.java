@@ -1,0 +1,75 @@
+package baton.engine.cluster.async;
+
+import baton.engine.async.common.BatchReport;
+import baton.engine.cluster.commit.HedgedAppends;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Gets one worker's closed batches ready for a manifest. The log takes only some thousands of
+ * appends a second. So a small batch goes inside the manifest, one append is in flight at a time,
+ * and the large batches that close meanwhile share the next.
+ */
+final class BatchAppender {
+  /** An append takes no further batch once it has this much, so that it ends within a timeout. */
+  private static final int FULL_APPEND_BYTES = 4 * Log.MAX_RECORD_BYTES;
+
+  private final HedgedAppends appends;
+  private final int maxInlineBytes;
+  private final Consumer<AsyncControl.Closed> leader;
+
+  /** Their requests are still open at their origins, which bounds them. */
+  private final Queue<BatchReport> waiting = new ArrayDeque<>();
+
+  BatchAppender(SchedulerContext context, Consumer<AsyncControl.Closed> leader) {
+    this.leader = leader;
+    appends = new HedgedAppends(context, context.channel().self());
+    maxInlineBytes =
+        Math.min(context.settings().batches().maxInlineBytes(), Log.MAX_RECORD_BYTES / 4);
+  }
+
+  void add(BatchReport report) {
+    byte[] input = report.input();
+    if (input.length > maxInlineBytes) {
+      waiting.add(report);
+      appendIfIdle();
+    } else {
+      tellLeader(report, input.length == 0 ? List.of() : List.of(new Payload.InlinePayload(input)));
+    }
+  }
+
+  void tick() {
+    appends.tick();
+  }
+
+  private void appendIfIdle() {
+    if (waiting.isEmpty() || !appends.isIdle()) {
+      return;
+    }
+    List<BatchReport> reports = new ArrayList<>();
+    for (long bytes = 0; !waiting.isEmpty() && bytes < FULL_APPEND_BYTES; ) {
+      bytes += waiting.element().input().length;
+      reports.add(waiting.remove());
+    }
+    appends.append(
+        reports.stream().map(BatchReport::input).toList(),
+        blobRefs -> {
+          for (int i = 0; i < reports.size(); i++) {
+            tellLeader(reports.get(i), List.of(blobRefs.get(i)));
+          }
+          appendIfIdle();
+        });
+  }
+
+  private void tellLeader(BatchReport report, List<Payload> parts) {
+    List<Long> sources = Arrays.stream(report.sources()).boxed().toList();
+    leader.accept(new AsyncControl.Closed(report.firstPosition(), sources, parts, report.digest()));
+  }
+}
