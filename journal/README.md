@@ -239,6 +239,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 112 | [A lone worker asks the log for the time](112-a-lone-worker-asks-the-log-for-the-time.md) |
 | 130 | [Formats that can grow](130-formats-that-can-grow.md) |
 | 150 | [Attempts to break the review of a deploy](150-attempts-on-deploys.md) |
+| 160 | [A deploy compares the code that steers a search](160-walks.md) |
 | 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
 | 164 | [Copies of the code that 0.2 logged](164-copies-of-old-code.md) |
 | 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |

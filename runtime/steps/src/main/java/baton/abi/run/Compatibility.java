@@ -110,6 +110,7 @@ public final class Compatibility {
     List<String> obstacles = metered(next, upgrade::obstacles);
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
+    List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
     SearchPlan search = metered(next, () -> upgrade.searchPlan(snapshotNumber, consent));
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
@@ -128,7 +129,7 @@ public final class Compatibility {
         Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
             .flatMap(List::stream)
             .toList(),
-        Stream.of(obstacles, hashes.obstacles(), binarySearches, changes.obstacles())
+        Stream.of(obstacles, hashes.obstacles(), binarySearches, walks, changes.obstacles())
             .flatMap(List::stream)
             .toList(),
         new JarLoader(newJar).with(added),

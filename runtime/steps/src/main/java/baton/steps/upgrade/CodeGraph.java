@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  *
  * @param nodes none in the jars of 0.2.0 and 0.2.1
  * @param escapedOrders the classes whose objects may be compared by something other than the JDK's
- *     sorts and sorted collections
+ *     sorts and sorted collections, and with {@link #EQUALITY} those that the application tests for
+ *     it
  */
 public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
   public static final String RESOURCE = "META-INF/baton/code-graph";
@@ -28,6 +29,12 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
 
   /** The same for the code which gives the comparator of a binary search. */
   public static final String SEARCH = "baton$search$";
+
+  /** The same for the code which steers a walk: a search of the application's own, as of a tree. */
+  public static final String WALK = "baton$walk$";
+
+  /** Follows the name of a class, to stand for its equality and not for its order. */
+  public static final String EQUALITY = ".equals";
 
   /** Stored as its ordinal, so only ever append. Only the first four have nodes. */
   public enum Kind {
@@ -47,7 +54,9 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
     /** The values in the fields of an enum's constants. */
     CONSTANT_FIELDS,
     /** Says only that the code makes an object of the class. */
-    MADE
+    MADE,
+    /** Says only that a walk follows the links of the class. */
+    WALKED
   }
 
   /** One thing that code may depend on. The class is given by its binary name. */
@@ -69,6 +78,10 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
 
     boolean isSearch() {
       return member.startsWith(SEARCH);
+    }
+
+    boolean isWalk() {
+      return member.startsWith(WALK);
     }
 
     boolean isEquality() {

@@ -50,7 +50,7 @@ final class CollectionProbe {
     static final Findings NONE = new Findings(Set.of(), List.of(), List.of());
   }
 
-  private static final MethodTest HAS_DEFAULT_EQUALS =
+  static final MethodTest HAS_DEFAULT_EQUALS =
       new MethodTest("equals", MethodTest::isDefault, Object.class);
 
   private final Sandbox sandbox;

@@ -12,6 +12,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * on has. Only the old version's edges are followed, since a new class has no stored objects.
  */
 final class GraphChanges {
-  private static final MethodTest HAS_DEFAULT_HASH =
+  static final MethodTest HAS_DEFAULT_HASH =
       new MethodTest(CodeGraph.HASH_CODE, MethodTest::isDefault);
 
   /** {@code now} is null if the class is gone. */
@@ -56,9 +58,13 @@ final class GraphChanges {
     isSameBuild = code.isSameBuild();
     differences =
         differencesFrom(
-            this.old.keySet().stream()
-                .filter(ref -> ref.kind() == Kind.CALLBACKS || isHashCode(ref) || ref.isSearch())
-                .map(this::pairOf)
+            Stream.concat(
+                    this.old.keySet().stream()
+                        .filter(
+                            ref ->
+                                ref.kind() == Kind.CALLBACKS || isHashCode(ref) || ref.isSearch())
+                        .map(this::pairOf),
+                    walksWithOneBody())
                 .toList());
     // A class that is gone takes no part in the next version's hash codes.
     changed = changesThrough(pair -> pair.now != null || pair.was.kind() == Kind.DISPATCH);
@@ -77,9 +83,7 @@ final class GraphChanges {
                       .map(method -> new Ref(Kind.METHOD, type.getName(), method)))
           .toList();
     }
-    Set<Pair> met =
-        changesThrough(
-            pair -> !pair.was.needsAnObject() || classNames.contains(pair.was.className()));
+    Set<Pair> met = changesAmong(classNames);
     return old.entrySet().stream()
         .filter(each -> each.getKey().kind() == Kind.CALLBACKS)
         .filter(each -> classNames.contains(each.getKey().className()))
@@ -98,6 +102,71 @@ final class GraphChanges {
         .<Class<?>>map(pair -> successorOf(pair.was.className()))
         .distinct()
         .toList();
+  }
+
+  /** Walks are matched by their code, so one may be renamed or moved. */
+  private Stream<Pair> walksWithOneBody() {
+    List<Ref> candidates = walksIn(next);
+    return walksIn(old).stream()
+        .flatMap(was -> candidates.stream().map(now -> new Pair(was, now)))
+        .filter(pair -> isSame(old.get(pair.was), next.get(pair.now)));
+  }
+
+  /**
+   * The old version's walks of stored nodes that the next one lacks, while it has a new walk that
+   * may be of the same nodes. So a walk may be added or removed, but not replaced.
+   *
+   * @param classNames those of which a walk can meet an object
+   */
+  List<Ref> replacedWalks(Set<String> classNames, Set<String> storedClassNames) {
+    if (old.isEmpty() && !isSameBuild) { // The old jar has no graph, so any walk may have changed.
+      return walksIn(next).stream()
+          .filter(now -> isOfAny(next.get(now), storedClassNames))
+          .toList();
+    }
+    Set<Pair> met = changesAmong(classNames);
+    List<Pair> kept = walksWithOneBody().filter(pair -> !met.contains(pair)).toList();
+    List<Ref> added =
+        walksIn(next).stream()
+            .filter(now -> kept.stream().noneMatch(pair -> pair.now.equals(now)))
+            .toList();
+    return walksIn(old).stream()
+        .filter(was -> isOfAny(old.get(was), storedClassNames))
+        .filter(
+            was ->
+                next.containsKey(pairOf(was).now)
+                    ? !kept.contains(pairOf(was))
+                    : kept.stream().noneMatch(pair -> pair.was.equals(was))
+                        && added.stream().anyMatch(now -> mayShareNodes(was, now)))
+        .toList();
+  }
+
+  private static boolean isOfAny(Node walk, Set<String> classNames) {
+    return mayOverlap(nodesOf(walk).map(Ref::className).toList(), classNames);
+  }
+
+  private boolean mayShareNodes(Ref was, Ref now) {
+    return mayOverlap(
+        nodesOf(old.get(was)).map(node -> pairOf(node).now).toList(),
+        nodesOf(next.get(now)).toList());
+  }
+
+  /** A walk that names no class is of an array or a list, which may lie anywhere. */
+  private static <T> boolean mayOverlap(Collection<T> first, Collection<T> second) {
+    return first.isEmpty() || second.isEmpty() || !Collections.disjoint(first, second);
+  }
+
+  private static List<Ref> walksIn(Map<Ref, Node> graph) {
+    return graph.keySet().stream().filter(Ref::isWalk).toList();
+  }
+
+  private static Stream<Ref> nodesOf(Node walk) {
+    return walk.uses().stream().filter(use -> use.kind() == Kind.WALKED);
+  }
+
+  private Set<Pair> changesAmong(Set<String> classNames) {
+    return changesThrough(
+        pair -> !pair.was.needsAnObject() || classNames.contains(pair.was.className()));
   }
 
   /** Whether the successor of the class that had this name may give other hash codes. */
@@ -250,14 +319,14 @@ final class GraphChanges {
    */
   private boolean differs(Pair pair) {
     Ref ref = pair.was;
-    if (ref.kind() == Kind.DISPATCH || ref.kind() == Kind.MADE) {
+    if (ref.kind() == Kind.DISPATCH || ref.kind() == Kind.MADE || ref.kind() == Kind.WALKED) {
       return false;
     } else if (pair.now == null) {
       return isNumbered(ref);
     }
     Class<?> type = mapping.old().classNamed(ref.className());
     return switch (ref.kind()) {
-      case CODE, METHOD, CALLBACKS, DISPATCH, MADE ->
+      case CODE, METHOD, CALLBACKS, DISPATCH, MADE, WALKED ->
           !(old.get(ref) instanceof Node was
               && next.get(pair.now) instanceof Node now
               && isSame(was, now));

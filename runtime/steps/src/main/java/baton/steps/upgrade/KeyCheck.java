@@ -105,7 +105,8 @@ public final class KeyCheck {
     }
     Values was = new Values(old, old.valuesIn(typeName, key, state));
     return new OrderProbe(was, now, parts -> changedClassIn(parts, Ref::maySort) != null)
-        .obstacleIn(typeName + "/" + key, escapedOrders);
+        .obstacleIn(typeName + "/" + key, escapedOrders)
+        .or(() -> EqualityProbe.obstacleIn(typeName + "/" + key, was, now, escapedOrders));
   }
 
   /** The JDK's sets are stored as maps, so its class could mislead. */

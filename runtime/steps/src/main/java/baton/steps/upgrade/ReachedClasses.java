@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the classes whose objects a stored collection can meet, by rapid type analysis: those that
- * are stored or lie in a constant, and those that their callbacks make. An edit to any other, such
- * as a workflow's lambda or its result, needs no search of the state.
+ * are stored or lie in a constant, and those that their callbacks or a walk make. An edit to any
+ * other, such as a workflow's lambda or its result, needs no search of the state.
  */
 final class ReachedClasses {
   private ReachedClasses() {}
@@ -50,6 +50,7 @@ final class ReachedClasses {
     Set<String> made = new HashSet<>();
     Set<Ref> seen = new HashSet<>();
     Deque<Ref> open = new ArrayDeque<>();
+    graph.nodes().keySet().stream().filter(Ref::isWalk).forEach(open::add);
     reached.forEach(name -> open.add(new Ref(Kind.CALLBACKS, name)));
     for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
       if (ref.kind() == Kind.MADE) {

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * @param changedCallbacks the old version's methods that a collection may call, and that have
  *     changed. If there are any, every entity must pass the {@link KeyCheck}.
  * @param escapedOrders the old version's types whose stored values must also pass the {@link
- *     OrderProbe}
+ *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
  * @param searchedThrough the number of the snapshot whose state was searched in the review
  */
 public record SearchPlan(

@@ -150,6 +150,27 @@ public final class Upgrade {
         .toList();
   }
 
+  /** Nor are the changes to what steers the application's own searches of stored nodes. */
+  public List<String> obstaclesToWalks(AcceptedLosses consent) {
+    Set<String> storedNames = new TreeSet<>();
+    stored.classes().forEach(type -> storedNames.add(type.getName()));
+    if (storedNames.isEmpty()) {
+      return List.of();
+    }
+    Map<String, String> byClass = new TreeMap<>();
+    for (Ref walk : graphChanges().replacedWalks(ReachedClasses.of(old, stored), storedNames)) {
+      String name = walk.className().replaceFirst(".*\\.", "").replace('$', '.');
+      String method = walk.member().substring(CodeGraph.WALK.length(), walk.member().indexOf('('));
+      if (!consent.allowsDropping(name + ".search")) {
+        byClass.putIfAbsent(
+            name,
+            "%s.%s has changed how it finds its way through a tree, list or table of your own, but a stored one may be in the old order. Leave it as it was, and add a new class. If nothing stored depends on the change, deploy with --drop %1$s.search."
+                .formatted(name, method));
+      }
+    }
+    return List.copyOf(byClass.values());
+  }
+
   private GraphChanges graphChanges() {
     if (graphChanges == null) {
       ConstantChanges constants = new ConstantChanges(mapping, codeChanges, stored);
@@ -183,23 +204,31 @@ public final class Upgrade {
               }
             });
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
-    Set<String> orders =
-        changed.stream().anyMatch(Ref::maySort) ? escapedOrders(consent) : Set.of();
+    Set<String> orders = escapedOrders(changed, consent);
     return new SearchPlan(names, changed, orders, snapshotNumber);
   }
 
-  /** The next version's uses count too, since it may search what the old one has only sorted. */
-  private Set<String> escapedOrders(AcceptedLosses consent) {
+  private Set<String> escapedOrders(List<Ref> changed, AcceptedLosses consent) {
+    boolean maySort = changed.stream().anyMatch(Ref::maySort);
     Set<String> families = new TreeSet<>();
     for (Class<?> type : old.codecs().classes()) {
-      if (mapping.successor(type) instanceof Class<?> successor
-          && (old.graph().escapedOrders().contains(type.getName())
-              || nextVersion.graph().escapedOrders().contains(successor.getName()))
-          && !consent.allowsDropping(OrderProbe.consentFor(type))) {
+      if (maySort && escapes(type, "") && !consent.allowsDropping(OrderProbe.consentFor(type))) {
         families.add(OrderProbe.familyOf(type).getName());
+      }
+      if (escapes(type, CodeGraph.EQUALITY)
+          && changed.contains(new Ref(CodeGraph.Kind.METHOD, type.getName(), "equals"))
+          && !consent.allowsDropping(EqualityProbe.consentFor(type))) {
+        families.add(EqualityProbe.familyOf(type).getName() + CodeGraph.EQUALITY);
       }
     }
     return families;
+  }
+
+  /** The next version's uses count too, since it may search what the old one has only sorted. */
+  private boolean escapes(Class<?> type, String suffix) {
+    return mapping.successor(type) instanceof Class<?> successor
+        && (old.graph().escapedOrders().contains(type.getName() + suffix)
+            || nextVersion.graph().escapedOrders().contains(successor.getName() + suffix));
   }
 
   /** What the next version must hand on to the reviews of later ones. */

@@ -26,8 +26,10 @@ public final class CodeGraphBuilder {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Originals originals;
+  private final Set<String> escapedOrders;
   private final Map<Ref, Node> nodes = new LinkedHashMap<>();
   private final Map<Ref, Method> code = new HashMap<>();
+  private final Map<Ref, Walk> walks = new LinkedHashMap<>();
   private final Deque<Ref> open = new ArrayDeque<>();
 
   /** Lambdas must be classes by now. */
@@ -36,7 +38,11 @@ public final class CodeGraphBuilder {
     hierarchy = application.hierarchy();
     originals = new Originals(application);
     open.addAll(dispatchOf(Hierarchy.OBJECT, ""));
-    SearchOrders.of(originals).forEach(order -> open.add(refOf(order)));
+    escapedOrders = EscapedOrders.of(originals); // Later passes rename the calls that it looks for.
+    Walks found = new Walks(originals);
+    found.all().forEach(walk -> walks.put(refOf(walk.steering()), walk));
+    open.addAll(walks.keySet());
+    SearchOrders.of(originals, found).forEach(order -> open.add(refOf(order)));
     for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
       if (!nodes.containsKey(ref) && nodeOf(ref) instanceof Node node) {
         nodes.put(ref, node);
@@ -47,7 +53,7 @@ public final class CodeGraphBuilder {
   }
 
   public CodeGraph graph() {
-    return new CodeGraph(nodes, EscapedOrders.of(originals));
+    return new CodeGraph(nodes, escapedOrders);
   }
 
   /** The classes that declare a {@code hashCode} whose result may be kept in stored state. */
@@ -83,7 +89,7 @@ public final class CodeGraphBuilder {
   /** Null for what the review compares by its value. */
   private Node nodeOf(Ref ref) {
     return switch (ref.kind()) {
-      case CODE -> nodeOfCode(code.get(ref));
+      case CODE -> nodeOfCode(code.get(ref), walks.get(ref));
       case METHOD -> nodeOfMethod(internal(ref), ref.member());
       case CALLBACKS -> nodeOfCallbacks(internal(ref));
       case DISPATCH -> nodeOfNames(List.of(), List.of(), dispatchOf(internal(ref), ref.member()));
@@ -176,7 +182,8 @@ public final class CodeGraphBuilder {
     return ref;
   }
 
-  private Node nodeOfCode(Method method) {
+  /** The walk is null unless the method is the steering of one. */
+  private Node nodeOfCode(Method method, Walk walk) {
     List<Ref> callees = new ArrayList<>();
     var body =
         BodyDigests.ofMethod(
@@ -186,6 +193,7 @@ public final class CodeGraphBuilder {
                 originals.boundTargetOf(call) instanceof Method callee
                     && callees.add(refOf(callee)));
     KeptHashCodes.writersOfResult(method, originals).forEach(writer -> callees.add(refOf(writer)));
-    return new Node(body, callees, MethodUses.of(method, originals));
+    return new Node(
+        body, callees, walk == null ? MethodUses.of(method, originals) : walk.uses(originals));
   }
 }

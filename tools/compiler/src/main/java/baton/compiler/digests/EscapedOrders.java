@@ -6,13 +6,16 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
+import baton.steps.upgrade.CodeGraph;
 import java.util.*;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.*;
 
 /**
  * Finds the classes whose order escapes: something other than the JDK's sorts and sorted
  * collections may compare their objects. Such code can rely on stored values being in that order,
- * as a binary search, a tree of the application's or a library's set of ranges does.
+ * as a binary search, a tree of the application's or a library's set of ranges does. Equality
+ * escapes likewise, if the application tests it outside a set or map.
  */
 final class EscapedOrders {
   private static final String COMPARABLE = "java/lang/Comparable";
@@ -26,20 +29,39 @@ final class EscapedOrders {
     application = originals.application;
   }
 
-  /** By their binary names. */
+  /** As {@link CodeGraph#escapedOrders} names them. */
   static Set<String> of(Originals originals) {
     EscapedOrders finder = new EscapedOrders(originals);
-    Set<String> types = new HashSet<>();
+    Set<String> names = new TreeSet<>();
     for (Method method : finder.application.methods()) {
       if (!method.is(ACC_BRIDGE)) {
-        types.addAll(finder.typesComparedBy(method));
+        finder.subtypesOf(finder.typesComparedBy(method)).forEach(names::add);
+        finder
+            .subtypesOf(finder.typesEquatedBy(method))
+            .forEach(name -> names.add(name + CodeGraph.EQUALITY));
       }
     }
-    Set<String> classes = new TreeSet<>();
-    types.stream()
-        .flatMap(type -> finder.application.hierarchy().subtypes(type).stream())
-        .forEach(type -> classes.add(Names.binary(type.name)));
-    return classes;
+    return names;
+  }
+
+  private Stream<String> subtypesOf(Set<String> types) {
+    return types.stream()
+        .flatMap(type -> application.hierarchy().subtypes(type).stream())
+        .map(type -> Names.binary(type.name));
+  }
+
+  /** What an {@code equals} compares escapes only with the object that it belongs to. */
+  private Set<String> typesEquatedBy(Method method) {
+    return !originals.isDependency(method.owner())
+            && !method.node().name.equals("equals")
+            && Instructions.calls(method.node()).stream().anyMatch(EscapedOrders::testsEquality)
+        ? MethodUses.typesTouchedBy(method, originals)
+        : Set.of();
+  }
+
+  private static boolean testsEquality(MethodInsnNode call) {
+    return !call.owner.matches("java/lang/String|java/util/.*(Set|Map)")
+        && call.name.matches("equals|deepEquals|areEqual|isEqual|indexOf|lastIndexOf|contains");
   }
 
   /** A dependency's generic code leaves its types to its callers, since only they know them. */

@@ -44,6 +44,14 @@ final class Originals {
         });
   }
 
+  /** Those that the application's author wrote. */
+  List<ClassNode> ownClasses() {
+    return application.classes().stream()
+        .filter(kept -> !isDependency(kept) && application.originalBytes().containsKey(kept.name))
+        .map(kept -> find(kept.name))
+        .toList();
+  }
+
   /** Whether it is a library's class, or one that the compiler puts in the place of the JDK's. */
   boolean isDependency(ClassNode type) {
     return type.name.startsWith("baton/library/")

@@ -18,37 +18,36 @@ final class SearchOrders {
   private SearchOrders() {}
 
   /** For each search, a method that consists of the expression which gives its comparator. */
-  static List<Method> of(Originals originals) {
+  static List<Method> of(Originals originals, Walks walks) {
     List<Method> orders = new ArrayList<>();
-    for (ClassNode kept : originals.application.classes()) {
-      if (!originals.isDependency(kept)
-          && originals.application.originalBytes().containsKey(kept.name)) {
-        ClassNode type = originals.find(kept.name);
-        Map<String, Integer> counts = new HashMap<>();
-        for (MethodNode node : type.methods) {
-          for (List<AbstractInsnNode> expression : comparatorsIn(new Method(type, node))) {
-            String name = CodeGraph.SEARCH + node.name + counts.merge(node.name, 1, Integer::sum);
-            MethodNode order = new MethodNode(node.access, name, "()V", null, null);
-            Map<LabelNode, LabelNode> labels = Instructions.newLabels(node);
-            // A variable's number changes with the rest of the method.
-            expression.stream()
-                .filter(each -> !(each instanceof VarInsnNode))
-                .forEach(each -> order.instructions.add(each.clone(labels)));
-            orders.add(new Method(type, order));
-          }
+    for (ClassNode type : originals.ownClasses()) {
+      Map<String, Integer> counts = new HashMap<>();
+      for (MethodNode node : type.methods) {
+        for (List<AbstractInsnNode> expression : comparatorsIn(new Method(type, node), walks)) {
+          String name = CodeGraph.SEARCH + node.name + counts.merge(node.name, 1, Integer::sum);
+          MethodNode order = new MethodNode(node.access, name, "()V", null, null);
+          Map<LabelNode, LabelNode> labels = Instructions.newLabels(node);
+          // A variable's number changes with the rest of the method.
+          expression.stream()
+              .filter(each -> !(each instanceof VarInsnNode))
+              .forEach(each -> order.instructions.add(each.clone(labels)));
+          orders.add(new Method(type, order));
         }
       }
     }
     return orders;
   }
 
-  /** A library's search counts too. Kotlin adds to the name of one with default arguments. */
-  private static List<List<AbstractInsnNode>> comparatorsIn(Method method) {
+  /**
+   * A library's search counts too, and so does a walk. Kotlin adds to the name of one with default
+   * arguments.
+   */
+  private static List<List<AbstractInsnNode>> comparatorsIn(Method method, Walks walks) {
     List<List<AbstractInsnNode>> expressions = new ArrayList<>();
     for (MethodInsnNode call : Instructions.calls(method.node())) {
       List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
       int index = parameters.indexOf(Type.getType(Comparator.class));
-      if (call.name.startsWith("binarySearch") && index >= 0) {
+      if (index >= 0 && (call.name.startsWith("binarySearch") || walks.mayRunOne(call))) {
         expressions.add(operandOf(call, parameters.size() - 1 - index, method));
       }
     }

@@ -5,9 +5,7 @@ import static baton.compiler.state.KeyChangesTest.opened;
 import static baton.compiler.state.StoredValuesTest.assertAccepted;
 import static baton.compiler.state.StoredValuesTest.edited;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,24 +124,6 @@ class EscapedOrdersTest {
     assertThat(deploys.deploy(edited(source, "k -> 7 => k -> 8")).toString())
         .contains("Main.Item.binarySearch");
     assertAccepted(deploys, edited(source, "7), 0) => 7), held.size() - 3)"));
-  }
-
-  /** The values are the JDK's, lie in different entities, or are in a table that is no set. */
-  @ParameterizedTest(name = "{1}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          TREE | Tree<Long> | tree(Comparator.comparing(n -> new K(n).rank()), 1L, 2L) | held.has(1L) | return n; => return -n;
-          static class Left extends Entity { final K k = new K(1); Left(String key) { super(key); } } | K own = new K(2); Left | new Left("l") | held.k.compareTo(own) < 0 | return n; => return -n;
-          record E(int n) { public boolean equals(Object o) { return ((E) o).n == n; } public int hashCode() { return 0; } } | E[] | new E[] {new E(1), new E(2)} | held[0].equals(held[1]) | .n == n => .n / 9 == n / 9
-          """)
-  void knownIssueSomeStructuresOfTheApplicationsAreNotTried(
-      String more, String type, String value, String shown, String edit) {
-    String source = holding(CLASSES + more.replace("TREE", TREE), type, value, shown);
-    List<String> obstacles = opened(source).deploy(edited(source, edit));
-
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test
