@@ -129,7 +129,13 @@ public final class Compatibility {
         Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
             .flatMap(List::stream)
             .toList(),
-        Stream.of(obstacles, hashes.obstacles(), binarySearches, walks, changes.obstacles())
+        Stream.of(
+                WaitChanges.obstaclesToDropping(present.codecs(), consent),
+                obstacles,
+                hashes.obstacles(),
+                binarySearches,
+                walks,
+                changes.obstacles())
             .flatMap(List::stream)
             .toList(),
         new JarLoader(newJar).with(added),

@@ -9,7 +9,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -88,8 +88,13 @@ final class IndexChanges {
    * without its methods, since it no longer reads those entries.
    */
   boolean isLeftBehind(Class<?> record) {
-    Set<Class<?>> held = new HashSet<>();
-    Deque<DeclaredType> open = new ArrayDeque<>(valuesOfRemoved());
+    return recordsIn(valuesOfRemoved()).contains(record);
+  }
+
+  /** The stored records that values of those types may be, or may hold. */
+  Set<Class<?>> recordsIn(List<DeclaredType> values) {
+    Set<Class<?>> held = new LinkedHashSet<>();
+    Deque<DeclaredType> open = new ArrayDeque<>(values);
     for (DeclaredType value = open.poll(); value != null; value = open.poll()) {
       open.addAll(value.arguments());
       for (Class<?> type : stored.classes()) {
@@ -98,7 +103,7 @@ final class IndexChanges {
         }
       }
     }
-    return held.contains(record);
+    return held;
   }
 
   List<String> sentences() {

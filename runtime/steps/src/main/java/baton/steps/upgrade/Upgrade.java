@@ -329,6 +329,13 @@ public final class Upgrade {
   private void checkIndex(IndexChanges.Kept index) {
     if (mapping.fits(index.was(), index.now())) {
       checkContents(index.was(), index.now(), "the index " + index.name());
+      for (Class<?> record : indexes.recordsIn(List.of(index.was()))) {
+        if (mapping.successor(record) instanceof Class<?> successor && !successor.isRecord()) {
+          obstacles.add(
+              "%s may be in the index %s, but is no longer a record. Keep it one."
+                  .formatted(describe(record), index.name()));
+        }
+      }
     } else {
       obstacles.add(
           "The values of the index %s were %s and are now %s. Give the new index another name, and fill it with `baton each`."

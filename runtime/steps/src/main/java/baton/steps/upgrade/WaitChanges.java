@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,26 @@ public final class WaitChanges {
    * those runs, and a later wait of that name starts afresh.
    */
   public static TypeDictionary withoutDropped(CodecTable present, AcceptedLosses consent) {
+    return without(present, consent.droppedWaits());
+  }
+
+  /** A sentence for each dropped wait that the running code does not know, as after a typo. */
+  public static List<String> obstaclesToDropping(CodecTable present, AcceptedLosses consent) {
+    return consent.droppedWaits().stream()
+        .filter(
+            name ->
+                present
+                    .dictionary()
+                    .namesReadAs(HiddenRun.WAIT_CLASS, without(present, Set.of(name)))
+                    .isEmpty())
+        .sorted()
+        .map(
+            "--drop-wait names %s, but the running code has no such wait. Correct the name, or leave the flag out if that wait has been dropped already."
+                ::formatted)
+        .toList();
+  }
+
+  private static TypeDictionary without(CodecTable present, Set<String> waits) {
     return present
         .dictionary()
         .withLayoutsReadAs(
@@ -52,7 +73,7 @@ public final class WaitChanges {
                 WaitName.ofClass(storedName).isPresent()
                     && Stream.of(storedName, present.classNamed(storedName).getName())
                         .flatMap(name -> WaitName.ofClass(name).stream())
-                        .anyMatch(wait -> consent.droppedWaits().contains(wait.toString())));
+                        .anyMatch(wait -> waits.contains(wait.toString())));
   }
 
   /** Such as {@code the variable hold at Reservation.card}. */

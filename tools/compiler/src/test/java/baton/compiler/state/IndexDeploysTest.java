@@ -96,13 +96,12 @@ class IndexDeploysTest {
   }
 
   @Test
-  void knownIssueARecordOfValuesMayBecomeAClass() {
+  void aRecordOfValuesMayNotBecomeAClass() {
     String plain =
         "class Note { int number; String text; Note(int n, String t) { number = n; text = t; } }";
 
-    assertThat(deploys.deploy(with("Note", WRITES, plain))).isEmpty();
-
-    assertThat(deploys.read("fill", "[]")).contains("baton.Unsupported");
+    assertThat(deploys.deploy(with("Note", WRITES, plain)))
+        .anyMatch(each -> each.contains("index notes, but is no longer a record"));
   }
 
   private static String with(String type, String members, String classes) {

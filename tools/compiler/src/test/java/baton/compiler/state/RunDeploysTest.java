@@ -82,6 +82,16 @@ class RunDeploysTest {
   }
 
   @Test
+  void aMistypedWaitCannotBeDropped() {
+    waitIn(FIRST);
+
+    assertThat(deploys.deployDroppingWaits(source(FIRST), "Job.go", "Job.og"))
+        .singleElement()
+        .asString()
+        .contains("Job.og", "no such wait");
+  }
+
+  @Test
   void aDroppedWaitStartsAfreshAndItsOldRunsStayCancelled() {
     waitIn(FIRST);
     assertThat(deploys.deployDroppingWaits(source(FIRST), "Job.go")).isEmpty();
