@@ -91,9 +91,22 @@ public final class Reversibility {
                       ? constant.getClass()
                       : all.classNames().get(name);
               kinds.set(
-                  kind, type != null && declared.stream().anyMatch(t -> t.isAssignableFrom(type)));
+                  kind,
+                  type != null
+                      && declared.stream()
+                          .anyMatch(
+                              t -> t.isAssignableFrom(type) || t.isAssignableFrom(makerOf(type))));
             });
     return kinds;
+  }
+
+  /**
+   * The class whose constructor makes that lambda, or else the class itself. Such a lambda may lie
+   * where no type names it, as the comparator of a sorted collection does.
+   */
+  private Class<?> makerOf(Class<?> type) {
+    int end = type.getName().indexOf("$$Lambda$new$");
+    return end < 0 ? type : next.codecs().classNamed(type.getName().substring(0, end));
   }
 
   /**

@@ -29,6 +29,7 @@ class ReversibilityTest {
         State state = State.PAID;
         Note note = new Note();
         int cents;
+        Set<Long> sorted;
         Order(String key) { super(key); }
       }
       """;
@@ -69,9 +70,17 @@ class ReversibilityTest {
 
   /** No field names the comparator's type. */
   @Test
-  void knownIssueANewComparatorIsNotNamedUntilItIsStored() {
+  void aNewComparatorThatAConstructorMakesIsNamed() {
+    assertThat(warningsOf("sorted;", "sorted = new TreeSet<>((a, b) -> 0);"))
+        .contains("would be refused");
+  }
+
+  @Test
+  void knownIssueOneThatIsMadeElsewhereIsNotNamedUntilItIsStored() {
     String warnings =
-        warningsOf("int cents;", "int cents; Set<Long> sorted = new TreeSet<>((a, b) -> 0);");
+        warningsOf(
+            "sorted;",
+            "sorted; @Workflow public void sort() { sorted = new TreeSet<>((a, b) -> 0); }");
 
     assertThatThrownBy(() -> assertThat(warnings).contains("would be refused"))
         .isInstanceOf(AssertionError.class);
