@@ -26,12 +26,13 @@ leaves their order to the trial that it already had, so an edit that keeps that 
 
 Tables needed no new idea. If the application tests a class for equality outside a set or map, and its `equals` has changed, the same values in each entity must be equal as before.
 
-The test has 23 structures in different styles. In each, the edit is refused, a harmless edit of the same method passes, and with consent the edit does give the wrong answer.
+The test has 25 structures in different styles. In each, the edit is refused, a harmless edit of the same method passes, and with consent the edit does give the wrong answer.
 
 ## What failed
 
 - We first sliced from the steps alone. A record pattern reads both links before it chooses one, so the choice was not in the slice. Now all that carries a step to the recursive call counts.
 - Escaped orders were collected when the jar was written, after passes had rewritten the calls. A direct call of `equals` was missed for that reason.
+- Of five searches that Kotlin 2.4 compiled, two were missed: one by `generateSequence`, and `binarySearch` with a function. `Stream.iterate` hid a loop in the same way. Each now has a test in Java.
 
 ## What it costs
 
@@ -41,6 +42,6 @@ comparison needs the flag too. A walk that calls a `Comparator` depends on every
 ## What is left
 
 A scan of a sorted list from one end, which stops at the first larger element, is the same code as any loop that stops at some element. Counting it would refuse edits to most loops over stored lists.
-A walk that keeps its place in a field or on a stack is missed too, since a slice follows only variables. Following fields would make each queue's `head = head.next` a walk.
+A walk that keeps its place in a field is missed too, since a slice follows only variables, stacks and queues. Following fields would make each queue's `head = head.next` a walk.
 
 A new search over data that older code ordered otherwise is accepted. So is a change to what a caller passes as the key, as it is for a `TreeMap`.

@@ -15,6 +15,9 @@ import org.objectweb.asm.tree.analysis.*;
  * be stored, and then cannot be tried on the stored list, so a deploy compares its code instead.
  */
 final class SearchOrders {
+  /** Kotlin's search may take a function of one element in the place of a comparator. */
+  private static final Type KOTLIN_FUNCTION = Type.getObjectType("kotlin/jvm/functions/Function1");
+
   private SearchOrders() {}
 
   /** For each search, a method that consists of the expression which gives its comparator. */
@@ -46,7 +49,10 @@ final class SearchOrders {
     List<List<AbstractInsnNode>> expressions = new ArrayList<>();
     for (MethodInsnNode call : Instructions.calls(method.node())) {
       List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
-      int index = parameters.indexOf(Type.getType(Comparator.class));
+      int index =
+          Math.max(
+              parameters.indexOf(Type.getType(Comparator.class)),
+              call.name.startsWith("binarySearch") ? parameters.indexOf(KOTLIN_FUNCTION) : -1);
       if (index >= 0 && (call.name.startsWith("binarySearch") || walks.mayRunOne(call))) {
         expressions.add(operandOf(call, parameters.size() - 1 - index, method));
       }

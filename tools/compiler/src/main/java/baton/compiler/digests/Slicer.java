@@ -22,6 +22,17 @@ final class Slicer {
     } catch (AnalyzerException unverifiable) {
       throw new IllegalStateException(method + " cannot be analysed", unverifiable);
     }
+    // A loop may keep its place on a stack or in a queue, instead of in a variable.
+    callsOnQueues(method, "pop|poll.*|remove(First|Last)?")
+        .forEach(take -> inputsOf(take).addAll(callsOnQueues(method, "push|offer.*|add.*")));
+  }
+
+  private static List<MethodInsnNode> callsOnQueues(Method method, String names) {
+    return Instructions.calls(method.node()).stream()
+        .filter(
+            call ->
+                call.name.matches(names) && call.owner.matches(".*(Deque|Queue|Stack|LinkedList)"))
+        .toList();
   }
 
   /** All that goes into its operands. That includes itself only if a loop feeds its result back. */

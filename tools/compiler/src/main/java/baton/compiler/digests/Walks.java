@@ -29,8 +29,19 @@ final class Walks {
     this.originals = originals;
     hierarchy = originals.application.hierarchy();
     for (ClassNode type : originals.ownClasses()) {
-      type.methods.forEach(node -> addWalkOf(new Method(type, node)));
+      List<Method> methods = type.methods.stream().map(node -> new Method(type, node)).toList();
+      List<Method> iterated = methods.stream().flatMap(this::lambdasIteratedBy).toList();
+      methods.forEach(method -> addWalkOf(method, iterated.contains(method)));
     }
+  }
+
+  /** A library gives such a lambda its own result again, so its return is like a recursive call. */
+  private Stream<Method> lambdasIteratedBy(Method method) {
+    return Instructions.calls(method.node()).stream()
+        .filter(call -> call.name.matches("iterate|generateSequence"))
+        .flatMap(call -> slicerOf(method).originsOf(call).stream())
+        .filter(InvokeDynamicInsnNode.class::isInstance)
+        .flatMap(site -> targetsOf(site).stream());
   }
 
   Collection<Walk> all() {
@@ -41,9 +52,14 @@ final class Walks {
     return methodsRunBy(call).anyMatch(walks::containsKey);
   }
 
-  private void addWalkOf(Method method) {
+  private void addWalkOf(Method method, boolean isIterated) {
     List<AbstractInsnNode> recursions =
-        codeOf(method).filter(each -> methodsRunBy(each).anyMatch(method::equals)).toList();
+        codeOf(method)
+            .filter(
+                each ->
+                    (isIterated && Instructions.isReturn(each))
+                        || methodsRunBy(each).anyMatch(method::equals))
+            .toList();
     if (recursions.isEmpty() && !hasLoop(method)) {
       return;
     }

@@ -6,7 +6,11 @@ import static baton.compiler.state.StoredValuesTest.assertAccepted;
 import static baton.compiler.state.StoredValuesTest.edited;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.compiler.Compiler;
+import baton.compiler.application.ApplicationReader;
 import baton.steps.upgrade.CodeGraph;
+import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +55,8 @@ class OwnStructuresTest {
           halving ¦ static boolean has(List<Long> a, long x) { /**/ int lo = 0, hi = a.size(); while (lo < hi) { int m = (lo + hi) / 2; if (a.get(m) == x) return true; if (rank(a.get(m)) < rank(x)) lo = m + 1; else hi = m; } return false; } ¦ List<Long> ¦ List.of(1L, 2L, 3L) ¦ has(held, 1) ¦ +n => -n ¦ Main.search
           recursive halving ¦ static boolean has(int[] a, int x, int lo, int hi) { /**/ if (lo >= hi) return false; int m = (lo + hi) >>> 1; return a[m] == x || (a[m] < x ? has(a, x, m + 1, hi) : has(a, x, lo, m)); } ¦ int[] ¦ new int[] {1, 2, 3} ¦ has(held, 1, 0, 3) ¦ ] < x => ] > x ¦ Main.search
           a comparator behind a helper ¦ static class T { Comparator<String> by = Comparator.comparingLong(s -> rank(s.charAt(0))); N root = abc(); boolean less(String a, String b) { return by.compare(a, b) < 0; } boolean has(String k) { /**/ N n = root; while (n != null && !n.k.equals(k)) n = less(k, n.k) ? n.l : n.r; return n != null; } } ¦ T ¦ new T() ¦ held.has("a") ¦ +n => -n ¦ Main.T.search
+          a stream ¦ static boolean has(N root, String k) { /**/ return java.util.stream.Stream.iterate(root, n -> n != null, n -> k.compareTo(n.k) < 0 ? n.l : n.r).anyMatch(n -> n.k.equals(k)); } ¦ N ¦ abc() ¦ has(held, "a") ¦ ) < 0 => ) > 0 ¦ Main.search
+          a stack ¦ static boolean has(N root, String k) { /**/ Deque<N> open = new ArrayDeque<>(List.of(root)); while (!open.isEmpty()) { N n = open.pop(); if (n.k.equals(k)) return true; if (n.l != null && k.compareTo(n.k) < 0) open.push(n.l); } return false; } ¦ N ¦ abc() ¦ has(held, "a") ¦ ) < 0 => ) > 0 ¦ Main.search
           a heap ¦ static int up(int i) { return (i - 1) >> 1; } static boolean less(long[] a, int i, int j) { return a[i] < a[j]; } static long top(long[] old, long x) { /**/ long[] a = {old[0], old[1], x}; for (int i = 2; i > 0 && less(a, i, up(i)); i = up(i)) { a[i] = a[up(i)]; a[up(i)] = x; } return a[0]; } ¦ long[] ¦ new long[] {1, 9} ¦ top(held, 5) != 5 ¦ a[i] < a[j] => a[i] > a[j] ¦ Main.search
           probing for strings ¦ static int at(String[] a, String k) { /**/ int i = 0; while (!a[i].equals(k)) i = (i + 1) % a.length; return i; } ¦ String[] ¦ new String[] {"a", "A"} ¦ at(held, "A") == 1 ¦ equals(k) => equalsIgnoreCase(k) ¦ Main.search
           entities ¦ static class E extends Entity { K k; E l; E(String id, K k, E l) { super(id); this.k = k; this.l = l; } boolean has(Comparable<K> x) { /**/ int c = x.compareTo(k); return c == 0 || (c < 0 && l != null && l.has(x)); } } ¦ E ¦ new E("2", new K(2), new E("1", new K(1), null)) ¦ held.has(new K(1)) ¦ +n => -n ¦ Main.E.search
@@ -76,6 +82,30 @@ class OwnStructuresTest {
     assertAccepted(deploys, edited(source, HARMLESS));
     assertThat(deploys.deploy(edited(source, edit), consent)).as(style).isEmpty();
     assertThat(deploys.read("show", "[]")).as(style).isEqualTo("false");
+  }
+
+  /** Kotlin's search is declared like this. */
+  @Test
+  void aBinarySearchMayNotChangeItsFunction() {
+    String function =
+        "package kotlin.jvm.functions; public interface Function1<P, R> { R invoke(P p); }";
+    String search =
+        "static int binarySearch(List<Long> a, kotlin.jvm.functions.Function1<Long, Integer> f) { return f.invoke(a.get(0)); }";
+    Function<String, byte[]> compile =
+        main ->
+            Compiler.compile(
+                ApplicationReader.fromSources(
+                    Map.of(
+                        "shop/Main.java",
+                        "package shop; import baton.*; import java.util.*;" + main,
+                        "kotlin/jvm/functions/Function1.java",
+                        function)));
+    String source =
+        holding(search, "List<Long>", "List.of(1L)", "binarySearch(held, n -> n < 2 ? -1 : 1)");
+    Deploys deploys = new Deploys(compile.apply(source));
+
+    assertThat(deploys.deploy(() -> compile.apply(edited(source, "n < 2 => n > 2"))).toString())
+        .contains("--drop Main.Item.binarySearch");
   }
 
   @Test
