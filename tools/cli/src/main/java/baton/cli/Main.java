@@ -21,6 +21,7 @@ import baton.cli.remote.ListCommand;
 import baton.cli.remote.PendingCommand;
 import baton.cli.remote.PurgeCommand;
 import baton.cli.remote.QuarantineCommand;
+import baton.cli.remote.RaiseVersionCommand;
 import baton.cli.remote.RunsCommand;
 import baton.cli.remote.StatusCommand;
 import baton.cli.worker.DevCommand;
@@ -65,6 +66,7 @@ import picocli.CommandLine.ScopeType;
       PurgeCommand.class,
       DeployCommand.class,
       LeaveCommand.class,
+      RaiseVersionCommand.class,
       QuarantineCommand.class,
       HelpCommand.class,
     })

@@ -12,12 +12,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,6 +84,9 @@ final class Bank {
 
   private final Random ids = new Random(2);
   private final Random routes = new Random(3);
+
+  /** Why each try failed that had to be repeated. */
+  final List<String> failures = new CopyOnWriteArrayList<>();
 
   /** The ports of the workers. */
   volatile List<Integer> ports;
@@ -199,7 +204,9 @@ final class Bank {
           assertThat(answers).hasSameSizeAs(calls);
           return answers;
         }
+        failures.add(Instant.now() + " " + port + ": " + answers.findPath("error"));
       } catch (IOException unanswered) {
+        failures.add(Instant.now() + " " + unanswered);
         // The same IDs go to another worker.
       } catch (InterruptedException timedOut) {
         throw new IllegalStateException(timedOut);

@@ -1,5 +1,6 @@
 package baton.cli;
 
+import java.nio.file.Files;
 import baton.lognode.LogNodeMain;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -43,15 +44,24 @@ public final class Commands {
 
   static Process start(Path output, List<String> javaOptions, List<?> arguments)
       throws IOException {
+    return start(System.getProperty("java.class.path"), output, javaOptions, arguments);
+  }
+
+  static Process start(String classPath, Path output, List<String> javaOptions, List<?> arguments)
+      throws IOException {
+    Class<?> main = arguments.getFirst().equals("log") ? LogNodeMain.class : Main.class;
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + options.resolve("common.options"));
-    command.add("@" + options.resolve(arguments.getFirst() + ".options"));
+    Path ownOptions = options.resolve(arguments.getFirst() + ".options");
+    if (Files.exists(ownOptions)) {
+      command.add("@" + ownOptions);
+    }
     command.add("-XX:TieredStopAtLevel=1");
     command.addAll(javaOptions);
     command.add("-Dbaton.home=" + System.getProperty("baton.home"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("-cp", classPath, main.getName()));
     arguments.forEach(argument -> command.add(argument.toString()));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

@@ -225,6 +225,7 @@ final class Generation implements MemberChannel {
                 }
               });
       case WireFrame.Deploy request -> asLeader(leader -> leader.reconfigurator().deploy(request));
+      case WireFrame.RaiseVersion _ -> asLeader(leader -> leader.reconfigurator().raiseVersion());
       case WireFrame.WarmedUp report -> asLeader(leader -> leader.warmed(report));
       case WireFrame.Handover(_, Roster plan) -> failover.takeOver(plan);
       case WireFrame.DiskQuery(long generation, int from) -> {

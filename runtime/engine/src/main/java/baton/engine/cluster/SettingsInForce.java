@@ -1,7 +1,6 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.control.AgreedSettings;
-import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Telemetry;
@@ -9,6 +8,7 @@ import baton.engine.settings.SettingsTable;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** A worker's own settings, with its latest leader's values for those that must agree. */
 final class SettingsInForce {
@@ -36,13 +36,14 @@ final class SettingsInForce {
     return proposed;
   }
 
-  /** Call it only between generations, since their parts keep the settings they were built with. */
+  /**
+   * Call it only between generations, since their parts keep the settings they were built with. A
+   * setting that only one of two releases has is skipped, because it has no effect until the
+   * cluster version has risen.
+   */
   void adopt(AgreedSettings ofLeader) {
-    Map<String, String> agreed = ofLeader.toMap();
-    if (!agreed.keySet().equals(proposed.keySet())) {
-      throw new FatalException(
-          "The leader has other settings, so it runs another version of Baton.");
-    }
+    Map<String, String> agreed = new TreeMap<>(ofLeader.toMap());
+    agreed.keySet().retainAll(proposed.keySet());
     ofLeader.requireFitIn(heapBytes);
     current = SettingsTable.with(current, agreed, Long.MAX_VALUE);
     agreed.forEach(

@@ -107,6 +107,7 @@ final class StatusBuilder {
     gauges.put(
         "quarantined_requests", (long) generation.memberRole().quarantine().requests().size());
     gauges.put(WorkerStatus.LOG_TIME, Math.max(snapshot.timeMillis(), progress.ranTimeMillis()));
+    gauges.put("cluster_version", (long) generation.roster().version());
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));

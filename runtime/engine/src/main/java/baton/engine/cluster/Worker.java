@@ -11,6 +11,7 @@ import baton.engine.cluster.code.ProgramListener;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.MembershipState;
+import baton.engine.cluster.membership.VersionRaiser;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -56,6 +57,7 @@ public final class Worker {
   private final LocalSnapshotStore localStore;
   private final ProgramCache programCache;
   private final Deployer deployer;
+  private final VersionRaiser versionRaiser;
   private final StatusBuilder statusBuilder;
   private final RoleStateMachine roles;
   private final Periodic leaveReminder;
@@ -85,6 +87,7 @@ public final class Worker {
     programCache = new ProgramCache(newJobs, ports.log(), ports.programLoader(), this::progressed);
     deployer =
         new Deployer(clock, telemetry, newJobs, ports.log(), ports.programLoader(), frameSender);
+    versionRaiser = new VersionRaiser(clock, frameSender);
     MembershipState membership = new MembershipState(self, clock);
     WorkerServices services =
         new WorkerServices(
@@ -118,6 +121,9 @@ public final class Worker {
     deferred.runAll();
 
     advanceDeployment();
+    versionRaiser.tick(
+        roles.generation().filter(Generation::isServing).map(Generation::roster),
+        settings.current().membership());
     advanceLeaving();
   }
 
@@ -184,6 +190,11 @@ public final class Worker {
   /** Calls back once every worker runs that code, or it has been refused, or a dry run is over. */
   public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
     deployer.deploy(request, callback);
+  }
+
+  /** Raises the cluster version to the newest that the members support. */
+  public void raiseVersion(Consumer<VersionRaiser.Result> callback) {
+    versionRaiser.raise(callback);
   }
 
   /** Takes a request ID out of quarantine. Calls back once the log has that. */

@@ -34,6 +34,9 @@ public record WorkerStatus(
   /** The gauge of the latest batch's time. */
   public static final String LOG_TIME = "log_time_millis";
 
+  /** A healthy standby may be a snapshot or two behind under load. A new one lacks them all. */
+  public static final int MAX_STANDBY_LAG = 5;
+
   public enum Phase {
     /** Looking for the leader, or warming up until the leader takes it in. */
     JOINING,
@@ -45,5 +48,10 @@ public record WorkerStatus(
 
   public boolean ready() {
     return phase == Phase.SERVING;
+  }
+
+  /** Whether it serves, and its standby partitions could take over. */
+  public boolean hasCaughtUp() {
+    return ready() && gauges.get("standby_snapshots_behind") <= MAX_STANDBY_LAG;
   }
 }

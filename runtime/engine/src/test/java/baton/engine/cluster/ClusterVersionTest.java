@@ -26,17 +26,23 @@ import org.junit.jupiter.api.Test;
 class ClusterVersionTest {
   private final List<Object> addressesSentTo = new ArrayList<>();
   private long nanos;
+  private boolean isAskedToRaise;
 
   @Test
   void itRisesOnlyOnceEveryExpectedWorkerSupportsIt() {
-    assertThat(roster(16, 15, 16).attainableVersion(3)).isEqualTo(15);
-    assertThat(roster(16, 16).attainableVersion(3)).isEqualTo(15);
-    assertThat(roster(16, 17, 16).attainableVersion(3)).isEqualTo(16);
+    assertThat(roster(16, 15, 16).obstacleToRise(3).orElseThrow())
+        .contains("too new for worker-1.");
+    assertThat(roster(16, 16).obstacleToRise(3).orElseThrow()).contains("2 of the 3 workers");
+    assertThat(roster(16, 16, 16).obstacleToRise(3)).isEmpty();
     assertThatThrownBy(() -> roster(16, 15).withVersion(16)).hasMessageContaining("version 16");
   }
 
   @Test
-  void aLeaderPlansANewGenerationJustToRaiseIt() {
+  void aLeaderPlansANewGenerationToRaiseItOnlyWhenAsked() {
+    assertThat(planOf(roster(16, 16), Optional.empty())).isEmpty();
+
+    isAskedToRaise = true;
+    assertThat(planOf(roster(16, 16), Optional.empty()).orElseThrow().version()).isEqualTo(16);
     assertThat(planOf(roster(16, 15), Optional.empty())).isEmpty();
     assertThat(planOf(roster(16, 16).withVersion(16), Optional.empty())).isEmpty();
     assertThat(planOf(roster(16, 16), Optional.empty()).orElseThrow().members())
@@ -81,6 +87,9 @@ class ClusterVersionTest {
       clock.tick();
       joiner.ifPresent(
           each -> reconfigurator.applied(new JoinCandidate(each, new BitSet(), false)));
+      if (isAskedToRaise) {
+        reconfigurator.raiseVersion();
+      }
       reconfigurator.tick(Snapshot.first(1, 0), 0);
     }
     return reconfigurator.readyPlan();

@@ -159,7 +159,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void begin() {
-    takesRequests = HttpUtil.isKeepAlive(arriving.head);
+    takesRequests = HttpUtil.isKeepAlive(arriving.head) && !shared.router().isDraining();
     takesRequests &= isAuthorized || ++anonymousRequests < MAX_ANONYMOUS_REQUESTS;
     boolean expectsContinue = HttpUtil.is100ContinueExpected(arriving.head);
     arriving.begin(this::admit);

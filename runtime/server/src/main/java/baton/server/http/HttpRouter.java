@@ -142,6 +142,7 @@ final class HttpRouter {
             OPERATORS,
             0,
             (exchange, path) -> runs.cancel(exchange, path.get(3), path.get(4))),
+        post("v1/admin/raise-version", OPERATORS, 0, (exchange, _) -> admin.raiseVersion(exchange)),
         post("v1/admin/leave", OPERATORS, 0, (exchange, _) -> admin.leave(exchange)),
         post(
             "v1/admin/quarantine/*/release",
@@ -162,6 +163,7 @@ final class HttpRouter {
             (exchange, path) -> runs.read(exchange, path.get(2), path.get(3))),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
         page("readyz", ANYONE, this::readiness),
+        page("startupz", ANYONE, this::startup),
         page("metrics", MONITORS_AND_OPERATORS, () -> metrics.scrape(backend.admin())),
         page("v1/admin/status", OPERATORS, admin::status),
         page("v1/admin/quarantine", OPERATORS, admin::quarantine),
@@ -213,8 +215,23 @@ final class HttpRouter {
     return null;
   }
 
+  /** Whether each connection should end with its next response, so that its client moves on. */
+  boolean isDraining() {
+    return backend.isDraining();
+  }
+
+  private Response startup() {
+    if (!backend.hasCaughtUp()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has not caught up");
+    }
+    return Response.text(200, "text/plain", "caught up\n");
+  }
+
   private Response readiness() {
-    if (!backend.isReady()) {
+    backend.probed();
+    if (backend.isDraining()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving");
+    } else if (!backend.isReady()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is not serving transactions");
     } else if (!budget.hasRoomForSmallRequest()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has no memory for another call");

@@ -13,6 +13,7 @@ import baton.server.timing.ThreadTimeMeter;
 import baton.server.timing.Watchdog;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,9 @@ final class EngineThread {
   private final BusyPoll busyPoll;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
   private volatile WorkerStatus status;
+
+  /** When the worker last served, or null if it has not since it joined. */
+  private volatile Long servedNanos;
 
   EngineThread(Settings settings) {
     busyPoll = new BusyPoll(settings.process().busyPollFactor(), System.nanoTime());
@@ -99,6 +103,11 @@ final class EngineThread {
     return status() instanceof WorkerStatus now
         ? now.gauges().getOrDefault(WorkerStatus.LOG_TIME, 0L)
         : 0;
+  }
+
+  /** Whether the worker is a member, and has served within that time. */
+  boolean hasServedWithin(Duration time) {
+    return servedNanos instanceof Long nanos && System.nanoTime() - nanos < time.toNanos();
   }
 
   List<ClusterMember> members() {
@@ -161,5 +170,8 @@ final class EngineThread {
   private void tick(Worker worker) {
     worker.tick();
     status = worker.status();
+    if (status.phase() != WorkerStatus.Phase.RECOVERING) {
+      servedNanos = status.ready() ? Long.valueOf(System.nanoTime()) : null;
+    }
   }
 }

@@ -24,8 +24,10 @@ import baton.server.timing.TimedLog;
 import io.netty.channel.DefaultChannelId;
 import java.net.URI;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -46,7 +48,10 @@ public final class RunningWorker {
       Webhooks webhooks,
       URI collector) {}
 
+  private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(20);
+
   private final EngineThread engine;
+  private final Departure departure;
   private final Backend backend;
   private final CompletableFuture<Void> end;
 
@@ -54,12 +59,14 @@ public final class RunningWorker {
       EngineThread engine,
       ClusterMember self,
       Parts parts,
+      Duration drainTime,
       BiConsumer<String, byte[]> sender,
       TraceContexts contexts,
       ClusterAborts aborts,
       LoadPoller loadPoller,
       PendingCollector pending) {
     this.engine = engine;
+    departure = new Departure(engine, drainTime);
     ProgramLoader programLoader = new LoadedPrograms();
     CodeVersions codeVersions = new CodeVersions(parts.log(), programLoader);
     Spans spans =
@@ -74,6 +81,7 @@ public final class RunningWorker {
     Admin admin =
         new WorkerAdmin(
             engine,
+            departure,
             self,
             loadPoller,
             pending,
@@ -84,7 +92,7 @@ public final class RunningWorker {
     AbortTracer tracer =
         new AbortTracer(
             new TracerClusterAccess(engine, codeVersions, parts.log()), parts.settings().limits());
-    backend = new WorkerBackend(engine, codeVersions, admin, aborts, tracer, spans);
+    backend = new WorkerBackend(engine, departure, codeVersions, admin, aborts, tracer, spans);
     WorkerPorts ports =
         new WorkerPorts(
             platform, new TimedLog(parts.log(), engine.delays()), parts.disk(), programLoader);
@@ -99,7 +107,7 @@ public final class RunningWorker {
   }
 
   public static RunningWorker inCluster(
-      String name, String zone, PeerIdentity identity, Parts parts) {
+      String name, String zone, PeerIdentity identity, Duration drainTime, Parts parts) {
     EngineThread engine = new EngineThread(parts.settings());
     ClusterMember self =
         new ClusterMember(name, identity.address().toString(), zone, new SecureRandom().nextLong());
@@ -111,6 +119,7 @@ public final class RunningWorker {
         engine,
         self,
         parts,
+        drainTime,
         peers::send,
         peers.traceContexts(),
         peers.aborts(),
@@ -126,6 +135,7 @@ public final class RunningWorker {
         engine,
         self,
         parts,
+        Duration.ZERO,
         (address, _) -> engine.post(worker -> worker.refused(address)),
         new TraceContexts(self, engine::members, (_, _) -> {}),
         new ClusterAborts(self, engine::members, (_, _) -> {}),
@@ -137,6 +147,11 @@ public final class RunningWorker {
     return backend;
   }
 
+  /** For a worker that is {@link #alone}. It asks again for as long as its recovery takes. */
+  public CompletableFuture<String> raiseVersion() {
+    return backend.admin().raiseVersion().exceptionallyCompose(_ -> raiseVersion());
+  }
+
   /** Completes once every worker runs that code, or it has been refused. */
   public CompletableFuture<DeployResult> deploy(DeployRequest request) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
@@ -144,9 +159,17 @@ public final class RunningWorker {
     return result;
   }
 
-  /** Hands this worker's partitions to the others, and then completes {@link #end}. */
+  /**
+   * Drains this worker, hands its partitions to the others, and then completes {@link #end}. That
+   * may take long, so it gives up only on a cluster that has stopped serving.
+   */
   public void leave() {
-    engine.post(worker -> worker.leave(() -> engine.end().complete(null)));
+    var _ = departure.begin().thenRun(() -> engine.end().complete(null));
+    do {
+      end.exceptionally(reportedElsewhere -> null)
+          .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+          .join();
+    } while (!end.isDone() && engine.hasServedWithin(LEAVE_PATIENCE));
   }
 
   /** Completes when the worker has left, or with the reason why it cannot go on. */

@@ -3,6 +3,7 @@ package baton.server.worker;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
+import baton.engine.cluster.membership.VersionRaiser;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.quarantine.ReleaseResult;
@@ -32,9 +33,11 @@ final class WorkerAdmin implements Admin {
   /** Long enough for the log to replace a node. */
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(15);
 
-  record MemberView(String name, String address, int partitions, LoadPoller.Report report) {}
+  record MemberView(
+      String name, String address, int newestVersion, int partitions, LoadPoller.Report report) {}
 
   private final EngineThread engine;
+  private final Departure departure;
   private final ClusterMember self;
   private final LoadPoller loadPoller;
   private final PendingCollector pending;
@@ -47,6 +50,7 @@ final class WorkerAdmin implements Admin {
 
   WorkerAdmin(
       EngineThread engine,
+      Departure departure,
       ClusterMember self,
       LoadPoller loadPoller,
       PendingCollector pending,
@@ -61,6 +65,7 @@ final class WorkerAdmin implements Admin {
         .daemon()
         .start(new PurgeSchedule(engine, self, purger, logReader, disk, codeVersions));
     this.engine = engine;
+    this.departure = departure;
     this.self = self;
     this.loadPoller = loadPoller;
     this.pending = pending;
@@ -97,7 +102,11 @@ final class WorkerAdmin implements Admin {
               ClusterMember member = status.members().get(index);
               int partitions = status.partitionCounts().get(index);
               return new MemberView(
-                  member.name(), member.address(), partitions, loadPoller.reportOf(member));
+                  member.name(),
+                  member.address(),
+                  member.newestVersion(),
+                  partitions,
+                  loadPoller.reportOf(member));
             })
         .toList();
   }
@@ -151,6 +160,19 @@ final class WorkerAdmin implements Admin {
   }
 
   @Override
+  public CompletableFuture<String> raiseVersion() {
+    CompletableFuture<VersionRaiser.Result> result = new CompletableFuture<>();
+    engine.post(worker -> worker.raiseVersion(result::complete));
+    return result.thenApply(
+        outcome -> {
+          if (!outcome.isDone()) {
+            throw new Refused(outcome.message());
+          }
+          return outcome.message();
+        });
+  }
+
+  @Override
   public Optional<List<Crash.Suspect>> quarantined() {
     return Optional.ofNullable(engine.status())
         .filter(WorkerStatus::ready)
@@ -171,8 +193,7 @@ final class WorkerAdmin implements Admin {
       return CompletableFuture.failedFuture(
           new Refused(self.name() + " is the only worker, so nobody could take over."));
     }
-    CompletableFuture<String> left = new CompletableFuture<>();
-    engine.post(worker -> worker.leave(() -> left.complete(self.name() + " has left.")));
+    CompletableFuture<String> left = departure.begin().thenApply(_ -> self.name() + " has left.");
     var _ =
         left.thenRunAsync(
             () -> engine.end().complete(null),

@@ -12,6 +12,7 @@ import baton.server.http.backend.CallGroup;
 import baton.server.spans.Spans;
 import baton.steps.calls.Catalogue;
 import baton.steps.program.Program;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Takes call groups from the HTTP threads to the engine thread. HTTP bounds their bytes. */
 final class WorkerBackend implements Backend {
+  /**
+   * Calls wait through a change of generation, so a short one leaves a worker ready. Otherwise each
+   * join or leave would take every worker out of the load balancer at once.
+   */
+  private static final Duration LONGEST_READY_PAUSE = Duration.ofSeconds(5);
+
   private final EngineThread engine;
+  private final Departure departure;
   private final CodeVersions codeVersions;
   private final Admin admin;
   private final ClusterAborts aborts;
@@ -31,6 +39,7 @@ final class WorkerBackend implements Backend {
 
   WorkerBackend(
       EngineThread engine,
+      Departure departure,
       CodeVersions codeVersions,
       Admin admin,
       ClusterAborts aborts,
@@ -41,6 +50,7 @@ final class WorkerBackend implements Backend {
     this.tracer = tracer;
     this.admin = admin;
     this.engine = engine;
+    this.departure = departure;
     this.codeVersions = codeVersions;
   }
 
@@ -71,8 +81,24 @@ final class WorkerBackend implements Backend {
 
   @Override
   public boolean isReady() {
-    WorkerStatus status = engine.status();
-    return status != null && status.ready() && !stalls.isStalled(System.nanoTime());
+    return engine.hasServedWithin(LONGEST_READY_PAUSE)
+        && !isDraining()
+        && !stalls.isStalled(System.nanoTime());
+  }
+
+  @Override
+  public boolean isDraining() {
+    return departure.hasBegun();
+  }
+
+  @Override
+  public boolean hasCaughtUp() {
+    return engine.status() instanceof WorkerStatus status && status.hasCaughtUp();
+  }
+
+  @Override
+  public void probed() {
+    departure.probed();
   }
 
   /** One call group may overshoot the room. */

@@ -262,6 +262,11 @@ class EchoBackend implements Backend, Admin, Program {
   }
 
   @Override
+  public CompletableFuture<String> raiseVersion() {
+    return leave();
+  }
+
+  @Override
   public CompletableFuture<String> purge(String id, boolean includesLog) {
     return leave();
   }

@@ -59,7 +59,13 @@ class SecurityTest extends ServerFixture {
   @Test
   void everyRouteOfTheRouterAsksForItsToken() throws IOException {
     List<String> open =
-        List.of("GET /healthz", "GET /readyz", "GET /", "GET /console", "GET /console/*");
+        List.of(
+            "GET /healthz",
+            "GET /readyz",
+            "GET /startupz",
+            "GET /",
+            "GET /console",
+            "GET /console/*");
     List<String> forCallers =
         List.of(
             "POST /v1/batch",

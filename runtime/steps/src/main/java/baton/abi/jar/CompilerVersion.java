@@ -4,9 +4,9 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
 /**
- * Says which compiler made a jar. Only a jar of the current one runs new requests or is deployed,
- * so a fix in the compiler reaches every cluster. An older jar still replays what it ran, and
- * decodes what it stored.
+ * Says which compiler made a jar. Only a jar of the current one is deployed. An earlier one that is
+ * deployed already goes on running, so that an upgrade needs no stop. But a jar of 0.2 only replays
+ * what it ran, and decodes what it stored.
  */
 public final class CompilerVersion {
   /** The jars of 0.2 lack this entry. */
@@ -14,6 +14,12 @@ public final class CompilerVersion {
 
   /** The first change to the compiler's output after a release raises this. */
   private static final int CURRENT = 1;
+
+  /**
+   * The cluster version that came with {@link #CURRENT}. A deploy needs it, since a worker of an
+   * earlier release could not load the jar.
+   */
+  public static final int CLUSTER_VERSION = 15;
 
   private CompilerVersion() {}
 
@@ -26,12 +32,21 @@ public final class CompilerVersion {
    *
    * @throws IllegalArgumentException if a later one did
    */
-  public static boolean isOutdated(JarLoader jar) {
-    byte[] entry = jar.entry(RESOURCE);
-    long version = entry == null ? 0 : new ByteReader(entry).readUnsigned();
+  public static boolean isEarlier(JarLoader jar) {
+    long version = of(jar);
     if (version > CURRENT) {
       throw new IllegalArgumentException("The jar was compiled by a later version of Baton.");
     }
     return version < CURRENT;
+  }
+
+  /** Whether the jar must run no new call. */
+  public static boolean isOutdated(JarLoader jar) {
+    return of(jar) == 0;
+  }
+
+  private static long of(JarLoader jar) {
+    byte[] entry = jar.entry(RESOURCE);
+    return entry == null ? 0 : new ByteReader(entry).readUnsigned();
   }
 }

@@ -71,11 +71,13 @@ public final class Compatibility {
       AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
     CompiledProgram compiled = CompiledProgram.load(newJar, false);
-    if (compiled.isOutdated()) {
+    if (compiled.isOfEarlierCompiler()) {
       return refusal(
           "An earlier version of Baton compiled this jar. Deploy its sources or classes instead.",
           newJar);
-    } else if (present.isOutdated() && !consent.isEdited() && isEdited(present, compiled)) {
+    } else if (present.isOfEarlierCompiler()
+        && !consent.isEdited()
+        && isEdited(present, compiled)) {
       return refusal(
           "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Run `baton deploy APP`, or `baton dev APP`, with the running code's sources or classes unedited, and deploy your edits afterwards. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
           newJar);
@@ -120,7 +122,7 @@ public final class Compatibility {
     added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
-        obstacles.isEmpty() && !present.isOutdated()
+        obstacles.isEmpty() && !present.isOfEarlierCompiler()
             ? metered(
                 next,
                 () -> Reversibility.warnings(versionOf(present), versionOf(next), storedKinds))

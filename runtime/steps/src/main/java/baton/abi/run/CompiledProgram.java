@@ -58,6 +58,7 @@ public final class CompiledProgram implements Program {
 
   private final JarLoader loader;
   private final boolean isTracing;
+  private final boolean isOfEarlierCompiler;
   private final boolean isOutdated;
   private final boolean isLegacy;
   private final ProgramIndex index;
@@ -90,6 +91,7 @@ public final class CompiledProgram implements Program {
     }
     this.loader = loader;
     this.isTracing = isTracing;
+    isOfEarlierCompiler = CompilerVersion.isEarlier(loader);
     isOutdated = CompilerVersion.isOutdated(loader);
     isLegacy = loader.entry(CompilerVersion.RESOURCE) == null;
     index = ProgramIndex.fromBytes(indexBytes);
@@ -331,6 +333,11 @@ public final class CompiledProgram implements Program {
   @Override
   public boolean isTracing() {
     return isTracing;
+  }
+
+  @Override
+  public boolean isOfEarlierCompiler() {
+    return isOfEarlierCompiler;
   }
 
   @Override

@@ -37,8 +37,13 @@ public interface Program {
     return false;
   }
 
+  /** Whether it must be compiled again before it is deployed. */
+  default boolean isOfEarlierCompiler() {
+    return false;
+  }
+
   /**
-   * Whether an earlier compiler made it. It may then replay and decode, but must run no new call.
+   * Whether the compiler of 0.2 made it. It may then replay and decode, but must run no new call.
    */
   default boolean isOutdated() {
     return false;

@@ -103,7 +103,7 @@ public record CompiledApplication(Path jar, String fingerprint) {
         isCompiled(application)
             ? Files.readAllBytes(application)
             : Compiler.compileAloud(() -> ApplicationReader.read(application), System.err).jar();
-    return load(jar, application).isOutdated() ? recompile(jar, application) : jar;
+    return load(jar, application).isOfEarlierCompiler() ? recompile(jar, application) : jar;
   }
 
   private static byte[] recompile(byte[] outdated, Path application) {

@@ -1,5 +1,6 @@
 package baton.cli.remote;
 
+import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.ProgramCache;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -9,9 +10,6 @@ import java.util.List;
 final class ClusterStatus {
   /** A worker asks no more members than this for a report. */
   private static final int MAX_REPORTS = 256;
-
-  /** A healthy standby may be a snapshot or two behind under load. A new one lacks them all. */
-  private static final int MAX_STANDBY_LAG = 5;
 
   private static final String ROW = "%-14s %-22s %-11s %s";
 
@@ -37,7 +35,7 @@ final class ClusterStatus {
     }
     silentMembers().forEach(name -> problems.add("No report came from " + name + "."));
     for (JsonNode member : json.path("members")) {
-      if (member.at("/report/standbySnapshotsBehind").asLong() > MAX_STANDBY_LAG) {
+      if (member.at("/report/standbySnapshotsBehind").asLong() > WorkerStatus.MAX_STANDBY_LAG) {
         problems.add(member.path("name").asText() + " has not caught up as a standby.");
       }
     }
@@ -69,6 +67,7 @@ final class ClusterStatus {
       lines.add(ROW.formatted("worker", "address", "partitions", "standby lag in snapshots"));
       json.path("members").forEach(member -> lines.add(memberRow(member)));
       lines.add("");
+      lines.addAll(versionLines());
     }
     if (!json.path("logNodes").isEmpty()) {
       lines.add(ROW.formatted("log node", "address", "state", "streams in sync"));
@@ -78,6 +77,24 @@ final class ClusterStatus {
     List<String> problems = problems();
     lines.addAll(problems.isEmpty() ? List.of("No problem found.") : problems);
     return lines;
+  }
+
+  /** Empty for a worker of 0.2, which has no cluster version. */
+  private List<String> versionLines() {
+    int version = json.at("/gauges/cluster_version").asInt();
+    List<String> newer =
+        json.path("members")
+            .valueStream()
+            .filter(member -> member.path("newestVersion").asInt() > version)
+            .map(member -> member.path("name").asText())
+            .toList();
+    String line = "The cluster version is " + version + ".";
+    if (newer.size() == json.path("members").size()) {
+      line += " Every worker supports a later one, so `baton raise-version` would end the upgrade.";
+    } else if (!newer.isEmpty()) {
+      line += " A later one is supported only by " + String.join(", ", newer) + ".";
+    }
+    return version == 0 ? List.of() : List.of(line, "");
   }
 
   private boolean isServing() {

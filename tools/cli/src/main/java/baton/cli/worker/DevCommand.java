@@ -99,8 +99,13 @@ public final class DevCommand implements Callable<Integer> {
                   collector));
       // The data may be that of an earlier version, whose code must not answer any new call.
       CompletableFuture<DeployResult> first =
-          worker.deploy(
-              new DeployRequest(code, consent.acceptedLosses(), DeployRequest.Mode.SWITCH));
+          worker
+              .raiseVersion()
+              .thenCompose(
+                  _ ->
+                      worker.deploy(
+                          new DeployRequest(
+                              code, consent.acceptedLosses(), DeployRequest.Mode.SWITCH)));
       CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();
       if (first.isDone()) {
         requireAccepted(first.get());

@@ -25,10 +25,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -41,7 +41,6 @@ import picocli.CommandLine.Option;
     description = "Runs one worker, in the foreground. On SIGTERM it hands its work over first.")
 public final class WorkerCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
-  private static final int LEAVE_SECONDS = 20;
 
   @Option(
       names = "--name",
@@ -90,8 +89,18 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "A cold start waits a little longer while there are fewer. Default: 1.")
   int expectedWorkers = 1;
 
+  @Option(
+      names = "--drain-seconds",
+      paramLabel = "N",
+      description =
+          "Before it leaves, it serves this long with /readyz at 503, for load balancers to notice. Default: 10.")
+  int drainSeconds = 10;
+
   @Override
   public Integer call() throws Exception {
+    if (drainSeconds < 0) {
+      throw new UsageException("--drain-seconds must not be negative.");
+    }
     HttpSettings httpSettings = http.settings();
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
@@ -121,6 +130,7 @@ public final class WorkerCommand implements Callable<Integer> {
               name,
               zone,
               identity,
+              Duration.ofSeconds(drainSeconds),
               new RunningWorker.Parts(
                   settings,
                   log,
@@ -132,7 +142,7 @@ public final class WorkerCommand implements Callable<Integer> {
       HttpServer server = WorkerFrontEnd.overHttp(worker, httpSettings);
       times.ended("connecting");
       LOG.info("{}", times);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
+      Runtime.getRuntime().addShutdownHook(new Thread(worker::leave, "leave"));
       WorkerFrontEnd.awaitEnd(worker);
       server.close();
     }
@@ -151,14 +161,5 @@ public final class WorkerCommand implements Callable<Integer> {
           address + " can be reached from other hosts; give --peer-cert, or --open to go without.");
     }
     return tls;
-  }
-
-  private static void leave(RunningWorker worker) {
-    worker.leave();
-    worker
-        .end()
-        .exceptionally(reportedElsewhere -> null)
-        .completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS)
-        .join();
   }
 }

@@ -1,5 +1,6 @@
 package baton.engine.cluster.code;
 
+import baton.abi.jar.CompilerVersion;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -139,7 +140,12 @@ final class Deployment {
     }
     DeployedCode present = roster.code();
     askedAtPosition = Math.min(askedAtPosition, settledPosition);
-    if (replaced == null) {
+    if (roster.version() < CompilerVersion.CLUSTER_VERSION) {
+      finish(
+          DeployResult.refused(
+              "This release's compiler needs cluster version %d, and the cluster has %d. Finish the upgrade with `baton raise-version` first."
+                  .formatted(CompilerVersion.CLUSTER_VERSION, roster.version())));
+    } else if (replaced == null) {
       // No switch will check a dry run again, so it waits to learn what recent requests stored.
       if (request.mode() != DeployRequest.Mode.DRY_RUN || latest.position() >= askedAtPosition) {
         startReview(present, presentBytes, latest);

@@ -12,6 +12,6 @@ import baton.steps.bytes.Tag;
 @Tag(4)
 public record Restored(@Tag(1) DeployedCode code, @Tag(2) int version) implements ControlEntry {
   public Restored(DeployedCode code) {
-    this(code, ClusterVersion.FIRST);
+    this(code, ClusterVersion.NEWEST);
   }
 }

@@ -9,6 +9,7 @@ import baton.steps.bytes.Tag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -38,12 +39,32 @@ public record Roster(
     this(generation, assignments, code, ClusterVersion.FIRST);
   }
 
+  /** The newest version that any member supports. */
+  public int newestVersion() {
+    return members().stream().mapToInt(ClusterMember::newestVersion).max().orElseThrow();
+  }
+
   /**
-   * The version to which the cluster may rise under this roster. It waits for all the expected
+   * Why the version may not rise to {@link #newestVersion}, if so. It needs all the expected
    * workers, since one that is away may be older, and could then not come back.
    */
-  public int attainableVersion(int expectedWorkers) {
-    return size() < expectedWorkers ? version : lowestVersionOf(assignments);
+  public Optional<String> obstacleToRise(int expectedWorkers) {
+    int newest = newestVersion();
+    List<String> older =
+        members().stream()
+            .filter(each -> each.newestVersion() < newest)
+            .map(ClusterMember::name)
+            .toList();
+    if (!older.isEmpty()) {
+      return Optional.of(
+          "Cluster version %d is too new for %s. Upgrade every worker first."
+              .formatted(newest, String.join(", ", older)));
+    } else if (size() < expectedWorkers) {
+      return Optional.of(
+          "The cluster has %d of the %d workers of --expect-workers. Start the others first."
+              .formatted(size(), expectedWorkers));
+    }
+    return Optional.empty();
   }
 
   public Roster withVersion(int laterVersion) {

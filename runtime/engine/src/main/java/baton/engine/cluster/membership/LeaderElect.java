@@ -71,6 +71,7 @@ public final class LeaderElect {
   private long gatheringTimeoutMillis;
   private long lastArrivalAt;
   private DeployedCode code;
+  private int version;
 
   public LeaderElect(
       ClusterMember self,
@@ -101,6 +102,7 @@ public final class LeaderElect {
     timeouts = Timeouts.of(settings, lastMembers.size());
     announcements = new Periodic(clock);
     code = logState.code().orElseThrow();
+    version = logState.version();
     switch (wonClaim) {
       case WonClaim.Cold cold -> {
         hasServed = cold.hasServed();
@@ -114,6 +116,10 @@ public final class LeaderElect {
         record(PlacementPlanner.afterFailover(logState.roster(), failover.survivors(), onDisks));
       }
       case WonClaim.Planned(_, Roster plan) -> {
+        // The version rises only with nothing to replay, so that a replay that differs can go back.
+        if (logState.isAllInSnapshot()) {
+          version = Math.max(version, plan.version());
+        }
         // Replay must use the code that first ran, so code changes only right at a snapshot.
         // If that holds a kind which the review did not know of, the deploy is reviewed again.
         Snapshot last = logState.snapshot().orElseThrow();
@@ -233,16 +239,8 @@ public final class LeaderElect {
         this::record);
   }
 
-  /** The version rises only with nothing to replay, so that a replay that differs can go back. */
-  private Roster rosterOf(List<PartitionAssignment> assignments) {
-    Roster roster = new Roster(generation(), assignments, code, logState.version());
-    return logState.isAllInSnapshot()
-        ? roster.withVersion(roster.attainableVersion(settings.expectedWorkers()))
-        : roster;
-  }
-
   private void record(List<PartitionAssignment> assignments) {
-    Roster roster = rosterOf(assignments);
+    Roster roster = new Roster(generation(), assignments, code, version);
     AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
     Snapshot snapshot = logState.snapshot().orElseThrow();
     List<ControlEntry> entries = new ArrayList<>(List.of(roster, agreedSettings));

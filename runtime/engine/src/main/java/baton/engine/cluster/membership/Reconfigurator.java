@@ -119,6 +119,22 @@ public final class Reconfigurator {
     }
   }
 
+  /**
+   * Plans a generation of the same members at their newest version. Nobody must warm up for that,
+   * so it goes before a plan that is not ready. A worker that is leaving may be on its way back to
+   * an older release, so that goes first.
+   */
+  public void raiseVersion() {
+    if (roster.newestVersion() > roster.version()
+        && roster.obstacleToRise(settings.expectedWorkers()).isEmpty()
+        && leavers.isEmpty()
+        && readyPlan().isEmpty()) {
+      plan = roster.withVersion(roster.newestVersion());
+      gains.clear();
+      cold.clear();
+    }
+  }
+
   public void warmed(WireFrame.WarmedUp report, Snapshot latest) {
     CatchUp catchUp = report.plan() == planNumber ? gains.get(report.member()) : null;
     if (catchUp != null && catchUp.reached(report.snapshotNumber(), latest.number())) {
@@ -176,10 +192,9 @@ public final class Reconfigurator {
     }
     boolean isRampOver =
         clock.now() - startedAt >= (isBusy ? settings.rampMillis() : LOAD_WINDOW_MILLIS);
-    boolean mayRise = roster.attainableVersion(settings.expectedWorkers()) > roster.version();
     if (plan == null
         && steady
-        && ((unbalanced && isRampOver) || mayRise || !wanted.equals(roster.members()))) {
+        && ((unbalanced && isRampOver) || !wanted.equals(roster.members()))) {
       adopt(PlacementPlanner.balanced(roster, wanted, candidates()), roster.code(), latest);
     }
   }

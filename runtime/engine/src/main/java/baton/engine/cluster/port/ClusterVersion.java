@@ -3,7 +3,8 @@ package baton.engine.cluster.port;
 /**
  * The versions of what workers store and send. The log holds the cluster's version. No worker
  * writes what needs a later one, and no worker that lacks it is a member. So a worker that carries
- * a record forward understands all of it that matters.
+ * a record forward understands all of it that matters. Only an operator raises it, and only between
+ * generations, so a format without tags follows the version of its generation's roster.
  */
 public final class ClusterVersion {
   /** The format of 0.2.0 and 0.2.1, whose fields have no numbers. It is read, but not written. */
@@ -22,7 +23,7 @@ public final class ClusterVersion {
     if (version > NEWEST) {
       throw new FatalException(
           ("The log has cluster version %d, but this Baton supports only versions up to %d;"
-                  + " upgrade it. The log is unchanged.")
+                  + " upgrade it. A cluster cannot go back once its version has risen. The log is unchanged.")
               .formatted(version, NEWEST));
     } else if (version < POSITIONAL) {
       throw new FatalException(

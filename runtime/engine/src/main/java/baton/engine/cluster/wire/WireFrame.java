@@ -125,6 +125,10 @@ public sealed interface WireFrame {
   @Tag(13)
   record Purge(@Tag(1) long generation, @Tag(2) long snapshotNumber) implements InGeneration {}
 
+  /** An operator asks the leader to raise the cluster's version. */
+  @Tag(24)
+  record RaiseVersion(@Tag(1) long generation) implements InGeneration {}
+
   @Tag(14)
   record Deploy(@Tag(1) long generation, @Tag(2) BlobRef replaced, @Tag(3) DeployedCode code)
       implements InGeneration {}

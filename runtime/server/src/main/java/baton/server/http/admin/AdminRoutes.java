@@ -116,6 +116,10 @@ public final class AdminRoutes {
         .collect(Collectors.toUnmodifiableSet());
   }
 
+  public void raiseVersion(HttpExchange exchange) {
+    await(exchange, backend.admin().raiseVersion());
+  }
+
   public void leave(HttpExchange exchange) {
     await(exchange, backend.admin().leave());
   }

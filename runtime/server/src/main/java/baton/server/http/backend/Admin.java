@@ -47,6 +47,9 @@ public interface Admin {
   /** Switches to this compiled application between two batches, and says what that changes. */
   CompletableFuture<String> deploy(DeployRequest request);
 
+  /** Raises the cluster version, after which no worker of an earlier one can join. */
+  CompletableFuture<String> raiseVersion();
+
   /** The requests that are in quarantine, or empty if this worker cannot tell just now. */
   Optional<List<Crash.Suspect>> quarantined();
 

@@ -33,8 +33,21 @@ public interface Backend {
   /** The time of the latest batch that it knows, or zero. No ID of that date has expired. */
   long logTimeMillis();
 
-  /** Whether transactions are being served. */
+  /** Whether a load balancer should send it calls. */
   boolean isReady();
+
+  /** Whether it is about to leave. It still serves then, but its clients should go elsewhere. */
+  default boolean isDraining() {
+    return false;
+  }
+
+  /** Whether its standby partitions could take over now. */
+  default boolean hasCaughtUp() {
+    return true;
+  }
+
+  /** Somebody has asked for its readiness, and so may be sending it calls by that. */
+  default void probed() {}
 
   /** Whether the application is known, and runs no new call until it has been compiled again. */
   default boolean hasOutdatedCode() {
