@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No worker of {{ $labels.job }} serves transactions.
+      - alert: BatonAbsent # With several clusters, copy this for each, as absent(baton_ready{job="NAME"}).
+        expr: absent(baton_ready)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No worker can be scraped. A worker opens its port only once the log answers.
       - alert: BatonWorkerNotServing
         expr: baton_ready == 0
         for: 5m
@@ -15,7 +21,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running, but is not a serving member."
       - alert: BatonWorkerDown
-        expr: up == 0 and on (job, instance) max_over_time(baton_ready[1d])
+        expr: up == 0 and on (job) max_over_time(baton_ready[1d])
         for: 2m
         labels: {severity: page}
         annotations:

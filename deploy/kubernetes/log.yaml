@@ -28,6 +28,7 @@ spec:
     spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 60 # It hands over its streams first.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -41,7 +41,7 @@ spec:
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
-  name: baton-egress # Only to each other, and to DNS.
+  name: baton-egress # To each other, and to DNS.
 spec:
   podSelector:
     matchLabels: {app: baton}
@@ -53,3 +53,14 @@ spec:
     - ports:
         - {port: 53, protocol: UDP}
         - {port: 53, protocol: TCP}
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: baton-worker-egress # Workers post effects and spans. Narrow this to your receivers and your collector.
+spec:
+  podSelector:
+    matchLabels: {app: baton, role: worker}
+  policyTypes: [Egress]
+  egress:
+    - {}

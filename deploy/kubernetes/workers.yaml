@@ -36,7 +36,13 @@ spec:
     spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 600 # It drains for 10 s, and then the others fetch its partitions.
+      affinity:
+        podAntiAffinity: # A partition's owner and its standby must not fail together.
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: baton, role: worker}
       containers:
         - name: worker
           image: baton
@@ -65,9 +71,10 @@ spec:
             - --peer-ca=/peers/ca.crt
           ports:
             - {name: http, containerPort: 8080}
-          startupProbe: # HTTP starts only once the log answers, and has its topic.
-            httpGet: {path: /healthz, port: http}
-            failureThreshold: 60
+          startupProbe: # The pod is not Ready, so no other is stopped, until it serves and its standbys have caught up.
+            httpGet: {path: /startupz, port: http}
+            periodSeconds: 2
+            failureThreshold: 43200 # A day, since a restart would not make a slow start any faster.
           livenessProbe:
             httpGet: {path: /healthz, port: http}
             timeoutSeconds: 5
@@ -83,10 +90,16 @@ spec:
             - {name: tokens, mountPath: /tokens, readOnly: true}
             - {name: peers, mountPath: /peers, readOnly: true}
       volumes:
-        - {name: cache, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
         - {name: tokens, secret: {secretName: baton-tokens}}
         - {name: peers, secret: {secretName: baton-peers}}
+  volumeClaimTemplates: # A pod that keeps its disk fetches only what it has missed.
+    - metadata:
+        name: cache
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

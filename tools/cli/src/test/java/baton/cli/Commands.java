@@ -1,11 +1,11 @@
 package baton.cli;
 
-import java.nio.file.Files;
 import baton.lognode.LogNodeMain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

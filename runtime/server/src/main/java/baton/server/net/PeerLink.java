@@ -2,8 +2,6 @@ package baton.server.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ConnectTimeoutException;
-import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -137,18 +135,12 @@ final class PeerLink {
         hello.addListener(
             _ -> transport.loop().schedule(() -> made.close(), WANTED_NANOS, TimeUnit.NANOSECONDS));
       }
-    } else if (channel == null && isRefusal(attempt.cause())) {
+    } else if (channel == null && Sockets.isRefusal(attempt.cause())) {
       giveUp();
       transport.listener().refused(peer);
     }
     transport.loop().schedule(this::call, retryMillis, TimeUnit.MILLISECONDS);
     retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
-  }
-
-  private static boolean isRefusal(Throwable failure) {
-    return failure instanceof ConnectException
-        && !(failure instanceof ConnectTimeoutException)
-        && String.valueOf(failure.getMessage()).contains("refused");
   }
 
   private void adopt(Channel next) {

@@ -6,6 +6,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
@@ -17,8 +18,10 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -70,6 +73,18 @@ public final class Sockets {
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true);
+  }
+
+  /**
+   * Whether nothing listens there. The system's message is translated, so it goes by the number
+   * that epoll adds. The JDK adds none, but has other classes for the other errors.
+   */
+  static boolean isRefusal(Throwable failure) {
+    return failure instanceof ConnectException
+        && !(failure instanceof ConnectTimeoutException)
+        && (!Epoll.isAvailable()
+            || String.valueOf(failure.getMessage())
+                .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")"));
   }
 
   static void tune(Channel channel, int silenceMillis) {

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -33,6 +34,9 @@ final class AdminClient {
   private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** A worker or a proxy answers these for trouble that may pass. */
+  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 502, 503, 504);
 
   private interface Exchange {
     HttpResponse<String> run(HttpClient http, URI worker, HttpRequest.Builder request)
@@ -196,12 +200,17 @@ final class AdminClient {
     try {
       json = new ObjectMapper().readTree(body);
     } catch (JacksonException e) {
+      if (PASSING_STATUSES.contains(status)) {
+        throw new IOException("status " + status, e);
+      }
       throw new UsageException(worker + " does not answer like a Baton worker.", e);
     }
-    String problem = json.at("/error/message").asText().replaceFirst("\\.$", "");
+    String problem = json.at("/error/message").asText("status " + status).replaceFirst("\\.$", "");
+    if (PASSING_STATUSES.contains(status)) {
+      throw new IOException(problem);
+    }
     return switch (status) {
       case 200 -> body;
-      case 408, 503 -> throw new IOException(problem);
       case 422 ->
           throw new UsageException(
               "Aborted with " + json.at("/error/type").asText() + ": " + problem + ".");

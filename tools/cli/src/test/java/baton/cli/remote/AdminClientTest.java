@@ -10,7 +10,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminClientTest {
   /** The worker answers the deploy only once it has been asked whether it is alive. */
@@ -41,9 +44,39 @@ class AdminClientTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"502, <h1>Bad Gateway</h1>", "503, no healthy upstream", "504, ''", "429, {}"})
+  void aProxysPassingErrorIsTriedAgain(int status, String page) throws Exception {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/baton/change",
+        exchange -> {
+          if (hasFailed.getAndSet(true)) {
+            answer(exchange);
+          } else {
+            answer(exchange, status, page);
+          }
+        });
+    proxy.start();
+    ConnectionOptions connection = new ConnectionOptions();
+    connection.urls = List.of("http://127.0.0.1:" + proxy.getAddress().getPort() + "/baton");
+
+    try {
+      assertThat(new AdminClient(connection).change("/change", new byte[0])).isEqualTo("done");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
   private static void answer(HttpExchange exchange) throws IOException {
-    exchange.sendResponseHeaders(200, 0);
-    exchange.getResponseBody().write("{\"message\":\"done\"}".getBytes(UTF_8));
+    answer(exchange, 200, "{\"message\":\"done\"}");
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
     exchange.close();
   }
 }

@@ -28,7 +28,8 @@ export function post(token, requestId, body, ...segments) {
 }
 
 const bearer = token => (token ? {Authorization: `Bearer ${token}`} : {});
-const pathOf = segments => '/' + segments.map(encodeURIComponent).join('/');
+// Paths are relative to the page, since a proxy may serve Baton under a prefix.
+const pathOf = segments => segments.map(encodeURIComponent).join('/');
 
 async function send(path, options) {
   try {

@@ -1,0 +1,23 @@
+# Run it with: promtool test rules deploy/alerts-test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: The only pod is replaced by one that waits for the log.
+    interval: 1m
+    input_series:
+      - {series: 'baton_ready{job="baton", instance="old"}', values: 1x5 stale}
+      - {series: 'up{job="baton", instance="old"}', values: 1x5 stale}
+      - {series: 'up{job="baton", instance="new"}', values: _x6 0x10}
+      - {series: 'up{job="other", instance="other"}', values: 0x16}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: BatonAbsent}
+      - {eval_time: 5m, alertname: BatonWorkerDown}
+      - eval_time: 10m
+        alertname: BatonAbsent
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No worker can be scraped. A worker opens its port only once the log answers.}
+      - eval_time: 10m
+        alertname: BatonWorkerDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: baton, instance: new}
+            exp_annotations: {summary: new cannot be scraped.}
