@@ -1,5 +1,10 @@
 package baton.benchmarks.actors;
 
+import baton.benchmarks.drive.RequestLine;
+import baton.benchmarks.mix.Mix;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.nio.file.Path;
 import baton.benchmarks.cluster.BatonCommand;
 import baton.command.UsageException;
 import baton.compiler.application.ApplicationReader;
@@ -46,8 +51,19 @@ public final class ActorsCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int SETUP_WINDOW = 1_000;
 
+  /** Says which replies count towards the rate. */
+  private interface Tally {
+    boolean counts(int index, SubmissionReply reply) throws IOException;
+  }
+
   @Option(names = "--profile", paramLabel = "NAME", description = "As for `baton bench`.")
   Profile profile = Profile.named("checkout");
+
+  @Option(names = "--mix", paramLabel = "NAME", description = "In place of a profile. Unchecked.")
+  String mixName;
+
+  @Option(names = "--cache", paramLabel = "PATH", description = "Keeps a mix's requests.")
+  Path cache;
 
   @Option(names = "--scale", paramLabel = "X", description = "1 is the full population.")
   double scale = 0.01;
@@ -81,12 +97,39 @@ public final class ActorsCommand implements Callable<Integer> {
   private Program program;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (Math.min(Math.min(requestCount, runCount), Math.min(window, hostCount)) < 1
         || hostCount > shardCount) {
       throw new UsageException("Each count must be at least 1, and each host needs a shard.");
     }
     long total = (long) runCount * requestCount;
+    return mixName == null ? runProfile(total) : runMix(Mix.named(mixName, Math.toIntExact(total)));
+  }
+
+  /** The load is cut into the runs, and nothing is read back. */
+  private int runMix(Mix mix) throws IOException, InterruptedException {
+    program = Testkit.compile(ApplicationReader.read(mix.app()));
+    Map<Integer, List<RequestLine>> phases =
+        mix.requests(seed, cache).stream()
+            .collect(Collectors.groupingBy(RequestLine::phase, TreeMap::new, Collectors.toList()));
+    try (ThreadedActors actors = new ThreadedActors(context(), 1_000_000L * logMillis)) {
+      for (List<RequestLine> phase : phases.values()) {
+        List<WorkloadCall> calls = phase.stream().map(RequestLine::call).toList();
+        if (phase.getFirst().isLoad()) {
+          int count = Math.ceilDiv(calls.size(), runCount);
+          for (int from = 0; from < calls.size(); from += count) {
+            List<WorkloadCall> run = calls.subList(from, Math.min(calls.size(), from + count));
+            measure(actors, run, "answers", (_, _) -> true);
+          }
+          break;
+        }
+        actors.run(burstOf(calls), SETUP_WINDOW);
+      }
+    }
+    return 0;
+  }
+
+  private int runProfile(long total) throws IOException {
     Workload workload = profile.workload(WorkloadSize.of(seed, scale, total));
     program = Testkit.compile(ApplicationReader.read(BatonCommand.example(workload.application())));
     Auditor auditor = workload.newAuditor(DriverShare.WHOLE);
@@ -95,7 +138,14 @@ public final class ActorsCommand implements Callable<Integer> {
         commitAll(actors, phase.calls().toList());
       }
       for (long first = 0; first < total; first += requestCount) {
-        measure(actors, workload, auditor, first);
+        long base = first;
+        measure(
+            actors,
+            LongStream.range(base, base + requestCount).mapToObj(workload::request).toList(),
+            "sold",
+            (i, reply) ->
+                isCommitted(reply)
+                    && auditor.committed(base + i, workload.request(base + i), resultOf(reply)));
       }
       AuditSums books = new AuditSums();
       List<Auditor.Reading> readings = auditor.audit(books, LongStream.range(0, total)).toList();
@@ -124,10 +174,9 @@ public final class ActorsCommand implements Callable<Integer> {
   }
 
   /** Making the calls and reading the results are not timed. */
-  private void measure(ThreadedActors actors, Workload workload, Auditor auditor, long first)
+  private void measure(ThreadedActors actors, List<WorkloadCall> calls, String unit, Tally tally)
       throws IOException {
-    Burst burst =
-        burstOf(LongStream.range(first, first + requestCount).mapToObj(workload::request).toList());
+    Burst burst = burstOf(calls);
     Map<String, Long> counters = actors.counters();
     Map<String, Long> cpuNanos = actors.cpuNanos();
     long startNanos = System.nanoTime();
@@ -135,23 +184,20 @@ public final class ActorsCommand implements Callable<Integer> {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     cpuNanos = since(cpuNanos, actors.cpuNanos());
     counters = since(counters, actors.counters());
-    long soldCount = 0;
-    for (int i = 0; i < requestCount; i++) {
-      SubmissionReply reply = burst.reply(i);
-      if (isCommitted(reply)
-          && auditor.committed(first + i, workload.request(first + i), resultOf(reply))) {
-        soldCount++;
-      }
+    long count = 0;
+    for (int i = 0; i < calls.size(); i++) {
+      count += tally.counts(i, burst.reply(i)) ? 1 : 0;
     }
     out()
         .printf(
-            "%,.0f sold/s, p50 %.0f ms, p99 %.0f ms, %.1f us of the actors' CPU a request%n",
-            soldCount / seconds,
+            "%,.0f %s/s, p50 %.0f ms, p99 %.0f ms, %.1f us of the actors' CPU a request%n",
+            count / seconds,
+            unit,
             burst.waitMillisAt(0.5),
             burst.waitMillisAt(0.99),
-            cpuNanos.values().stream().mapToLong(Long::longValue).sum() / 1e3 / requestCount);
-    print("us a request", cpuNanos, 1e3 * requestCount);
-    print("each 100 requests", counters, requestCount / 100.0);
+            cpuNanos.values().stream().mapToLong(Long::longValue).sum() / 1e3 / calls.size());
+    print("us a request", cpuNanos, 1e3 * calls.size());
+    print("each 100 requests", counters, calls.size() / 100.0);
   }
 
   private void print(String heading, Map<String, Long> values, double unit) {
