@@ -1,11 +1,8 @@
 package baton.benchmarks.actors;
 
+import baton.benchmarks.cluster.BatonCommand;
 import baton.benchmarks.drive.RequestLine;
 import baton.benchmarks.mix.Mix;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.nio.file.Path;
-import baton.benchmarks.cluster.BatonCommand;
 import baton.command.UsageException;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.async.common.AsyncContext;
@@ -32,10 +29,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

@@ -14,7 +14,13 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that are within their limits, on a process that has less memory than they ask for. */
 @Tag("processes")
@@ -34,10 +42,14 @@ class SmallHeapTest {
       """
       import baton.*;
       public class Table extends Entity {
-        private final long[] cells;
+        private long[] cells;
         Table(String key, int megabytes) { super(key); cells = new long[megabytes << 17]; }
         @Workflow public static void open(String key, int megabytes) { new Table(key, megabytes); }
         @Workflow public static void openFull(String key, int megabytes) { new Table(key, megabytes).fill(); }
+        @Workflow public static void openKilobytes(String key, int count) { new Table(key, 0).resize(count); }
+        void resize(int kilobytes) { cells = new long[100 * kilobytes]; fill(); }
+        @Workflow public static long touch(Table table) { return table.count(); }
+        long count() { return ++cells[0] - Long.MIN_VALUE; }
         void fill() { java.util.Arrays.fill(cells, Long.MIN_VALUE); }
         @Workflow public static int scratch(int megabytes) { return new byte[megabytes << 20].length; }
       }
@@ -63,6 +75,40 @@ class SmallHeapTest {
 
     assertThat(dev.isAlive()).as(output()).isTrue();
     assertThat(replies.split("committed", -1)).hasSize(101);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 1000, 1", "16000, 24, 16"})
+  void callsMayChangeMoreEntitiesAtOnceThanTheHeapHolds(int count, int kilobytes, int postCount)
+      throws Exception {
+    start(384, 64 << 20, "--set=asyncScheduler=true");
+
+    commitAll(count, postCount, n -> call("o" + n, "openKilobytes", "\"t" + n + "\"," + kilobytes));
+    commitAll(count, postCount, n -> call("c" + n, "touch", "\"t" + n + "\""));
+  }
+
+  /** Zeros are stored in a few bytes. */
+  @Test
+  void callsMayDecodeMoreEntitiesAtOnceThanTheHeapHolds() throws Exception {
+    start(256, 64 << 20, "--set=asyncScheduler=true");
+
+    commitAll(400, 1, n -> call("o" + n, "open", "\"t" + n + "\",1"));
+    commitAll(800, 1, n -> call("c" + n, "touch", "\"t" + n / 2 + "\""));
+  }
+
+  private void commitAll(int count, int postCount, IntFunction<String> calls) throws Exception {
+    int size = count / postCount;
+    List<Callable<String>> posts = new ArrayList<>();
+    for (int from = 0; from < count; from += size) {
+      String post =
+          IntStream.range(from, from + size).mapToObj(calls).collect(Collectors.joining(","));
+      posts.add(() -> send(post));
+    }
+    try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> replies : senders.invokeAll(posts)) {
+        assertThat(replies.get().split("committed", -1).length).as(output()).isEqualTo(size + 1);
+      }
+    }
   }
 
   @Test
@@ -137,7 +183,7 @@ class SmallHeapTest {
     dev.destroyForcibly().onExit().join();
   }
 
-  private void start(int heapMegabytes, int allocatedBytes) throws Exception {
+  private void start(int heapMegabytes, int allocatedBytes, String... flags) throws Exception {
     Path application = Files.createDirectories(folder.resolve("app"));
     Files.writeString(application.resolve("Table.java"), SOURCE);
     Files.deleteIfExists(folder.resolve("output"));
@@ -145,14 +191,17 @@ class SmallHeapTest {
         Commands.start(
             folder.resolve("output"),
             List.of("-Xmx" + heapMegabytes + "m"),
-            List.of(
-                "dev",
-                application,
-                "--dir",
-                folder.resolve("data"),
-                "--port",
-                port,
-                "--set=allocatedBytes=" + allocatedBytes));
+            Stream.<Object>concat(
+                    Stream.of(
+                        "dev",
+                        application,
+                        "--dir",
+                        folder.resolve("data"),
+                        "--port",
+                        port,
+                        "--set=allocatedBytes=" + allocatedBytes),
+                    Stream.of(flags))
+                .toList());
     Await.until(() -> output().contains("Serving") || !dev.isAlive());
     assertThat(dev.isAlive()).as(output()).isTrue();
   }

@@ -65,6 +65,28 @@ class AsyncAnswersTest {
     assertThat(loop.counters.get("hosted_requests")).isPositive();
   }
 
+  @Test
+  void snapshotsGoOnDuringALongRequest() {
+    start(Tuning.DEFAULT.with("budgetCalls", 2));
+    for (int dial = 0; dial < 2; dial++) {
+      ask(FORMS.submission("open" + dial, Call.of("Storm", "open", dial)));
+    }
+    cluster.setSlowRunMicros(20 * EventLoop.SECOND);
+    Submission heavy = FORMS.submission("heavy", Call.of("Storm", "sweep", 0, 0));
+    cluster.submit(() -> heavy);
+
+    for (int turn = 0; turn < 5; turn++) {
+      loop.runFor(EventLoop.SECOND);
+      ask(FORMS.submission("r" + turn, Call.of("Storm", "turn", 1, 0)));
+      loop.runFor(EventLoop.SECOND);
+
+      assertThat(replies).hasSize(1);
+      assertThat(history.isAllInSnapshot()).isTrue();
+    }
+    loop.runFor(11 * EventLoop.SECOND);
+    assertThat(replies.getLast().body()).as("the result of its only run").asString().isEqualTo("6");
+  }
+
   private void start(Tuning budgets) {
     cluster =
         new AsyncCluster(

@@ -2,6 +2,7 @@ package baton.simulator.async;
 
 import baton.engine.async.Shard;
 import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.host.BatchHost;
@@ -78,6 +79,35 @@ public final class AsyncCluster {
     }
   }
 
+  /** Makes each run on a slow host take time, in which that says nothing. */
+  private final class Stalls {
+    private final BatchHost host;
+    private BatchHost.Output held;
+    private long endMicros;
+
+    Stalls(BatchHost host) {
+      this.host = host;
+    }
+
+    BatchHost.Output advance() {
+      boolean hasStalled = held != null;
+      if (!hasStalled) {
+        long runCount = host.counters().get(AsyncCounter.VISITS);
+        held = host.advance(nanos());
+        endMicros =
+            loop.now() + slowRunMicros * (host.counters().get(AsyncCounter.VISITS) - runCount);
+      }
+      if (loop.now() < endMicros) {
+        return new BatchHost.Output(List.of(), List.of(), 1_000 * endMicros);
+      }
+      BatchHost.Output output = held;
+      held = null;
+      return hasStalled
+          ? new BatchHost.Output(output.closed(), output.envelopes(), nanos())
+          : output;
+    }
+  }
+
   private final EventLoop loop;
   private final AsyncHistory history;
   private final boolean isTracing;
@@ -95,6 +125,7 @@ public final class AsyncCluster {
   private final long cutPeriodMicros;
   private final double slowAppendChance;
   private long nextCutMicros;
+  private long slowRunMicros;
 
   // The snapshot under way. There is none while the list is null.
   private List<List<Change>> parts;
@@ -150,12 +181,18 @@ public final class AsyncCluster {
     turns.add(new Turns(this::advanceSequencer));
     slowAppendChance = 0.1 * random.nextInt(3);
     cutPeriodMicros = loop.span(2_000, 200_000);
+    slowRunMicros = random.nextBoolean() ? 0 : random.nextInt(1_000);
     nextCutMicros = loop.now() + cutPeriodMicros;
     turns.getLast().soon();
     loop.trace(
         "cluster",
         "%d shards, %d hosts, %d slow; %s"
             .formatted(shardCount, hostCount, topology.slowHostCount(), tuning));
+  }
+
+  /** How long each run on a slow host takes from now on. */
+  public void setSlowRunMicros(long micros) {
+    slowRunMicros = micros;
   }
 
   /** To any shard. */
@@ -252,10 +289,12 @@ public final class AsyncCluster {
                 turns.get(address).soon();
               });
         });
+    Stalls stalls = new Stalls(host);
     turns.add(
         new Turns(
             () -> {
-              BatchHost.Output output = host.advance(nanos());
+              BatchHost.Output output =
+                  topology.isSlowHost(address) ? stalls.advance() : host.advance(nanos());
               if (!output.closed().isEmpty() || !output.envelopes().isEmpty()) {
                 links.send(
                     address,

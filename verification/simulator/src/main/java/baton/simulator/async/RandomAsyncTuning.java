@@ -12,9 +12,14 @@ public final class RandomAsyncTuning {
         AsyncTuning.DEFAULT
             .with("heatSlotBits", random.nextInt(9))
             .with("hotUses", random.nextBoolean() ? 1 << 20 : 2 << random.nextInt(5))
+            .with("minRoomBytes", 0)
+            .with("maxMoves", random.nextInt(5))
             .with("idleMillis", 1 << random.nextInt(9))
             .with("strikesBeforeOverdue", 1 + random.nextInt(4))
             .with("strikesBeforeReserving", random.nextInt(4));
+    tuning = random.nextBoolean() ? tuning : tuning.with("saveStepBytes", 0);
+    tuning =
+        random.nextInt(3) == 0 ? tuning : tuning.with("sharedUses", 0).with("usesForAWrite", 1);
     tuning = sometimes(tuning, "sealMicros", random.nextInt(3_000), random);
     tuning = sometimes(tuning, "maxBatchSize", 1 + random.nextInt(8), random);
     tuning = sometimes(tuning, "deadlineMicros", 500 + random.nextInt(6_000), random);

@@ -49,6 +49,11 @@ public record AsyncContext(
     return budgets.budgetWithin(first.limits());
   }
 
+  /** The unit in which each actor bounds the bytes of the objects that it has or lends. */
+  public long roomBytes() {
+    return Math.max(budgets.cacheBytes(), tuning.minRoomBytes());
+  }
+
   public Batch batchOf(AsyncMessage.Placed placed) {
     return first.movedTo(placed.firstPosition(), placed.timeMillis(), placed.idRules());
   }

@@ -43,6 +43,8 @@ public enum AsyncCounter {
   BUSY_ANSWERS,
   REROUTED_JOINS,
   GRANTS,
+  /** Asks that were answered with another host, or with the object's size. */
+  REFUSED_ASKS,
   READ_COPIES,
   RECALLS,
   COPY_RECALLS,
@@ -63,6 +65,10 @@ public enum AsyncCounter {
   COPY_UPGRADES,
   UNPACKED_LUGGAGE,
   KEPT_LUGGAGE,
+  /** Requests that a host sent on to the host of a busy object. */
+  REDIRECTED_REQUESTS,
+  /** Times that a request could not fetch, since its host's memory was taken. */
+  WAITS_FOR_ROOM,
   KEYS_READ_AHEAD,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,

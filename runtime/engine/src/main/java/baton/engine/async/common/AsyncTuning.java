@@ -15,11 +15,16 @@ import java.util.Map;
  * @param maxLuggageBytes or once it carries this much
  * @param maxTrials how often a scout runs a request to find its keys
  * @param hotUses an object is hot at this count of uses, which halves every second
+ * @param sharedUses readers get copies of an object from this count of uses
+ * @param usesForAWrite and if at most one in this many is a write. A write costs what so many save
  * @param heatSlotBits an owner counts the uses of two to this power of objects
  * @param largeBytes an object of this size is never luggage, and its requests go to it
+ * @param minRoomBytes an actor has this much room for objects, however small the cache is set
+ * @param saveStepBytes a host saves about this much for a snapshot between two batches
  * @param hintMillis how long an origin believes that an object is busy, and where
  * @param idleMillis a host gives back an object that it has not used for between this and twice
  *     this
+ * @param maxMoves hosts send a request on to each other at most this often
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
  * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
  * @param firstLead how far ahead that is at first. It doubles with each further strike
@@ -34,10 +39,15 @@ public record AsyncTuning(
     @Range(min = 0) int maxLuggageBytes,
     @Range(min = 0) int maxTrials,
     @Range(min = 1) int hotUses,
+    @Range(min = 0) int sharedUses,
+    @Range(min = 1) int usesForAWrite,
     @Range(min = 0, max = 24) int heatSlotBits,
     @Range(min = 1) int largeBytes,
+    @Range(min = 0) int minRoomBytes,
+    @Range(min = 0) int saveStepBytes,
     @Range(min = 0) int hintMillis,
     @Range(min = 1) int idleMillis,
+    @Range(min = 0) int maxMoves,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
@@ -51,10 +61,15 @@ public record AsyncTuning(
           /* maxLuggageBytes= */ 128 << 10,
           /* maxTrials= */ 4,
           /* hotUses= */ 12,
+          /* sharedUses= */ 12,
+          /* usesForAWrite= */ 16,
           /* heatSlotBits= */ 16,
           /* largeBytes= */ 32 << 10,
+          /* minRoomBytes= */ 2 << 20,
+          /* saveStepBytes= */ 256 << 10,
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,
+          /* maxMoves= */ 4,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 16,

@@ -9,6 +9,7 @@ import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchSources;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Need;
 import baton.engine.run.CrashMarker;
@@ -31,7 +32,9 @@ import java.util.Set;
  * position.
  *
  * <p>A <em>slow</em> host is the same, with the full limits in place of the budget, and a few
- * requests at a time. So a heavy request holds up only those that need its objects.
+ * requests at a time. So a heavy request holds up only those that need its objects. It runs before
+ * it takes a position if it can, since a position that is not closed holds up snapshots, effects
+ * and the feed.
  */
 public final class BatchHost {
   /** What {@link HostDecoder} makes of an envelope. */
@@ -61,12 +64,20 @@ public final class BatchHost {
   private final AsyncCounters counters = new AsyncCounters();
   private final AsyncOutbox outbox;
   private final Residents residents;
+  private final Fetcher fetcher;
+  private final UnsavedWrites unsaved;
+  private final ResidentPolicy policy;
   private final HostRun run;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
 
+  /** Those with pins whose next step has yet to be decided. */
+  private final ArrayDeque<Parcel> undecided = new ArrayDeque<>();
+
+  /** Those that wait to be sealed, or on a slow host to be rehearsed. */
   private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
+
   private final Long2ObjectOpenHashMap<HostBatch> unplaced = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
 
@@ -82,6 +93,7 @@ public final class BatchHost {
   private long sealCount;
   private long nextSealNanos = Long.MIN_VALUE;
   private long nowNanos;
+  private long timeMillis;
   private int epoch;
   private int markedEpoch;
 
@@ -92,8 +104,12 @@ public final class BatchHost {
     outbox = new AsyncOutbox(context.topology(), self);
     StepExecutor executor = new StepExecutor(context.program(), self);
     executor.noteVisitsIn(marker);
-    residents = new Residents(context, executor, outbox, counters, this::proceed);
-    run = new HostRun(context, isSlow, executor, residents, counters);
+    residents = new Residents(executor, outbox, counters, this::reconsider);
+    fetcher = new Fetcher(context, residents, outbox, counters);
+    unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
+    policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
+    run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
+    timeMillis = context.first().timeMillis();
   }
 
   public void receive(Input input) {
@@ -101,12 +117,18 @@ public final class BatchHost {
       switch (message) {
         case AsyncMessage.Granted granted -> {
           run.offerSample(granted.loan());
-          residents.granted(granted);
+          fetcher.granted(granted);
         }
-        case AsyncMessage.Recall recall -> residents.recall(recall, queuedCount);
+        case AsyncMessage.Refused refused -> fetcher.refused(refused);
+        case AsyncMessage.Delayed delayed -> fetcher.delayed(delayed);
+        case AsyncMessage.Recall recall ->
+            residents.recall(recall.type(), recall.key(), recall.age(), queuedCount);
         case AsyncMessage.Placed placed -> place(placed);
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
-        case AsyncMessage.Committed committed -> run.settled(committed.settledPosition());
+        case AsyncMessage.Committed committed -> {
+          run.settled(committed.settledPosition());
+          timeMillis = committed.timeMillis();
+        }
         default -> throw new IllegalStateException("not for a host: " + message);
       }
     }
@@ -118,27 +140,18 @@ public final class BatchHost {
    */
   public Output advance(long monotonicNanos) {
     nowNanos = monotonicNanos;
+    if (mayRehearse()) {
+      rehearse(queued.remove());
+    }
     while (!resumable.isEmpty()) {
       runAlone(resumable.getFirst().kept, resumable.remove());
     }
     if (turns.poll() instanceof Turn turn) {
       take(turn);
     }
-    long wakeAtNanos = endLeases();
-    while (!backlog.isEmpty() && activeCount < MAX_SLOW_AT_ONCE) {
-      admit(backlog.remove());
-    }
-    residents.obeyRecalls(turnCount);
-    wakeAtNanos = Math.min(wakeAtNanos, residents.sweepIfDue(nowNanos));
-    if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
-      markedEpoch = epoch;
-      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
-    }
-    wakeAtNanos = Math.min(wakeAtNanos, sealQueued());
+    long wakeAtNanos = run.awaitsPosition() ? AsyncContext.NEVER : workBetweenRuns();
     wakeAtNanos = Math.min(wakeAtNanos, run.contention().advance(nowNanos));
-    Output output =
-        new Output(
-            closed, outbox.take(), turns.isEmpty() && resumable.isEmpty() ? wakeAtNanos : nowNanos);
+    Output output = new Output(closed, outbox.take(), hasWork() ? nowNanos : wakeAtNanos);
     closed = new ArrayList<>();
     return output;
   }
@@ -150,7 +163,7 @@ public final class BatchHost {
 
   /** Whether it has no request and no object. */
   public boolean isIdle() {
-    return activeCount == 0 && backlog.isEmpty() && residents.isEmpty();
+    return activeCount == 0 && backlog.isEmpty() && residents.count() == 0;
   }
 
   public AsyncCounters counters() {
@@ -162,49 +175,137 @@ public final class BatchHost {
     return run.contention().report();
   }
 
+  /** Returns when there is more to do. */
+  private long workBetweenRuns() {
+    while (!backlog.isEmpty() && queued.isEmpty() && activeCount < MAX_SLOW_AT_ONCE) {
+      admit(backlog.remove());
+    }
+    decideAll();
+    residents.obeyRecalls(turnCount);
+    policy.evictIfCrowded();
+    long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
+    decideAll();
+    unsaved.saveSomeOfTheLastEpoch(epoch);
+    if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
+      markedEpoch = epoch;
+      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
+    }
+    return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, sealQueued());
+  }
+
+  private boolean hasWork() {
+    return !turns.isEmpty()
+        || !resumable.isEmpty()
+        || !unsaved.hasSavedTheLastEpoch()
+        || mayRehearse();
+  }
+
+  /** No position of this host's may be open during a long run. */
+  private boolean mayRehearse() {
+    return isSlow
+        && !queued.isEmpty()
+        && unplaced.isEmpty()
+        && turns.isEmpty()
+        && keeping.isEmpty();
+  }
+
+  private void rehearse(Parcel parcel) {
+    HostRun.Verdict verdict = run.rehearse(parcel, timeMillis);
+    if (verdict == HostRun.Verdict.FINISHED) {
+      parcel.needsPosition = true; // If that position fails it, it goes the surer way.
+      seal(new HostBatch(List.of(parcel), true, false), 0);
+    } else {
+      conclude(parcel, null, verdict);
+    }
+  }
+
   private void admit(Parcel parcel) {
     List<Need> needs = parcel.join.needs();
-    if (!parcel.join.isRouted() && !residents.has(needs.getFirst())) {
+    int foundCount = 0;
+    while (foundCount < needs.size() && has(needs.get(foundCount))) {
+      foundCount++;
+    }
+    if (!parcel.join.isRouted() && foundCount == 0) {
       outbox.sendToOwner(needs.getFirst().key(), parcel.join);
       return;
     }
     activeCount++;
-    boolean hasAll = !isSlow;
-    for (int i = 0; hasAll && i < needs.size(); i++) {
-      hasAll = residents.has(needs.get(i));
-    }
-    if (hasAll) {
+    parcel.needsPosition = !isSlow;
+    if (foundCount == needs.size() && !isSlow) {
       enqueue(parcel);
     } else {
-      unpack(parcel);
-      proceed(parcel);
+      pinNeeds(parcel);
+      reconsider(parcel);
     }
   }
 
-  private void unpack(Parcel parcel) {
-    parcel.join.luggage().forEach(run::offerSample);
-    residents.unpack(parcel);
+  private boolean has(Need need) {
+    return residents.find(need.type(), need.key()) instanceof HostedSlot slot
+        && slot.allows(need.writes());
   }
 
-  /** Sends a request that has pins towards its next run, or has it wait. */
-  private void proceed(Parcel parcel) {
-    require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
+  private void pinNeeds(Parcel parcel) {
+    if (parcel.pins == null) {
+      parcel.pins = new ArrayList<>();
+      parcel.join.luggage().forEach(run::offerSample);
+      for (Need need : parcel.join.needs()) {
+        ObjectPin.of(parcel, residents.open(need.type(), need.key()), need.writes());
+      }
+    }
+  }
+
+  private void reconsider(Parcel parcel) {
     parcel.state = Parcel.State.QUEUED;
+    undecided.add(parcel);
+  }
+
+  private void decideAll() {
+    do {
+      while (undecided.poll() instanceof Parcel parcel) {
+        decide(parcel);
+      }
+    } while (fetcher.wakeForRoom());
+  }
+
+  /** Sends a request that has pins towards its next run, or to another host, or has it wait. */
+  private void decide(Parcel parcel) {
+    policy.trimGuesses(parcel);
+    require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
+    int betterHost = parcel.betterHost;
+    parcel.betterHost = AsyncMessage.Refused.NOWHERE;
     if (parcel.missingCount > 0) {
-      parcel.state = Parcel.State.WAITING;
+      Demand demand = demandOf(parcel);
+      if (betterHost != AsyncMessage.Refused.NOWHERE
+          && demand.yieldsTo(outbox.self(), betterHost)) {
+        counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
+        forward(parcel, betterHost);
+      } else {
+        parcel.state = Parcel.State.WAITING;
+        fetcher.fetch(parcel, demand);
+      }
     } else if (parcel.kept != null) {
       resumable.add(parcel);
-    } else if (Residents.barrierTo(parcel) instanceof Parcel barrier) {
+    } else if (parcel.barrier() instanceof Parcel barrier) {
       parcel.state = Parcel.State.BARRED;
+      fetcher.unpack(parcel);
       barrier.barred = barrier.barred == null ? new ArrayList<>() : barrier.barred;
       barrier.barred.add(parcel);
-    } else if (parcel.isOverdue) {
-      counters.increment(AsyncCounter.OVERDUE_ATTEMPTS);
+    } else if (!parcel.needsPosition) {
+      queued.add(parcel);
+    } else if (parcel.isOverdue || isSlow) {
+      counters.incrementIf(parcel.isOverdue, AsyncCounter.OVERDUE_ATTEMPTS);
       long lead = leadOf(parcel);
       seal(new HostBatch(List.of(parcel), true, lead > 0), lead);
     } else {
       enqueue(parcel);
     }
+  }
+
+  private Demand demandOf(Parcel parcel) {
+    if (isSlow || parcel.isOverdue || parcel.join.moves() >= tuning.maxMoves()) {
+      return Demand.INSIST;
+    }
+    return parcel.isAnchored() ? Demand.PULL : Demand.FOLLOW;
   }
 
   private long leadOf(Parcel parcel) {
@@ -220,8 +321,8 @@ public final class BatchHost {
 
   /** Returns when to try again. */
   private long sealQueued() {
-    int maxSize = isSlow ? 1 : tuning.maxBatchSize();
-    while (!queued.isEmpty() && unrunCount < (isSlow ? 1 : MAX_UNRUN_BATCHES)) {
+    int maxSize = tuning.maxBatchSize();
+    while (!queued.isEmpty() && unrunCount < MAX_UNRUN_BATCHES) {
       if (queued.size() < maxSize && nowNanos < nextSealNanos) {
         return nextSealNanos;
       }
@@ -259,10 +360,10 @@ public final class BatchHost {
       require(
           turn.epoch == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
       epoch = turn.epoch;
-      saveForSnapshot();
+      unsaved.endEpoch();
       return;
     }
-    require(batch.epoch == epoch, "a cut follows the batches before it");
+    require(isSlow || batch.epoch == epoch, "a cut follows the batches before it");
     if (batch.isAlone) {
       Parcel parcel = batch.members.getFirst();
       parcel.leaseEndNanos =
@@ -276,27 +377,27 @@ public final class BatchHost {
       return;
     }
     long position = batch.batch.firstPosition();
+    long addedBytes = 0;
     for (int i = 0; i < batch.members.size(); i++) {
       Parcel parcel = batch.members.get(i);
-      conclude(parcel, batch, run.run(parcel, batch, position + i));
+      if (addedBytes > context.roomBytes() / 2) { // Memory is freed only between batches.
+        enqueue(parcel);
+      } else {
+        conclude(parcel, batch, run.run(parcel, batch, position + i));
+        addedBytes += run.takeAddedBytes();
+      }
     }
     turnCount += batch.members.size();
     unrunCount--;
     close(batch);
   }
 
-  /** Every later batch is of the new epoch, and would overwrite what the snapshot needs. */
-  private void saveForSnapshot() {
-    residents.saveAll();
-  }
-
   /**
    * Older requests may pin what it needs while they wait for the next reservation, so it must go
    * first.
    */
-  private void outrankAll(Parcel parcel) {
+  private static void outrankAll(Parcel parcel) {
     parcel.rank = Parcel.FIRST_RANK;
-    residents.hasten(parcel);
   }
 
   private void runAlone(HostBatch batch, Parcel parcel) {
@@ -307,7 +408,7 @@ public final class BatchHost {
       require(parcel.missingCount > 0, "a request that missed an object waits for it", parcel);
       parcel.kept = batch;
       keeping.add(parcel);
-      proceed(parcel);
+      reconsider(parcel);
     } else {
       letGoOfPosition(parcel);
       conclude(parcel, batch, verdict);
@@ -349,17 +450,17 @@ public final class BatchHost {
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       batch.finished.add(parcel);
-      residents.keepSomeLuggage(parcel);
+      policy.keepSomeLuggage(parcel);
       leave(parcel);
       return;
     }
-    unpack(parcel);
+    pinNeeds(parcel);
     run.pinFindings();
     switch (verdict) {
       case HEAVY -> forwardToSlowHost(parcel);
       case BARRED -> {
         counters.increment(AsyncCounter.STRUCK_AS_BARRED);
-        proceed(parcel);
+        reconsider(parcel);
       }
       default -> {
         counters.increment(
@@ -371,38 +472,37 @@ public final class BatchHost {
         if (parcel.isOverdue || !run.isBehindAnother()) {
           strike(parcel);
         }
-        proceed(parcel);
+        reconsider(parcel);
       }
     }
   }
 
   private void strike(Parcel parcel) {
     if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
+      fetcher.unpack(parcel);
       parcel.isOverdue = true;
-      residents.bar(parcel);
+      parcel.pins.forEach(ObjectPin::bar);
     }
   }
 
   private void forwardToSlowHost(Parcel parcel) {
     require(!isSlow, "a slow host has no budget to exceed", parcel);
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
-    AsyncMessage.Join join = parcel.join;
-    outbox.send(
-        context.topology().slowHostOf(outbox.self()),
-        new AsyncMessage.Join(
-            join.age(),
-            join.submission(),
-            join.fingerprint(),
-            true,
-            List.of(),
-            residents.needsOf(parcel)));
+    fetcher.unpack(parcel);
+    forward(parcel, context.topology().slowHostOf(outbox.self()));
+  }
+
+  private void forward(Parcel parcel, int host) {
+    require(parcel.kept == null, "a request that has a position stays", parcel);
+    outbox.send(host, parcel.onward());
     leave(parcel);
   }
 
   private void leave(Parcel parcel) {
     activeCount--;
     if (parcel.pins != null) {
-      residents.unpin(parcel);
+      policy.unpinAll(parcel);
+      fetcher.left(parcel);
       releaseBarred(parcel);
     }
   }
@@ -410,13 +510,16 @@ public final class BatchHost {
   private void releaseBarred(Parcel parcel) {
     if (parcel.barred instanceof List<Parcel> barred) {
       parcel.barred = null;
-      barred.forEach(this::proceed);
+      barred.forEach(this::reconsider);
     }
   }
 
   private void close(HostBatch batch) {
-    residents.saveUrgent();
+    unsaved.saveUrgent();
     closed.add(batch);
+    if (isSlow) {
+      outbox.sendToEachShard(new AsyncMessage.Mark(batch.epoch + 1));
+    }
   }
 
   private boolean hasClosedEarlierEpochs() {

@@ -12,7 +12,7 @@ import java.util.List;
 public final class HostBatch {
   final List<Parcel> members;
 
-  /** Whether it is one overdue request, which may keep its position. */
+  /** Whether it is one overdue or heavy request, which may end after a later epoch has begun. */
   final boolean isAlone;
 
   final boolean isReserving;

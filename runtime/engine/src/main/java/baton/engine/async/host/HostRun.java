@@ -51,6 +51,8 @@ final class HostRun {
   private final long roomBytes;
   private final StepExecutor executor;
   private final Residents residents;
+  private final ResidentPolicy policy;
+  private final UnsavedWrites unsaved;
   private final AsyncCounters counters;
   private final RunAhead<HostedSlot> standIns;
   private final Contention contention;
@@ -66,12 +68,20 @@ final class HostRun {
   private long settledPosition;
   private boolean allowsHeavy = true;
 
+  /** What runs have decoded and allocated since it was last taken. */
+  private long addedBytes;
+
+  /** Null unless the last run was a rehearsal whose writes wait for a position. */
+  private Outcome rehearsed;
+
   // The run in progress, or else the last.
   private final List<HostedSlot> touched = new ArrayList<>();
   private final List<Need> lacked = new ArrayList<>();
   private long runCount;
   private Parcel parcel;
   private Facts facts;
+  private int epoch;
+  private boolean hasReadPosition;
   private Growth growth;
   private boolean hasMissed;
   private boolean keepsWrites;
@@ -85,11 +95,15 @@ final class HostRun {
       boolean isSlow,
       StepExecutor executor,
       Residents residents,
+      ResidentPolicy policy,
+      UnsavedWrites unsaved,
       AsyncCounters counters) {
     this.context = context;
     this.isSlow = isSlow;
     this.executor = executor;
     this.residents = residents;
+    this.policy = policy;
+    this.unsaved = unsaved;
     this.counters = counters;
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
@@ -115,8 +129,51 @@ final class HostRun {
     standIns.offerSample(loan.type(), loan.stored());
   }
 
+  long takeAddedBytes() {
+    long taken = addedBytes;
+    addedBytes = 0;
+    return taken;
+  }
+
+  /**
+   * Runs a request before it has a position, so that a long run holds up no snapshot. If that
+   * finishes, the next call must be {@link #run} for the same request, and its objects must stay
+   * until then. That takes the outcome over, unless it depended on the time or the position.
+   */
+  Verdict rehearse(Parcel next, long timeMillis) {
+    begin(next, context.provisionalFacts(next.join.age(), timeMillis, limits));
+    Need first = parcel.firstKey;
+    HostedSlot record = first == null ? null : reach(first.type(), first.key());
+    if (first != null && record == null) {
+      lacked.add(first);
+      return Verdict.MISSING;
+    } else if (record != null && !record.isKnownAbsent()) {
+      return Verdict.FINISHED;
+    }
+    Outcome outcome = execute((Submission.Call) parcel.join.submission(), record);
+    parcel.needsPosition = dependsOnItsPlace();
+    Verdict verdict = judge(outcome, false);
+    if (verdict == Verdict.FINISHED && !parcel.needsPosition) {
+      rehearsed = outcome;
+    } else {
+      undo();
+      endRun(false);
+    }
+    return verdict;
+  }
+
+  boolean awaitsPosition() {
+    return rehearsed != null;
+  }
+
   Verdict run(Parcel next, HostBatch batch, long position) {
-    begin(next, batch.batch.factsAt(position, limits));
+    epoch = batch.epoch;
+    if (rehearsed == null) {
+      begin(next, batch.batch.factsAt(position, limits));
+    } else {
+      require(next == parcel, "nothing runs between a rehearsal and its position", next);
+      facts = batch.batch.factsAt(position, limits);
+    }
     Submission submission = parcel.join.submission();
     HostedSlot first = null;
     SubmissionReply reply = null;
@@ -130,12 +187,19 @@ final class HostRun {
           RequestRules.replyWithoutRun(
               submission, parcel.join.fingerprint(), executor.encode(first), batch.batch, position);
     }
-    Outcome outcome = reply == null ? execute((Submission.Call) submission, first) : null;
-    Verdict verdict = judge(outcome);
+    Outcome outcome = null;
+    if (reply == null) {
+      outcome = rehearsed != null ? rehearsed : execute((Submission.Call) submission, first);
+    } else if (rehearsed != null) { // Its ID has expired meanwhile.
+      keepsWrites = false;
+      first.setChanged(false);
+    }
+    rehearsed = null;
+    Verdict verdict = judge(outcome, true);
     if (verdict != Verdict.FINISHED || !keepsWrites) {
       undo();
     }
-    executor.undo().clear();
+    endRun(verdict == Verdict.FINISHED);
     if (verdict == Verdict.FINISHED && outcome == null) {
       counters.incrementIf(reply.position() != position, AsyncCounter.DUPLICATE_REQUESTS);
       parcel.reply = reply;
@@ -146,14 +210,24 @@ final class HostRun {
     return verdict;
   }
 
-  /** Pins what the last run used and lacked. The request must have been unpacked since. */
+  /** Pins what the last run used and lacked, but for the luggage that the request still has. */
   void pinFindings() {
     boolean mayWrite = !parcel.join.submission().isRead();
+    parcel.lastRun = runCount;
     for (HostedSlot slot : touched) {
-      residents.pin(parcel, slot.type, slot.key, mayWrite && slot.isChanged());
+      if (slot.residence != null) {
+        ObjectPin.of(parcel, slot, mayWrite && slot.isChanged()).sureInRun = runCount;
+      }
     }
-    lacked.forEach(
-        need -> residents.pin(parcel, need.type(), need.key(), mayWrite && need.writes()));
+    for (int i = 0; i < lacked.size(); i++) {
+      Need need = lacked.get(i);
+      HostedSlot slot = residents.open(need.type(), need.key());
+      if (slot.residence.pins.isEmpty()) {
+        policy.missed(slot);
+      }
+      ObjectPin pin = ObjectPin.of(parcel, slot, mayWrite && need.writes());
+      pin.sureInRun = i == 0 ? runCount : pin.sureInRun;
+    }
   }
 
   /**
@@ -161,7 +235,14 @@ final class HostRun {
    * the findings are pinned.
    */
   boolean isBehindAnother() {
-    return !lacked.isEmpty() && residents.isPinnedByOlder(parcel, lacked.getFirst());
+    if (lacked.isEmpty()) {
+      return false;
+    }
+    Need need = lacked.getFirst();
+    return residents
+        .findEvenIfMissing(need.type(), need.key())
+        .residence
+        .isPinnedByOlderThan(parcel);
   }
 
   private void begin(Parcel next, Facts given) {
@@ -172,6 +253,7 @@ final class HostRun {
     lacked.clear();
     growth = isSlow ? new Growth(executor, ImposedAborts.maxGrownBytes(facts, roomBytes)) : null;
     hasMissed = false;
+    hasReadPosition = false;
     keepsWrites = false;
     isRefused = false;
     isOversized = false;
@@ -201,6 +283,26 @@ final class HostRun {
     return outcome;
   }
 
+  private boolean dependsOnItsPlace() {
+    return hasReadPosition || executor.usage().readTime();
+  }
+
+  /** Counts the memory that the run has added. A request that will wait keeps little of that. */
+  private void endRun(boolean hasFinished) {
+    executor.undo().clear();
+    long decodedBytes = executor.takeDecodedBytes();
+    addedBytes += decodedBytes + executor.usage().allocatedBytes();
+    for (int i = 0; i < touched.size(); i++) {
+      HostedSlot slot = touched.get(i);
+      if (slot.residence != null) {
+        executor.measureGrowth(slot);
+        residents.recount(slot);
+      } else if (!hasFinished && decodedBytes > 0) {
+        slot.dropDecoded();
+      }
+    }
+  }
+
   private Outcome imposedAbort() {
     long maxWalkedBytes = scope.maxWalkedBytes(facts);
     if (isOversized) {
@@ -212,11 +314,12 @@ final class HostRun {
   }
 
   /** The outcome is null if the request did not need to run. */
-  private Verdict judge(Outcome outcome) {
+  private Verdict judge(Outcome outcome, boolean hasPosition) {
     boolean isLate = false;
     boolean needsUpgrade = false;
     for (int i = 0; i < touched.size(); i++) {
       HostedSlot slot = touched.get(i);
+      require(slot.allows(false), "an object stays until its run is judged", slot);
       boolean writes = isWritten(slot);
       if (slot.residence != null && isBarred(slot, writes)) {
         return Verdict.BARRED;
@@ -226,7 +329,7 @@ final class HostRun {
       needsUpgrade |= writes && isCopy(slot);
     }
     counters.incrementIf(needsUpgrade, AsyncCounter.COPY_UPGRADES);
-    if (isLate) {
+    if (isLate && hasPosition) {
       return Verdict.LATE;
     } else if (hasMissed || needsUpgrade) {
       return Verdict.MISSING;
@@ -240,7 +343,7 @@ final class HostRun {
   }
 
   private boolean isBarred(HostedSlot slot, boolean writes) {
-    return Residents.barrierTo(parcel, slot, writes) != null;
+    return slot.residence.barrierTo(parcel, writes) != null;
   }
 
   private boolean mayRead(HostedSlot slot) {
@@ -314,14 +417,14 @@ final class HostRun {
    * its position may also belong to an epoch that this host has left.
    */
   private void useResident(HostedSlot slot, HostBatch batch) {
-    residents.used(slot);
+    policy.used(slot, isWritten(slot));
     contention.used(slot);
     int type = slot.type.number();
     writeScores[type] =
         Math.clamp(
             writeScores[type] + (isWritten(slot) ? 1 : -1), -MAX_WRITE_SCORE, MAX_WRITE_SCORE);
     if (isWritten(slot)) {
-      residents.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
+      unsaved.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
     }
     if (parcel.isLogged && slot.loggedInBatch != batch.batch.firstPosition()) {
       slot.loggedInBatch = batch.batch.firstPosition();
@@ -341,6 +444,7 @@ final class HostRun {
     if (slot != null && slot.lastRun != runCount) {
       slot.lastRun = runCount;
       slot.setChanged(false);
+      unsaved.entering(slot, epoch);
       measureLastTouched();
       touched.add(slot);
     }
@@ -385,6 +489,12 @@ final class HostRun {
     @Override
     public void wrote(HostedSlot slot, int fromMark, int toMark) {
       slot.setChanged(true);
+    }
+
+    @Override
+    public long position(Facts given) {
+      hasReadPosition = true;
+      return Math.max(0, given.position());
     }
 
     @Override

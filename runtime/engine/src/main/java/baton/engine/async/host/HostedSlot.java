@@ -55,6 +55,11 @@ final class HostedSlot extends ValueSlot {
     used = loan.used();
   }
 
+  /** A small stored form may be a huge object. The slot must have no unsaved write. */
+  void dropDecoded() {
+    load(storedOrNull());
+  }
+
   boolean allows(boolean writes) {
     return access != Access.NONE && !(writes && access == Access.COPY);
   }

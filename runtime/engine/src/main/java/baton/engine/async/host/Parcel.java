@@ -2,6 +2,7 @@ package baton.engine.async.host;
 
 import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.RequestLog;
@@ -22,7 +23,7 @@ public final class Parcel {
     BARRED
   }
 
-  final AsyncMessage.Join join;
+  AsyncMessage.Join join;
   final SlotList<HostedSlot> luggage = new SlotList<>();
 
   /** Null for a read. */
@@ -34,7 +35,16 @@ public final class Parcel {
   State state = State.QUEUED;
 
   /** The residents that it needs. Null until it first has to wait or is struck. */
-  List<HostedSlot> pins;
+  List<ObjectPin> pins;
+
+  /** The number of its last run. */
+  long lastRun;
+
+  /** The highest host that owners have named for it since it was last looked at. */
+  int betterHost = AsyncMessage.Refused.NOWHERE;
+
+  /** Whether it must have its position before it runs. Only on a slow host may it run before. */
+  boolean needsPosition = true;
 
   int missingCount;
   int strikeCount;
@@ -63,6 +73,43 @@ public final class Parcel {
     this.join = join;
     this.firstKey = firstKey;
     rank = join.age();
+  }
+
+  /** The values must not stay with it, where nothing counts them. */
+  void forgetLuggage() {
+    join = onward(join.moves(), List.of(), join.needs());
+  }
+
+  /** Returns it as a message for another host, with all that it is known to need. */
+  AsyncMessage.Join onward() {
+    List<Need> needs =
+        pins.stream().map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes)).toList();
+    return onward(join.moves() + 1, join.luggage(), needs);
+  }
+
+  private AsyncMessage.Join onward(int moves, List<Loan> loans, List<Need> needs) {
+    return new AsyncMessage.Join(
+        join.age(), join.submission(), join.fingerprint(), true, moves, loans, needs);
+  }
+
+  /** Returns an older, overdue request that keeps it from something that it has pinned, or null. */
+  Parcel barrier() {
+    for (ObjectPin pin : pins) {
+      if (pin.slot.residence.barrierTo(this, pin.writes) instanceof Parcel other) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  /** Whether it has pinned a busy object that is here. */
+  boolean isAnchored() {
+    for (ObjectPin pin : pins) {
+      if (pin.slot.allows(true) && pin.slot.residence.isBusy) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

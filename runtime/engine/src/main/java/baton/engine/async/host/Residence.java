@@ -1,23 +1,35 @@
 package baton.engine.async.host;
 
+import baton.engine.async.wire.Demand;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What a host knows of an object in its table, beyond the value and the stamps. */
 final class Residence {
   static final long NOBODY = Long.MAX_VALUE;
 
-  /** The requests that have had to wait, and need it. Each maps to whether it writes. */
-  final Map<Parcel, Boolean> pins = new LinkedHashMap<>();
+  /** An age after that of every request. */
+  static final long YOUNGEST = NOBODY - 1;
+
+  /** Of the requests that have had to wait, and need it. */
+  final List<ObjectPin> pins = new ArrayList<>(0);
 
   /** Those of them that are overdue. */
-  final List<Parcel> bars = new ArrayList<>(0);
+  final List<ObjectPin> bars = new ArrayList<>(0);
 
-  // The oldest ages for which it has been asked since it last came.
+  // The oldest ages and the strongest demand of the asks that are under way.
   long askedToReadAge = NOBODY;
   long askedToWriteAge = NOBODY;
+  Demand askedDemand = Demand.GUESS;
+
+  /** Whether its owner has said that one of those must wait for another holder. */
+  boolean isDelayed;
+
+  /** The room that is set aside for them. */
+  int reservedBytes;
+
+  /** Its size, if a refusal has told that. */
+  int knownBytes;
 
   /** That of the oldest request that waits for it elsewhere. */
   long recallAge = NOBODY;
@@ -25,7 +37,7 @@ final class Residence {
   /** A recall waits until this many queued requests have had their turns. */
   long recallAfterTurns;
 
-  /** Whether its owner took it for hot or large. */
+  /** Whether it is hot or large, by its owner's word or by its uses here. */
   boolean isBusy;
 
   /** Whether it came from its owner, and not as luggage. */
@@ -34,8 +46,50 @@ final class Residence {
   /** Whether it would have gone home, but for {@link Keeping}. */
   boolean isKept;
 
-  int useCount;
-  int useCountAtSweep = -1;
+  /** Whether it has come or been used since the host last looked for room. */
+  boolean isRecent;
+
+  // Since it came.
+  long useCount;
+  long useCountAtSweep = -1;
+
+  // Since its owner was last told.
+  int untoldUses;
+  int untoldWrites;
+
   int idleSweeps;
   int countedBytes;
+
+  /** Returns an older, overdue request that keeps this one from that use of the object, or null. */
+  Parcel barrierTo(Parcel parcel, boolean writes) {
+    for (int i = 0; i < bars.size(); i++) {
+      Parcel other = bars.get(i).parcel;
+      if (other.rank < parcel.rank && (writes || bars.get(i).writes)) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  boolean isPinnedByOlderThan(Parcel parcel) {
+    for (ObjectPin pin : pins) {
+      if (pin.parcel.rank < parcel.rank) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isPinnedAgainstRecall() {
+    for (ObjectPin pin : pins) {
+      if (outranksRecall(pin.parcel) && pin.isServed()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean outranksRecall(Parcel parcel) {
+    return parcel.rank <= recallAge;
+  }
 }

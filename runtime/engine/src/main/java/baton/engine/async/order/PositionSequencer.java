@@ -49,6 +49,9 @@ public final class PositionSequencer {
   private long orderedCount;
   private int epoch;
 
+  /** Of this epoch. */
+  private int slowBatchCount;
+
   public PositionSequencer(AsyncContext context) {
     this.context = context;
     codec = new AsyncCodec(context.types());
@@ -83,7 +86,12 @@ public final class PositionSequencer {
   public long cut() {
     require(allowsCut(), "a cut is above every position that was given out");
     epoch++;
-    broadcast(new AsyncMessage.Cut(epoch));
+    int markerCount = context.topology().slowHost(0);
+    outbox.sendToEachShard(new AsyncMessage.MarksDue(epoch, markerCount + slowBatchCount));
+    slowBatchCount = 0;
+    for (int actor = 0; actor < markerCount; actor++) {
+      outbox.send(actor, new AsyncMessage.Cut(epoch));
+    }
     return next.firstPosition();
   }
 
@@ -158,6 +166,7 @@ public final class PositionSequencer {
   }
 
   private void give(Sealed sealed, long position) {
+    slowBatchCount += context.topology().isSlowHost(sealed.from) ? 1 : 0;
     Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
     ranges.add(new Range(batch, position + sealed.seal.count(), false));
     orderedCount += sealed.seal.count();
@@ -169,11 +178,5 @@ public final class PositionSequencer {
 
   private void moveTo(long position) {
     next = next.movedTo(position, next.timeMillis(), next.idRules());
-  }
-
-  private void broadcast(AsyncMessage message) {
-    for (int actor = 0; actor < context.topology().sequencer(); actor++) {
-      outbox.send(actor, message);
-    }
   }
 }

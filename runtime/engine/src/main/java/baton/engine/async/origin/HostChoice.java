@@ -1,29 +1,21 @@
 package baton.engine.async.origin;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.Demand;
 import java.util.List;
 
-/** A heuristic: which of its busy objects a request goes to. That object is its <em>anchor</em>. */
+/**
+ * A heuristic: which of its busy objects a request goes to. That object is its <em>anchor</em>. It
+ * is the one on the highest host, since objects are pulled only upwards (see {@link Demand}).
+ */
 final class HostChoice {
-  /**
-   * Origins hear slightly different counts. Objects within this factor of the hottest count as
-   * equal, and a hash decides among them, or else two hosts would pull them back and forth.
-   */
-  private static final int EQUAL_HEAT_FACTOR = 4;
-
   private HostChoice() {}
 
-  /** Returns null if any host will do. */
+  /** Returns null if any host will do. Of equals it takes the first, which is the least a guess. */
   static ScoutedKey anchorOf(List<ScoutedKey> keys) {
-    int hottest = 0;
-    for (ScoutedKey key : keys) {
-      hottest = attracts(key) ? Math.max(hottest, key.hint.busy.heat()) : hottest;
-    }
     ScoutedKey anchor = null;
     for (ScoutedKey key : keys) {
-      if (attracts(key)
-          && key.hint.busy.heat() >= hottest / EQUAL_HEAT_FACTOR
-          && (anchor == null || rankOf(key) < rankOf(anchor))) {
+      if (attracts(key) && (anchor == null || pullOf(key.hint.busy) > pullOf(anchor.hint.busy))) {
         anchor = key;
       }
     }
@@ -35,7 +27,8 @@ final class HostChoice {
     return key.hint != null && (key.writes || !key.hint.busy.isShared());
   }
 
-  private static int rankOf(ScoutedKey key) {
-    return HashCommon.murmurHash3(key.key.hashCode() + key.type.number());
+  /** A hot or large object goes before one that is only out, and then one that a host has. */
+  private static long pullOf(AsyncMessage.Busy busy) {
+    return (busy.isLasting() ? 1L << Integer.SIZE : 0) + (busy.isHeld() ? busy.host() : 0);
   }
 }

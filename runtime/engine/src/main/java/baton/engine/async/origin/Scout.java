@@ -183,7 +183,7 @@ final class Scout {
     outbox.send(
         anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
         new AsyncMessage.Join(
-            request.age, request.submission(), request.fingerprint, isRouted, luggage, needs));
+            request.age, request.submission(), request.fingerprint, isRouted, 0, luggage, needs));
   }
 
   private void noteLoan(ScoutedKey key, Loan loan) {
@@ -219,6 +219,9 @@ final class Scout {
           key.writes |= !call.isRead();
           value.setChanged(false);
         }
+      }
+      if (executor.takeDecodedBytes() >= context.tuning().largeBytes()) {
+        request.keys.inOrder().forEach(ScoutedKey::dropDecoded);
       }
       unasked.forEach(key -> take(request, key));
       unasked.clear();

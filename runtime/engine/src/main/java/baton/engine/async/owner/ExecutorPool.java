@@ -20,9 +20,17 @@ final class ExecutorPool {
     private final StepExecutor executor = newExecutor.get();
     private int openCount;
     private int countSinceClear;
+    private long bytes;
 
     StepExecutor executor() {
       return executor;
+    }
+
+    /** The undo log may keep all that a visit has decoded or made, even after its stay. */
+    void countLastVisit() {
+      long added = executor.takeDecodedBytes() + executor.usage().allocatedBytes();
+      bytes += added;
+      totalBytes += added;
     }
 
     void release() {
@@ -30,6 +38,8 @@ final class ExecutorPool {
       if (--openCount == 0) {
         executor.undo().clear();
         countSinceClear = 0;
+        totalBytes -= bytes;
+        bytes = 0;
         if (this != current) {
           spare.add(this);
         }
@@ -39,10 +49,18 @@ final class ExecutorPool {
 
   private final Supplier<StepExecutor> newExecutor;
   private final ArrayDeque<Lease> spare = new ArrayDeque<>();
+  private final long maxBytes;
   private Lease current;
+  private long totalBytes;
 
-  ExecutorPool(Supplier<StepExecutor> newExecutor) {
+  ExecutorPool(long maxBytes, Supplier<StepExecutor> newExecutor) {
+    this.maxBytes = maxBytes;
     this.newExecutor = newExecutor;
+  }
+
+  /** While it is, travellers must stop here, and go on to hosts. */
+  boolean isFull() {
+    return totalBytes > maxBytes;
   }
 
   Lease acquire() {

@@ -12,8 +12,11 @@ final class Heat {
   private static final int NANOS_IN_A_PERIOD_BITS = 30;
   private static final int MAX_COUNT = 1 << 29;
 
-  /** Moving an object to a writer costs as much as this many reads save by having copies. */
-  private static final int READS_FOR_A_WRITE = 8;
+  /** Each write stops all readers for some round trips, so only so many fit into a period. */
+  private static final int MAX_SHARED_WRITES = 32;
+
+  /** Copying this much takes about as long as those round trips. */
+  private static final int BYTES_FOR_A_WRITE = 64 << 10;
 
   // A slot is four numbers.
   private static final int TAG = 0;
@@ -48,17 +51,14 @@ final class Heat {
     slots[at + WRITES] = Math.min(MAX_COUNT, slots[at + WRITES] + writes);
   }
 
-  /** A host asks once for many requests, which its scouts may all have taken for readers. */
-  void countAskToWrite(ValueSlot name) {
-    count(name, 1, READS_FOR_A_WRITE);
-  }
-
   int usesOf(ValueSlot name) {
     return countOf(name, USES);
   }
 
-  boolean isSeldomWritten(ValueSlot name) {
-    return countOf(name, WRITES) <= countOf(name, USES) / READS_FOR_A_WRITE;
+  boolean isSeldomWritten(ValueSlot name, int usesForAWrite) {
+    int writes = countOf(name, WRITES);
+    return writes <= countOf(name, USES) / usesForAWrite
+        && writes <= MAX_SHARED_WRITES / (1 + name.sizeBytes() / BYTES_FOR_A_WRITE);
   }
 
   private int countOf(ValueSlot name, int field) {

@@ -28,24 +28,30 @@ import java.util.List;
  * epoch may arrive first, so it is held back in its home until the overlay has been cut.
  */
 final class Homes {
+  private static final int MAX_KEPT_BYTES = 1 << 10;
+
   private final Overlay overlay;
   private final PendingIndex pending;
   private final AsyncCounters counters;
   private final int homeHost;
+  private final int largeBytes;
   private final SlotTable<Home> table = new SlotTable<>();
   private final List<Home> byHandle = new ArrayList<>();
   private final IntArrayList freeHandles = new IntArrayList();
   private final ArrayDeque<Home> toForget = new ArrayDeque<>();
   private final List<Home> heldBack = new ArrayList<>();
   private final List<Home> unread = new ArrayList<>();
+  private final List<Home> bulky = new ArrayList<>();
 
   /** That of the versions which go into the overlay's open layer. */
   private int epoch;
 
-  Homes(Overlay overlay, PendingIndex pending, int homeHost, AsyncCounters counters) {
+  Homes(
+      Overlay overlay, PendingIndex pending, int homeHost, int largeBytes, AsyncCounters counters) {
     this.overlay = overlay;
     this.pending = pending;
     this.homeHost = homeHost;
+    this.largeBytes = largeBytes;
     this.counters = counters;
   }
 
@@ -57,13 +63,28 @@ final class Homes {
     return table.size();
   }
 
-  /** It has a value. */
+  /** It has a value, unless it is known to be large. */
   Home get(EntityType type, String key) {
     Home home = open(type, key);
+    return isWorthReading(home) ? withValue(home) : home;
+  }
+
+  /** The value stays until the next {@link #dropValues}. */
+  Home withValue(Home home) {
     if (!home.hasValue()) {
       load(home, overlay.read(home.storedKey));
     }
     return home;
+  }
+
+  /** A home lasts while its object is lent, so it keeps only a small value. The overlay has all. */
+  void dropValues() {
+    for (Home home : bulky) {
+      if (!home.isHeldBack) {
+        home.unload();
+      }
+    }
+    bulky.clear();
   }
 
   Home withHandle(int handle) {
@@ -75,7 +96,7 @@ final class Homes {
   /** Notes a key for {@link #readExpected}. */
   void expect(EntityType type, String key) {
     Home home = open(type, key);
-    if (!home.hasValue()) {
+    if (isWorthReading(home)) {
       unread.add(home);
     }
   }
@@ -97,7 +118,7 @@ final class Homes {
     require(version.position() > home.written, "versions arrive in order", home);
     require(version.epoch() >= epoch, "a version comes before its sender's mark", home);
     require(version.epoch() <= epoch + 1, "one snapshot is under way at a time", home);
-    home.load(version.stored());
+    load(home, version.stored());
     home.written = version.position();
     home.raiseUsed(version.position());
     if (!belongsAfterTheCut(version)) {
@@ -118,6 +139,7 @@ final class Homes {
     for (Home home : heldBack) {
       home.isHeldBack = false;
       write(home);
+      bulky.add(home);
       mayForget(home);
     }
     heldBack.clear();
@@ -176,8 +198,15 @@ final class Homes {
     return table.add(home, hash);
   }
 
-  private static void load(Home home, byte[] storedOrNull) {
+  private boolean isWorthReading(Home home) {
+    return !home.hasValue() && home.sizeBytes() < largeBytes;
+  }
+
+  private void load(Home home, byte[] storedOrNull) {
     home.load(storedOrNull == null ? ValueSlot.ABSENT : storedOrNull);
+    if (home.sizeBytes() >= Math.min(largeBytes, MAX_KEPT_BYTES)) {
+      bulky.add(home);
+    }
   }
 
   private void write(Home home) {

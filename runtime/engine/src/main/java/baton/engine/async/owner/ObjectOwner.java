@@ -10,6 +10,7 @@ import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.RequestRules;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
@@ -35,6 +36,8 @@ public final class ObjectOwner {
   /** A larger value costs more to send and decode than it tells a scout. */
   private static final int MAX_STALE_BYTES = 8 << 10;
 
+  private static final int UNKNOWN = -1;
+
   private final Topology topology;
   private final AsyncTuning tuning;
   private final KeyTypes types;
@@ -42,7 +45,13 @@ public final class ObjectOwner {
   private final AsyncCounters counters;
   private final Homes homes;
   private final Heat heat;
+  private final LentBytes lentBytes;
+
+  // The marks of the snapshot under way, and those that slow hosts have sent for the next.
+  private int dueMarkCount = UNKNOWN;
   private int markCount;
+  private int nextMarkCount;
+
   private Part part;
 
   public ObjectOwner(
@@ -56,16 +65,21 @@ public final class ObjectOwner {
     types = context.types();
     this.outbox = outbox;
     this.counters = counters;
-    homes = new Homes(overlay, pending, topology.homeHostOf(outbox.self()), counters);
+    homes =
+        new Homes(
+            overlay, pending, topology.homeHostOf(outbox.self()), tuning.largeBytes(), counters);
+    lentBytes = new LentBytes(context);
     heat = new Heat(tuning.heatSlotBits());
   }
 
   /** Reads the objects that those messages are about, before they are handled one by one. */
   public void prepareFor(List<AsyncMessage> messages, long nowNanos) {
     heat.advance(nowNanos);
+    homes.dropValues();
     for (AsyncMessage message : messages) {
       switch (message) {
         case AsyncMessage.Take take -> homes.expect(take.type(), take.key());
+        case AsyncMessage.Ask ask -> homes.expect(ask.type(), ask.key());
         case AsyncMessage.Visit visit when visit.key() != null ->
             homes.expect(visit.type(), visit.key());
         case AsyncMessage.Start start
@@ -89,6 +103,15 @@ public final class ObjectOwner {
       }
       case AsyncMessage.Returned returned -> returned(from, returned);
       case AsyncMessage.Mark(int epoch) -> mark(epoch);
+      case AsyncMessage.MarksDue(int epoch, int count) -> {
+        require(epoch == homes.epoch() + 1, "one snapshot is under way at a time");
+        dueMarkCount = count;
+        cutIfComplete();
+      }
+      case AsyncMessage.Used used ->
+          countUses(homes.withHandle(used.handle()), used.uses(), used.writes());
+      case AsyncMessage.Reassigned(int handle, int host) ->
+          homes.withHandle(handle).preferredHost = host;
       case AsyncMessage.Join join -> reroute(join);
     }
   }
@@ -96,6 +119,8 @@ public final class ObjectOwner {
   /** Ends a run of messages. Returns null unless a snapshot has been cut since the last call. */
   public Part advance(long settledPosition) {
     homes.forgetSettled(settledPosition);
+    homes.dropValues();
+    lentBytes.settled(settledPosition);
     Part taken = part;
     part = null;
     return taken;
@@ -113,7 +138,17 @@ public final class ObjectOwner {
 
   /** Whether it is hot or large, and so belongs with a host. */
   boolean isBusy(Home home) {
-    return isLarge(home) || (!types.isRecord(home.type) && heat.usesOf(home) >= tuning.hotUses());
+    return isLarge(home) || isHot(home);
+  }
+
+  /** Whether a request may carry its value about. */
+  boolean isPortable(Home home) {
+    return !isBusy(home) && lentBytes.hasRoomFor(home);
+  }
+
+  Loan showTo(Home home, long position) {
+    lentBytes.peeked(home, position);
+    return home.loan(Loan.PEEKED);
   }
 
   /** Few IDs are used twice, so their records would only crowd the counts. */
@@ -128,12 +163,16 @@ public final class ObjectOwner {
     counters.increment(AsyncCounter.LUGGAGE_LOANS);
     home.holder = Home.LUGGAGE;
     home.borrowerAge = age;
+    lentBytes.lent(home);
     return home.loan();
   }
 
   /** The version is null if the object is unchanged. */
   void takeBack(Home home, long used, WrittenVersion version) {
     require(home.isLent(), "only a lent object comes back", home);
+    if (home.holder == Home.LUGGAGE) {
+      lentBytes.ended(home);
+    }
     if (version != null) {
       homes.store(home, version);
     }
@@ -146,7 +185,7 @@ public final class ObjectOwner {
     Home home = homeOf(take.type(), take.key());
     countUses(home, take.uses(), take.writes());
     AsyncMessage answer =
-        home.isFree() && !isBusy(home)
+        home.isFree() && isPortable(home)
             ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age()))
             : busy(home, take.age());
     outbox.sendToOrigin(take.age(), answer);
@@ -159,11 +198,37 @@ public final class ObjectOwner {
         age,
         home.type,
         home.key,
-        home.preferredHost,
-        isLarge(home) ? Integer.MAX_VALUE : heat.usesOf(home),
-        !isLarge(home) && heat.isSeldomWritten(home),
+        hostOf(home),
+        isWithAHost(home),
+        isShared(home),
         isBusy(home),
         isSmall ? home.storedOrNull() : null);
+  }
+
+  private boolean isHot(Home home) {
+    return !types.isRecord(home.type) && heat.usesOf(home) >= tuning.hotUses();
+  }
+
+  /** Any other object goes to its readers whole, since a copy would be in the next writer's way. */
+  private boolean isShared(Home home) {
+    return (heat.usesOf(home) >= tuning.sharedUses() || home.hasCopies())
+        && heat.isSeldomWritten(home, tuning.usesForAWrite());
+  }
+
+  private static boolean isWithAHost(Home home) {
+    return home.holder >= 0 || home.hasWaiters();
+  }
+
+  /** Where its requests should go: the highest host that has it or waits to write it. */
+  private int hostOf(Home home) {
+    int host = home.preferredHost;
+    for (int i = 0; home.hasWaiters() && i < home.waiters.size(); i++) {
+      Home.Waiter waiter = home.waiters.get(i);
+      if (waiter.writes() && !topology.isSlowHost(waiter.host())) {
+        host = Math.max(host, waiter.host());
+      }
+    }
+    return host;
   }
 
   private boolean isLarge(Home home) {
@@ -174,30 +239,43 @@ public final class ObjectOwner {
     require(!join.isRouted(), "a request is rerouted once at most");
     counters.increment(AsyncCounter.REROUTED_JOINS);
     Home home = homeOf(join.needs().getFirst().type(), join.needs().getFirst().key());
-    outbox.send(home.preferredHost, join.routed());
+    outbox.send(hostOf(home), join.routed());
     outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED));
   }
 
   private void ask(int host, AsyncMessage.Ask ask) {
     Home home = homeOf(ask.type(), ask.key());
-    if (ask.age() == AsyncMessage.Ask.IF_FREE) {
-      if (home.isFree() && !isBusy(home)) {
-        grant(home, new Home.Waiter(host, true, ask.age()));
-      }
+    if (isOnItsWayTo(host, home, ask.writes())) {
       return;
-    } else if (isOnItsWayTo(host, home, ask.writes())) {
-      return;
-    } else if (ask.writes() && !types.isRecord(home.type)) {
-      heat.countAskToWrite(home);
     }
+    boolean writes = ask.writes() || !(topology.isSlowHost(host) || isShared(home));
+    int elsewhere = writes ? betterHostFor(host, ask.demand(), home) : AsyncMessage.Refused.NOWHERE;
+    if (elsewhere != AsyncMessage.Refused.NOWHERE
+        || home.sizeBytes() > ask.maxBytes()
+        || (ask.demand() == Demand.GUESS && (!home.isFree() || isBusy(home)))) {
+      counters.increment(AsyncCounter.REFUSED_ASKS);
+      outbox.send(host, new AsyncMessage.Refused(home.type, home.key, elsewhere, home.sizeBytes()));
+      return;
+    }
+    countUses(home, 1, ask.writes() ? 1 : 0);
     if (home.waiters == null) {
       home.waiters = new ArrayList<>(2);
     }
     home.waiters.removeIf(
-        other ->
-            other.host() == host && other.writes() == ask.writes() && other.age() >= ask.age());
-    home.waiters.add(new Home.Waiter(host, ask.writes(), ask.age()));
+        other -> other.host() == host && other.writes() == writes && other.age() >= ask.age());
+    home.waiters.add(new Home.Waiter(host, writes, ask.age()));
     serve(home);
+    if (!isOnItsWayTo(host, home, writes)) {
+      outbox.send(host, new AsyncMessage.Delayed(home.type, home.key));
+    }
+  }
+
+  /** A busy object that no host has yet attracts only requests that have no other. */
+  private int betterHostFor(int host, Demand demand, Home home) {
+    boolean attracts = isBusy(home) && (isWithAHost(home) || demand == Demand.FOLLOW);
+    return attracts && demand.yieldsTo(host, hostOf(home))
+        ? hostOf(home)
+        : AsyncMessage.Refused.NOWHERE;
   }
 
   /**
@@ -211,6 +289,7 @@ public final class ObjectOwner {
   /** Luggage cannot be recalled, so whoever waits for it has had to wait for this. */
   private void moved(int host, Home home) {
     require(home.holder == Home.LUGGAGE, "only luggage moves without its owner", home);
+    lentBytes.ended(home);
     handTo(host, home);
     serve(home);
   }
@@ -277,7 +356,9 @@ public final class ObjectOwner {
       home.waiters.removeIf(other -> other.host() == host && !other.writes());
       home.recalledAge = Long.MAX_VALUE;
     }
-    outbox.send(host, new AsyncMessage.Granted(home.loan(), !waiter.writes(), isBusy(home)));
+    outbox.send(
+        host,
+        new AsyncMessage.Granted(homes.withValue(home).loan(), !waiter.writes(), isBusy(home)));
   }
 
   private void handTo(int host, Home home) {
@@ -308,17 +389,25 @@ public final class ObjectOwner {
    * Each mark follows its sender's versions on one link, so the last one completes the snapshot.
    */
   private void mark(int epoch) {
-    require(epoch == homes.epoch() + 1, "marks are for the snapshot under way");
-    markCount++;
+    int ahead = epoch - homes.epoch();
+    require(ahead == 1 || ahead == 2, "marks are for the snapshot under way, or the next");
+    markCount += ahead == 1 ? 1 : 0;
+    nextMarkCount += ahead == 1 ? 0 : 1;
+    cutIfComplete();
+  }
+
+  private void cutIfComplete() {
     if (hasAllMarks()) {
       require(part == null, "a part is taken before the next is cut");
       counters.increment(AsyncCounter.SNAPSHOT_CUTS);
-      markCount = 0;
-      part = new Part(epoch, homes.endEpoch());
+      markCount = nextMarkCount;
+      nextMarkCount = 0;
+      dueMarkCount = UNKNOWN;
+      part = new Part(homes.epoch() + 1, homes.endEpoch());
     }
   }
 
   private boolean hasAllMarks() {
-    return markCount == topology.sequencer();
+    return markCount == dueMarkCount;
   }
 }

@@ -11,7 +11,6 @@ import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
-import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
 import baton.engine.async.wire.WrittenVersion;
@@ -68,6 +67,7 @@ public final class Visits {
     budget = context.budget();
     executors =
         new ExecutorPool(
+            context.roomBytes(),
             () -> {
               StepExecutor executor = new StepExecutor(context.program(), outbox.self());
               executor.noteVisitsIn(marker);
@@ -102,6 +102,7 @@ public final class Visits {
       runs &= home.storedOrNull() == ValueSlot.ABSENT;
       isStopped = !(runs ? claim(home) : admit(home));
     }
+    isStopped |= runs && executors.isFull();
     Submission submission = start.submission();
     follow(
         runs && !isStopped
@@ -112,8 +113,11 @@ public final class Visits {
   private void resume(AsyncMessage.Visit visit) {
     begin(visit.ticket());
     counters.incrementIf(visit.key() == null, AsyncCounter.RETURNS_RECEIVED);
+    isStopped = executors.isFull();
     // A continuation cannot be turned away from its target once it has resumed.
-    boolean runs = visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null;
+    boolean runs =
+        !isStopped
+            && (visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null);
     follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
   }
 
@@ -131,6 +135,7 @@ public final class Visits {
   private void follow(Outcome outcome) {
     if (outcome != null) {
       counters.increment(AsyncCounter.VISITS);
+      stay.lease.countLastVisit();
       isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
@@ -200,14 +205,14 @@ public final class Visits {
   /** Lets the traveller read the object, and returns true, or else it must stop. */
   private boolean admit(Home home) {
     if (!ticket.hasPosition()) {
-      return home.isLuggageOf(ticket.age()) || (!owner.isBusy(home) && take(home));
-    } else if (isOut(home) || owner.isBusy(home) || !mayRead(home)) {
+      return home.isLuggageOf(ticket.age()) || (owner.isPortable(home) && take(home));
+    } else if (isOut(home) || !owner.isPortable(home) || !mayRead(home)) {
       return false;
     }
     counters.increment(AsyncCounter.PEEKS);
     owner.countUses(home, 1, 0);
     stampPeek(home);
-    AsyncCodec.writeLoan(luggage, home.loan(Loan.PEEKED));
+    AsyncCodec.writeLoan(luggage, owner.showTo(home, ticket.position()));
     return true;
   }
 

@@ -43,6 +43,13 @@ public final class AsyncCodec {
   private static final int PLACED = 18;
   private static final int CUT = 19;
   private static final int COMMITTED = 20;
+  private static final int REFUSED = 21;
+  private static final int DELAYED = 22;
+  private static final int USED = 23;
+  private static final int REASSIGNED = 24;
+  private static final int MARKS_DUE = 25;
+
+  private static final List<Demand> DEMANDS = List.of(Demand.values());
 
   // The kinds of submission.
   private static final int CALL = 0;
@@ -88,7 +95,26 @@ public final class AsyncCodec {
               .writeUnsigned(m.age())
               .writeUnsigned(m.type().number())
               .writeString(m.key())
-              .writeBoolean(m.writes());
+              .writeBoolean(m.writes())
+              .writeUnsigned(m.demand().ordinal())
+              .writeUnsigned(m.maxBytes());
+      case AsyncMessage.Refused m ->
+          out.writeByte(REFUSED)
+              .writeUnsigned(m.type().number())
+              .writeString(m.key())
+              .writeSigned(m.host())
+              .writeUnsigned(m.bytes());
+      case AsyncMessage.Delayed m ->
+          out.writeByte(DELAYED).writeUnsigned(m.type().number()).writeString(m.key());
+      case AsyncMessage.Used m ->
+          out.writeByte(USED)
+              .writeUnsigned(m.handle())
+              .writeUnsigned(m.uses())
+              .writeUnsigned(m.writes());
+      case AsyncMessage.Reassigned m ->
+          out.writeByte(REASSIGNED).writeUnsigned(m.handle()).writeUnsigned(m.host());
+      case AsyncMessage.MarksDue m ->
+          out.writeByte(MARKS_DUE).writeUnsigned(m.epoch()).writeUnsigned(m.count());
       case AsyncMessage.Moved m -> out.writeByte(MOVED).writeUnsigned(m.handle());
       case AsyncMessage.Saved m -> {
         out.writeByte(SAVED).writeUnsigned(m.handle());
@@ -118,7 +144,7 @@ public final class AsyncCodec {
             .writeUnsigned(m.type().number())
             .writeString(m.key())
             .writeUnsigned(m.host())
-            .writeUnsigned(m.heat())
+            .writeBoolean(m.isHeld())
             .writeBoolean(m.isShared())
             .writeBoolean(m.isLasting());
         writeOptional(out, m.stale(), ValueSlot::writeStored);
@@ -131,7 +157,7 @@ public final class AsyncCodec {
       case AsyncMessage.Join m -> {
         out.writeByte(JOIN).writeUnsigned(m.age());
         writeSubmission(out, m.submission());
-        out.writeLong(m.fingerprint()).writeBoolean(m.isRouted());
+        out.writeLong(m.fingerprint()).writeBoolean(m.isRouted()).writeUnsigned(m.moves());
         writeList(out, m.luggage(), AsyncCodec::writeLoan);
         writeList(out, m.needs(), AsyncCodec::writeNeed);
       }
@@ -195,7 +221,20 @@ public final class AsyncCodec {
           new AsyncMessage.Take(
               in.readUnsigned(), readType(in), in.readString(), readInt(in), readInt(in));
       case ASK ->
-          new AsyncMessage.Ask(in.readUnsigned(), readType(in), in.readString(), in.readBoolean());
+          new AsyncMessage.Ask(
+              in.readUnsigned(),
+              readType(in),
+              in.readString(),
+              in.readBoolean(),
+              DEMANDS.get(in.readBelow(DEMANDS.size())),
+              readInt(in));
+      case REFUSED ->
+          new AsyncMessage.Refused(
+              readType(in), in.readString(), (int) in.readSigned(), readInt(in));
+      case DELAYED -> new AsyncMessage.Delayed(readType(in), in.readString());
+      case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in));
+      case REASSIGNED -> new AsyncMessage.Reassigned(readInt(in), readInt(in));
+      case MARKS_DUE -> new AsyncMessage.MarksDue(readInt(in), readInt(in));
       case MOVED -> new AsyncMessage.Moved(readInt(in));
       case SAVED -> new AsyncMessage.Saved(readInt(in), readVersion(in));
       case RETURNED ->
@@ -215,7 +254,7 @@ public final class AsyncCodec {
               readType(in),
               in.readString(),
               readInt(in),
-              readInt(in),
+              in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean() ? ValueSlot.readStored(in) : null);
@@ -231,6 +270,7 @@ public final class AsyncCodec {
               readSubmission(in),
               in.readLong(),
               in.readBoolean(),
+              readInt(in),
               readList(in, this::readLoan),
               readList(in, this::readNeed));
       case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());

@@ -42,11 +42,20 @@ public sealed interface AsyncMessage {
    */
   record Take(long age, EntityType type, String key, int uses, int writes) implements ToOwner {}
 
-  /** A host wants an object, or a copy to read, and waits for {@link Granted}. */
-  record Ask(long age, EntityType type, String key, boolean writes) implements ToOwner {
-    /** In place of an age, for a guess. It is ignored unless the object is cold and free. */
-    public static final long IF_FREE = Long.MAX_VALUE;
-  }
+  /**
+   * A host wants an object, or a copy to read. Unless that is on its way already, the answer comes
+   * at once: {@link Granted}, {@link Refused} or {@link Delayed}.
+   *
+   * @param maxBytes the room that the host has set aside for it
+   */
+  record Ask(long age, EntityType type, String key, boolean writes, Demand demand, int maxBytes)
+      implements ToOwner {}
+
+  /** What a host has done with its object or copy since it last said so. */
+  record Used(int handle, int uses, int writes) implements ToOwner {}
+
+  /** The holder will return the object, whose requests should then go to that host. */
+  record Reassigned(int handle, int host) implements ToOwner {}
 
   /** Luggage has been unpacked at the sender, from whom it can be recalled now. */
   record Moved(int handle) implements ToOwner {}
@@ -58,8 +67,14 @@ public sealed interface AsyncMessage {
   record Returned(int handle, boolean isCopy, long used, WrittenVersion version)
       implements ToOwner {}
 
-  /** The sender has sent all that was written before that epoch. */
+  /**
+   * The sender has sent all that it wrote before that epoch. A slow host may be in a long run when
+   * an epoch begins, so it says this of each batch by itself.
+   */
   record Mark(int epoch) implements ToOwner {}
+
+  /** That epoch has begun, and so many marks complete the snapshot before it. */
+  record MarksDue(int epoch, int count) implements ToOwner {}
 
   /**
    * A traveller is back.
@@ -75,7 +90,7 @@ public sealed interface AsyncMessage {
    * The object cannot be taken, and that host has it or should get it.
    *
    * @param age {@link #UNASKED} if this only corrects what the origin remembers
-   * @param heat about how many requests have used it lately
+   * @param isHeld whether that host has it
    * @param isShared whether it is seldom written, so that a reader should use a copy on any host
    * @param isLasting whether it is hot or large, so that the origin may remember this
    * @param stale an earlier value, or null if that is large
@@ -85,7 +100,7 @@ public sealed interface AsyncMessage {
       EntityType type,
       String key,
       int host,
-      int heat,
+      boolean isHeld,
       boolean isShared,
       boolean isLasting,
       byte[] stale)
@@ -106,22 +121,37 @@ public sealed interface AsyncMessage {
    *
    * @param isRouted false if the origin only remembers that the first need is there. A host that
    *     lacks it then passes this to that object's owner, who knows
+   * @param moves how often hosts have sent it on to each other
    */
   record Join(
       long age,
       Submission submission,
       long fingerprint,
       boolean isRouted,
+      int moves,
       List<Loan> luggage,
       List<Need> needs)
       implements ToOwner {
     public Join routed() {
-      return new Join(age, submission, fingerprint, true, luggage, needs);
+      return new Join(age, submission, fingerprint, true, moves, luggage, needs);
     }
   }
 
   /** The answer to an {@link Ask}. A busy object is hot or large, and so worth keeping. */
   record Granted(Loan loan, boolean isCopy, boolean isBusy) implements AsyncMessage {}
+
+  /**
+   * The object does not come for that {@link Ask}.
+   *
+   * @param host where it is busy, or {@link #NOWHERE} if that is not the reason
+   * @param bytes its size
+   */
+  record Refused(EntityType type, String key, int host, int bytes) implements AsyncMessage {
+    public static final int NOWHERE = -1;
+  }
+
+  /** The object is out, and will be granted once it is back. */
+  record Delayed(EntityType type, String key) implements AsyncMessage {}
 
   /** A request of that age waits for the object. */
   record Recall(long age, EntityType type, String key) implements AsyncMessage {}

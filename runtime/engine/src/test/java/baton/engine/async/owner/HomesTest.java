@@ -15,7 +15,8 @@ class HomesTest {
 
   private final EntityType record = new KeyTypes(List.of()).record();
   private final Overlay overlay = new Overlay(_ -> null);
-  private final Homes homes = new Homes(overlay, new PendingIndex(overlay), 0, new AsyncCounters());
+  private final Homes homes =
+      new Homes(overlay, new PendingIndex(overlay), 0, 1 << 15, new AsyncCounters());
 
   /** A record is never hot, so clients that poll one ID keep raising its stamp at its owner. */
   @Test

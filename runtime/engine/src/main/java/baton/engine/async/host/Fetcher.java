@@ -1,0 +1,216 @@
+package baton.engine.async.host;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Demand;
+import baton.engine.async.wire.Loan;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.TreeSet;
+
+/**
+ * Asks owners for the objects that a host's requests lack, within the host's memory.
+ *
+ * <p>Each ask sets room aside, and the owner of a larger object answers with its size. Requests
+ * that find no room wait by age. Those that hold the room may be waiting too, so the oldest may
+ * always <em>overdraw</em>, one at a time.
+ *
+ * <p>Luggage cannot be recalled, so a request keeps its own only while it waits for answers that
+ * come at once. Before it waits for another request, it <em>unpacks</em>.
+ */
+final class Fetcher {
+  private static final int MIN_RESERVED_BYTES = 512;
+
+  /** A host's objects take at most this many times an actor's room. */
+  static final int ROOMS = 3;
+
+  private final AsyncContext context;
+  private final Residents residents;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters;
+  private final long maxBytes;
+  private final int minBytes;
+
+  /** By class, the room for an object whose size is not known. */
+  private final int[] usualBytes;
+
+  private final TreeSet<Parcel> roomless =
+      new TreeSet<>(Comparator.comparingLong(parcel -> parcel.join.age()));
+
+  /** Null if there is none. */
+  private Parcel overdrawing;
+
+  Fetcher(AsyncContext context, Residents residents, AsyncOutbox outbox, AsyncCounters counters) {
+    this.context = context;
+    this.residents = residents;
+    this.outbox = outbox;
+    this.counters = counters;
+    maxBytes = ROOMS * context.roomBytes();
+    minBytes = Math.min(MIN_RESERVED_BYTES, context.tuning().largeBytes());
+    usualBytes = new int[context.types().count()];
+    Arrays.fill(usualBytes, minBytes);
+  }
+
+  /** Asks for all that the request lacks. It is woken once it has that, or has other news. */
+  void fetch(Parcel parcel, Demand demand) {
+    boolean waitsForAnother = false;
+    for (int i = 0; i < parcel.pins.size(); i++) {
+      ObjectPin pin = parcel.pins.get(i);
+      if (pin.isServed()) {
+        continue;
+      } else if (!hasRoomFor(pin.slot) && !mayOverdraw(parcel)) {
+        counters.increment(AsyncCounter.WAITS_FOR_ROOM);
+        roomless.add(parcel);
+        waitsForAnother = true;
+        break;
+      }
+      ask(pin.slot, pin.writes, parcel.rank, demand);
+      waitsForAnother |= pin.slot.residence.isDelayed;
+    }
+    if (waitsForAnother) {
+      unpack(parcel);
+    }
+  }
+
+  /** Asks for an object that no request needs yet, if there is ample room. */
+  void guess(EntityType type, String key) {
+    if (residents.bytes() < maxBytes / 2 && residents.findEvenIfMissing(type, key) == null) {
+      counters.increment(AsyncCounter.KEYS_READ_AHEAD);
+      ask(residents.open(type, key), true, Residence.YOUNGEST, Demand.GUESS);
+    }
+  }
+
+  /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */
+  void unpack(Parcel parcel) {
+    if (parcel.luggage.inOrder().isEmpty()) {
+      return;
+    }
+    parcel.luggage.clear();
+    for (Loan loan : parcel.join.luggage()) {
+      counters.increment(AsyncCounter.UNPACKED_LUGGAGE);
+      if (residents.bytes() < maxBytes) {
+        outbox.sendToOwner(loan.key(), new AsyncMessage.Moved(loan.handle()));
+        ObjectPin.of(parcel, residents.arrive(loan, HostedSlot.Access.EXCLUSIVE), true);
+      } else {
+        outbox.sendToOwner(
+            loan.key(), new AsyncMessage.Returned(loan.handle(), false, loan.used(), null));
+        ObjectPin.of(parcel, residents.open(loan.type(), loan.key()), true);
+        residents.wake(parcel);
+      }
+    }
+    parcel.forgetLuggage();
+  }
+
+  void granted(AsyncMessage.Granted granted) {
+    HostedSlot.Access access =
+        granted.isCopy() ? HostedSlot.Access.COPY : HostedSlot.Access.EXCLUSIVE;
+    Residence residence = residents.arrive(granted.loan(), access).residence;
+    residence.isBusy = granted.isBusy();
+    residence.wasFetched = true;
+    noteSize(granted.loan().type(), granted.loan().stored().length);
+  }
+
+  void refused(AsyncMessage.Refused refused) {
+    noteSize(refused.type(), refused.bytes());
+    if (residents.findEvenIfMissing(refused.type(), refused.key()) instanceof HostedSlot slot) {
+      slot.residence.knownBytes = refused.bytes();
+      residents.endAsks(slot);
+      for (ObjectPin pin : slot.residence.pins) {
+        if (!pin.isServed()) {
+          pin.parcel.betterHost = Math.max(pin.parcel.betterHost, refused.host());
+          residents.wake(pin.parcel);
+        }
+      }
+      residents.forgetIfUnwanted(slot);
+    }
+  }
+
+  void delayed(AsyncMessage.Delayed delayed) {
+    if (residents.findEvenIfMissing(delayed.type(), delayed.key()) instanceof HostedSlot slot
+        && slot.residence.reservedBytes > 0
+        && !slot.residence.isDelayed) {
+      slot.residence.isDelayed = true;
+      for (ObjectPin pin : slot.residence.pins) {
+        if (!pin.parcel.join.luggage().isEmpty()) {
+          residents.wake(pin.parcel);
+        }
+      }
+    }
+  }
+
+  /** Wakes the oldest request that waits for room, if it may go on, and returns whether it did. */
+  boolean wakeForRoom() {
+    if (roomless.isEmpty()) {
+      return false;
+    }
+    Parcel oldest = roomless.first();
+    for (ObjectPin pin : oldest.pins) {
+      if (!pin.isServed() && !hasRoomFor(pin.slot) && !mayOverdraw(oldest)) {
+        return false;
+      }
+    }
+    residents.wake(roomless.removeFirst());
+    return true;
+  }
+
+  /** The request has ended, or has gone to another host. */
+  void left(Parcel parcel) {
+    roomless.remove(parcel);
+    overdrawing = overdrawing == parcel ? null : overdrawing;
+  }
+
+  /** What the object takes, or would if it came. It may grow a little before it does. */
+  int bytesOf(HostedSlot slot) {
+    int knownBytes = slot.residence.knownBytes;
+    return slot.hasValue()
+        ? Math.max(slot.memoryBytes(), knownBytes)
+        : Math.max(usualBytes[slot.type.number()], knownBytes + knownBytes / 8);
+  }
+
+  private boolean hasRoomFor(HostedSlot slot) {
+    return slot.residence.reservedBytes > 0 || residents.bytes() + bytesOf(slot) <= maxBytes;
+  }
+
+  private boolean mayOverdraw(Parcel parcel) {
+    if (overdrawing == null || parcel.rank < overdrawing.rank) {
+      overdrawing = parcel;
+    }
+    return overdrawing == parcel;
+  }
+
+  /** It rises at once and falls slowly. A large object says nothing about the others. */
+  private void noteSize(EntityType type, int bytes) {
+    if (bytes < context.tuning().largeBytes()) {
+      int usual = usualBytes[type.number()];
+      usualBytes[type.number()] = Math.max(Math.max(minBytes, 2 * bytes), usual - usual / 256);
+    }
+  }
+
+  private void ask(HostedSlot slot, boolean writes, long age, Demand demand) {
+    Residence residence = slot.residence;
+    long askedAge = writes ? residence.askedToWriteAge : residence.askedToReadAge;
+    boolean isStronger = demand.compareTo(residence.askedDemand) > 0;
+    if (!isWorthAsking(askedAge, age) && !isStronger) {
+      return;
+    } else if (writes) {
+      residence.askedToWriteAge = Math.min(askedAge, age);
+    } else {
+      residence.askedToReadAge = Math.min(askedAge, age);
+    }
+    residence.askedDemand = isStronger ? demand : residence.askedDemand;
+    residents.reserve(slot, Math.max(residence.reservedBytes, bytesOf(slot)));
+    outbox.sendToOwner(
+        slot.key,
+        new AsyncMessage.Ask(
+            age, slot.type, slot.key, writes, residence.askedDemand, residence.reservedBytes));
+  }
+
+  /** Its owner recalls it at the oldest age that it has heard, so an older request asks again. */
+  private static boolean isWorthAsking(long askedAge, long age) {
+    return age < askedAge;
+  }
+}

@@ -1,0 +1,234 @@
+package baton.engine.async.host;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import java.util.List;
+
+/**
+ * Decides which objects a host has beyond those that are pinned, as a cache's policy does. It keeps
+ * what is used again, reads ahead, and gives back what is idle or takes needed room. It cannot
+ * change a result.
+ */
+final class ResidentPolicy {
+  /** What is read ahead is meant for the next few periods, so it may stay unused for longer. */
+  private static final int SWEEPS_FOR_A_GUESS = 6;
+
+  /** An idle object stays one sweep longer for each of these, since it costs more to fetch. */
+  private static final int BYTES_FOR_A_SWEEP = 256 << 10;
+
+  private static final int STEPS_IN_A_SWEEP = 32;
+
+  private final AsyncContext context;
+  private final boolean isSlow;
+  private final Residents residents;
+  private final Fetcher fetcher;
+  private final UnsavedWrites unsaved;
+  private final AsyncOutbox outbox;
+  private final AsyncCounters counters;
+  private final ReadAhead readAhead = new ReadAhead();
+  private final Keeping keeping;
+  private final int hotUses;
+  private long nextStepNanos = AsyncContext.NEVER;
+  private int stepsLeft;
+
+  /** The sweep has yet to visit the residents below this index. */
+  private int unsweptCount;
+
+  private long bytesAfterEviction;
+
+  ResidentPolicy(
+      AsyncContext context,
+      Residents residents,
+      Fetcher fetcher,
+      UnsavedWrites unsaved,
+      AsyncOutbox outbox,
+      AsyncCounters counters) {
+    this.context = context;
+    this.residents = residents;
+    this.fetcher = fetcher;
+    this.unsaved = unsaved;
+    this.outbox = outbox;
+    this.counters = counters;
+    isSlow = context.topology().isSlowHost(outbox.self());
+    keeping = new Keeping(context.types().count());
+    hotUses = context.tuning().hotUses();
+  }
+
+  /** A request that used the resident has finished. */
+  void used(HostedSlot slot, boolean hasWritten) {
+    Residence residence = slot.residence;
+    residence.useCount++;
+    residence.untoldUses++;
+    residence.untoldWrites += hasWritten ? 1 : 0;
+    residence.isRecent = true;
+    if (residence.untoldUses == hotUses && !residence.isBusy) {
+      tellOwner(slot);
+    }
+    if (isSlow || context.types().isRecord(slot.type)) {
+      return;
+    } else if (residence.useCount == 1 && residence.wasFetched) {
+      readAhead.note(
+          slot.type, slot.key, !residence.pins.isEmpty(), key -> fetcher.guess(slot.type, key));
+    } else if (residence.useCount == 2 && residence.isKept) {
+      keeping.spared(slot);
+    }
+  }
+
+  /** A run has lacked it, and is the first to. */
+  void missed(HostedSlot slot) {
+    keeping.missed(slot);
+  }
+
+  /**
+   * Keeps those of a finished request's objects that it is likely to miss soon. The rest go home.
+   */
+  void keepSomeLuggage(Parcel parcel) {
+    List<HostedSlot> luggage = parcel.luggage.inOrder();
+    for (int i = 0; i < luggage.size(); i++) {
+      HostedSlot slot = luggage.get(i);
+      if (slot.lastRun != 0
+          && !context.types().isRecord(slot.type)
+          && keeping.keeps(slot)
+          && residents.findEvenIfMissing(slot.type, slot.key) == null) {
+        counters.increment(AsyncCounter.KEPT_LUGGAGE);
+        outbox.sendToOwner(slot.key, new AsyncMessage.Moved(slot.handle));
+        residents.adopt(slot);
+        slot.residence.isKept = true;
+        if (slot.unsavedEpoch != HostedSlot.SAVED) {
+          unsaved.add(slot, slot.type.hasPending());
+        }
+      }
+    }
+  }
+
+  void unpinAll(Parcel parcel) {
+    parcel.pins.forEach(this::unpin);
+    parcel.pins = List.of();
+  }
+
+  /** One request's guesses take one room at most. What it surely needs is bounded by its runs. */
+  void trimGuesses(Parcel parcel) {
+    long guessedBytes = 0;
+    int keptCount = 0;
+    for (int i = 0; i < parcel.pins.size(); i++) {
+      ObjectPin pin = parcel.pins.get(i);
+      boolean isSure = pin.sureInRun == parcel.lastRun;
+      guessedBytes += isSure ? 0 : fetcher.bytesOf(pin.slot);
+      if (isSure || guessedBytes <= context.roomBytes()) {
+        parcel.pins.set(keptCount++, pin);
+      } else {
+        unpin(pin);
+      }
+    }
+    while (parcel.pins.size() > keptCount) {
+      parcel.pins.removeLast();
+    }
+  }
+
+  /** Visits each resident once in a period, a few at a time. Returns when to go on. */
+  long sweep(long nowNanos) {
+    if (nowNanos >= nextStepNanos) {
+      if (stepsLeft == 0) {
+        stepsLeft = STEPS_IN_A_SWEEP;
+        unsweptCount = residents.count();
+        readAhead.endPeriod();
+        keeping.endPeriod();
+      }
+      unsweptCount = Math.min(unsweptCount, residents.count());
+      for (int left = Math.ceilDiv(unsweptCount, stepsLeft--); left > 0; left--) {
+        visit(residents.get(--unsweptCount));
+      }
+      nextStepNanos = AsyncContext.NEVER;
+    }
+    if (nextStepNanos == AsyncContext.NEVER && residents.count() > 0) {
+      nextStepNanos = nowNanos + 1_000_000L * context.tuning().idleMillis() / STEPS_IN_A_SWEEP;
+    }
+    return nextStepNanos;
+  }
+
+  /** Keeps one room free for fetching. What is in use goes only once the host is full. */
+  void evictIfCrowded() {
+    long roomBytes = context.roomBytes();
+    long maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
+    bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
+    if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + roomBytes / 4)) {
+      evictDownTo(maxBytes - roomBytes / 4);
+      evictDownTo(maxBytes + roomBytes / 2);
+      bytesAfterEviction = residents.bytes();
+    }
+  }
+
+  /** A recent object gets a second chance. A pinned one stays, but only in its stored form. */
+  private void evictDownTo(long bytes) {
+    for (int i = residents.count() - 1; i >= 0 && residents.bytes() > bytes; i--) {
+      HostedSlot slot = residents.get(i);
+      if (!slot.allows(false) || slot.residence.isRecent) {
+        slot.residence.isRecent = false;
+      } else if (slot.residence.pins.isEmpty()) {
+        residents.giveBack(slot);
+      } else {
+        unsaved.save(slot);
+        slot.dropDecoded();
+        residents.recount(slot);
+      }
+    }
+  }
+
+  private void visit(HostedSlot slot) {
+    Residence residence = slot.residence;
+    if (!slot.allows(false)) {
+      return;
+    }
+    residence.idleSweeps =
+        residence.useCount == residence.useCountAtSweep ? residence.idleSweeps + 1 : 0;
+    residence.useCountAtSweep = residence.useCount;
+    tellOwner(slot);
+    int patience =
+        residence.useCount == 0 ? SWEEPS_FOR_A_GUESS : 1 + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
+    if (residence.idleSweeps >= patience && residence.pins.isEmpty()) {
+      residents.giveBack(slot);
+    }
+  }
+
+  /** Scouts never name some objects, so only the host can say that those are hot. */
+  private void tellOwner(HostedSlot slot) {
+    Residence residence = slot.residence;
+    boolean isHot = residence.untoldUses >= (residence.isBusy ? Math.ceilDiv(hotUses, 2) : hotUses);
+    residence.isBusy = isHot || slot.sizeBytes() >= context.tuning().largeBytes();
+    if (isHot) {
+      outbox.sendToOwner(
+          slot.key,
+          new AsyncMessage.Used(slot.handle, residence.untoldUses, residence.untoldWrites));
+    }
+    residence.untoldUses = 0;
+    residence.untoldWrites = 0;
+  }
+
+  private void unpin(ObjectPin pin) {
+    HostedSlot slot = pin.slot;
+    pin.remove();
+    if (!slot.allows(false)) {
+      residents.forgetIfUnwanted(slot);
+    } else if (slot.residence.pins.isEmpty() && !isWorthKeeping(slot)) {
+      residents.giveBack(slot);
+    }
+  }
+
+  /**
+   * An object that came for one request goes home with it, so that the next may take it as luggage.
+   * A slow host answers no recall during a run, so it keeps nothing.
+   */
+  private boolean isWorthKeeping(HostedSlot slot) {
+    Residence residence = slot.residence;
+    if (isSlow || context.types().isRecord(slot.type)) {
+      return false;
+    } else if (residence.isBusy || residence.useCount > 1 || residence.isKept) {
+      return true;
+    }
+    residence.isKept = keeping.keeps(slot);
+    return residence.isKept;
+  }
+}
