@@ -108,13 +108,20 @@ class EachCommandTest {
       assertThat(run(importing).errors()).contains("Stopped at line 301", "another call");
       assertThat(joined()).isEqualTo(MEMBERS);
 
-      Path leavers = write("leavers.csv", List.of("key", "m1", "m2", "m1"));
+      Path leavers = write("leavers.csv", List.of("\uFEFFkey\r", "m3\r", "m1\r"));
+      for (int time = 0; time < 2; time++) {
+        Output headed = run("each", "Member.leave", "--job", "leave", "--from", leavers);
+        assertThat(headed.status()).isOne();
+        assertThat(headed.lines()).isEmpty();
+        assertThat(headed.errors()).contains("Nothing was run", "line 1", "Member/key", "heading");
+      }
+      write("leavers.csv", List.of("m1", "nobody", "m2", "m1"));
       assertThat(run("each", "Member.leaveAndLook", "--job", "look", "--from", leavers).lines())
           .endsWith(summary("look", 0, 2, 1));
       Output left = run("each", "Member.leave", "--job", "leave", "--from", leavers);
       assertThat(left.status()).isZero();
       assertThat(left.lines()).containsExactly(summary("leave", 2, 0, 1));
-      assertThat(left.errors()).contains("line 1: there is no Member/key");
+      assertThat(left.errors()).contains("line 2: there is no Member/nobody");
 
       for (int time = 0; time < 2; time++) {
         List<String> grown = run("each", "Member.grow", 1_000, "--job", "grow").lines();

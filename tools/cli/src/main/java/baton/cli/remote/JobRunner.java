@@ -77,9 +77,15 @@ final class JobRunner {
   boolean run() throws InterruptedException {
     BitSet rest = (BitSet) earlier.clone();
     rest.flip(0, job.items().size());
+    double perSecond = rate == null ? Double.POSITIVE_INFINITY : rate;
+    nextSendNanos = System.nanoTime();
     try {
       sendAll(earlier, Double.POSITIVE_INFINITY);
-      sendAll(rest, rate == null ? Double.POSITIVE_INFINITY : rate);
+      if (rest.get(0) && mayBeHeading(job.items().getFirst())) {
+        sendAll(rest.get(0, 1), perSecond);
+        rest.clear(0);
+      }
+      sendAll(rest, perSecond);
     } finally {
       isOver = true;
       progress.end(answered.sum(), aborted);
@@ -93,7 +99,6 @@ final class JobRunner {
     // What waits through an outage runs all at once afterwards, so it is a second's calls at most.
     CallWindow window = new CallWindow(Math.max(1, (int) perSecond));
     long intervalNanos = (long) Math.ceil(1e9 / perSecond);
-    nextSendNanos = System.nanoTime();
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
       awaitRoom(window, index);
       awaitTurn(intervalNanos);
@@ -186,8 +191,18 @@ final class JobRunner {
         && error.path("trace").isEmpty();
   }
 
-  /** In a file, such a key may be a heading or a mistake, so the first few are named. */
+  /** Only its entity shows that a file's first line is a key, so its call precedes the others. */
+  private boolean mayBeHeading(BulkJob.Item item) {
+    return item.key() != null && item.line() > 0 && item.line() == job.items().getFirst().line();
+  }
+
+  /** In a file, such a key may be a mistake, so the first few are named. */
   private void noteGone(BulkJob.Item item) {
+    if (mayBeHeading(item)) {
+      throw new UsageException(
+          "Nothing was run. The file begins at %s, but there is no %s/%s. Remove that line, whether it is a heading or the key of an entity that is gone."
+              .formatted(item, job.className(), PrintedText.ofKey(item.key())));
+    }
     if (++gone <= GONE_LINES_SHOWN && item.line() > 0) {
       progress.erase();
       err.printf(
