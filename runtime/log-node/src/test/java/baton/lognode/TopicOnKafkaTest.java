@@ -73,9 +73,6 @@ class TopicOnKafkaTest {
   void onBatonsOwnLogNodes() throws Exception {
     start("");
     aWorkerWaitsForTheTopicAndDoesNotCreateIt();
-    assertThatThrownBy(() -> Topic.prepareUnlessBesideAnother(settings("mistyped")))
-        .hasMessageContainingAll("no topic mistyped", "the topic baton", "baton init");
-    Topic.prepareUnlessBesideAnother(nodes.settings());
 
     for (String change :
         List.of("retention.ms=60000", "retention.bytes=1", "cleanup.policy=compact")) {

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -26,7 +25,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -70,21 +68,6 @@ public final class Topic {
     open(settings, true, admin -> describeOrCreate(admin, settings));
   }
 
-  /**
-   * Like {@link #prepare}, for a caller that was not told to begin a cluster. It creates no topic
-   * beside the log of another, whose name may have been meant.
-   */
-  public static void prepareUnlessBesideAnother(KafkaSettings settings)
-      throws InterruptedException {
-    open(
-        settings,
-        true,
-        admin -> {
-          requireNoOtherIfMissing(admin, settings);
-          return describeOrCreate(admin, settings);
-        });
-  }
-
   /** Waits for Kafka and for the topic for as long as it takes, and returns the topic's ID. */
   public static String await(KafkaSettings settings) throws InterruptedException {
     return open(settings, false, admin -> describe(admin, settings));
@@ -123,37 +106,6 @@ public final class Topic {
       }
     } catch (KafkaException misconfigured) {
       throw cannotUse(settings, misconfigured);
-    }
-  }
-
-  private static void requireNoOtherIfMissing(Admin admin, KafkaSettings settings)
-      throws ExecutionException, InterruptedException {
-    Set<String> names = admin.listTopics().names().get();
-    if (names.contains(settings.topic())) {
-      return;
-    }
-    for (TopicDescription topic : admin.describeTopics(names).allTopicNames().get().values()) {
-      var other =
-          new KafkaSettings(settings.bootstrapServers(), topic.name(), settings.overrides());
-      if (topic.partitions().size() == Streams.COUNT && syncsEachAppend(admin, other)) {
-        throw new FatalException(
-            ("There is no topic %s, but %s may hold a cluster. Give that --topic to serve it, or run"
-                    + " `baton init` to begin another cluster.")
-                .formatted(settings.topic(), other));
-      }
-    }
-  }
-
-  /** Few topics but Baton's do. One whose settings may not be read is somebody else's. */
-  private static boolean syncsEachAppend(Admin admin, KafkaSettings settings)
-      throws ExecutionException, InterruptedException {
-    try {
-      return valueOf(configOf(admin, settings), "flush.messages").equals("1");
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof AuthorizationException) {
-        return false;
-      }
-      throw failure;
     }
   }
 

@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 
 /**
  * What {@code cluster up} does in place of {@code baton init}. It founds a cluster only for a new
- * folder, since in a used one an empty log is a lost log. A file marks the folder until that is
- * done, so that a first start which was interrupted can be run again.
+ * folder that holds the log too, since any other empty log may be a lost one. A file marks the
+ * folder until that is done, so that a first start which was interrupted can be run again.
  */
-record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
+record FirstStart(ClusterFolder folder) {
   private static final String MARK = "baton-new-cluster";
 
   /** Call it before anything is kept in the folder. */
@@ -50,7 +50,7 @@ record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
   boolean finish(KafkaSettings kafka, Path jar) throws IOException, InterruptedException {
     boolean hasFounded;
     try {
-      Topic.prepareUnlessBesideAnother(kafka);
+      Topic.prepare(kafka);
       try (KafkaLog log = new KafkaLog(kafka)) {
         hasFounded = Founder.foundIfEmpty(log, Files.readAllBytes(jar));
       }
@@ -75,6 +75,6 @@ record FirstStart(ClusterFolder folder, boolean hasOwnLog) {
 
   /** Others may have filled the log after an interruption, so the mark is lost with that. */
   private Path mark() {
-    return (hasOwnLog ? folder.dataOf("log-0") : folder.path()).resolve(MARK);
+    return folder.dataOf("log-0").resolve(MARK);
   }
 }

@@ -143,10 +143,10 @@ final class UpCommand implements Callable<Integer> {
       requireSameLog(folder.nodes(), wanted);
       compiled = CompiledApplication.in(folder.path(), application);
       nodes = stopUnwanted(wanted, processes);
-      firstStart = new FirstStart(folder, remoteLog == null);
+      firstStart = new FirstStart(folder);
       if (isLogOnly) {
         firstStart.end(); // Or a restore that failed would be followed by an empty cluster.
-      } else if (isNew && !joinsAnotherHost()) {
+      } else if (isNew && remoteLog == null) {
         firstStart.begin();
       }
       settings.save();
@@ -163,9 +163,7 @@ final class UpCommand implements Callable<Integer> {
     List<NodeEntry> logNodes = nodes.stream().filter(node -> node.hasRole(NodeEntry.LOG)).toList();
     awaitServing(processes, logNodes, deadline);
     boolean isResumed = !(firstStart.isUnfinished() && firstStart.finish(kafka, compiled.jar()));
-    if (!joinsAnotherHost()
-        && !processes.awaitServing(nodes, USUAL_START)
-        && FirstStart.isEmpty(kafka)) {
+    if (!processes.awaitServing(nodes, USUAL_START) && FirstStart.isEmpty(kafka)) {
       throw new UsageException("The workers wait for %s: %s.".formatted(kafka, Log.IS_EMPTY));
     }
     awaitServing(processes, nodes, deadline);
@@ -180,11 +178,6 @@ final class UpCommand implements Callable<Integer> {
           application, path);
     }
     return 0;
-  }
-
-  /** Only the host of worker-0 founds a cluster, so a mistyped topic on another makes no second. */
-  private boolean joinsAnotherHost() {
-    return remoteLog != null && firstWorker > 0;
   }
 
   private void awaitServing(NodeProcesses processes, List<NodeEntry> nodes, Instant deadline)
