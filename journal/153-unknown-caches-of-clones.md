@@ -40,7 +40,7 @@ A class pays only if it has a cache and it or a subclass is `Cloneable`. Others 
 These abort although Java's answer may be plain: a change to a list that an unknown cache gave, a read in a changed clone whose method uses an entity on the source too, and a read of a view of a stored clone's own list.
 Clearing the cache in `clone()` avoids all of them. A clone that 0.2 stored has no snapshot, so its cache counts as empty. So does one whose cache a deploy renames.
 By reading, two more can differ from Java. A method that gives the source's result, but writes other fields only on the clone, does those writes where Java might skip them.
-And `==` on two clones' cached values answers true instead of aborting, once in 2^20.
+And `==` on two clones' cached values answers true instead of aborting, once in 2^20. [Page 162](162-attempts-on-clones.md) ends all of these but the clone of 0.2.
 
 ## The smaller ones
 

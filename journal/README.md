@@ -158,6 +158,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 153 | [The unknown cache of a clone, and three smaller wrong answers](153-unknown-caches-of-clones.md) |
 | 157 | [Attempts to break runs](157-attempts-on-runs.md) |
 | 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
+| 162 | [Attempts on the caches of clones, and two commands that succeeded wrongly](162-attempts-on-clones.md) |
 
 ## Scheduling and speed
 

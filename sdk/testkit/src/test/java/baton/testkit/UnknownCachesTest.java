@@ -56,6 +56,31 @@ class UnknownCachesTest {
           }
           String surcharge() { if (surcharge == null) { if (price == 1) return "none"; surcharge = "s" + price; } return surcharge; }
           String counted() { if (counted == null) counted = price + "#" + ++computations; return counted; }
+          int seen = 1;
+          Object dice;
+          private transient int[] held;
+          private transient Base kind;
+          int[] held() { if (held == null) held = tally; return held; }
+          Base kind() { if (kind == null) kind = price == 1 ? new Base() : PLAIN; return kind; }
+          int[] tally = {0};
+          private transient String noted;
+          private transient String label;
+          String noted() {
+            if (noted == null) {
+              if (price == 2) seen = price;
+              if (price == 3) note = "dear";
+              if (price == 4) lines.add(4);
+              if (price == 5) tally[0]++;
+              if (price == 6) clearFirst();
+              if (dice instanceof Random random) random.nextInt();
+              List<String> parts = new ArrayList<>();
+              int[] count = {0};
+              for (String part : List.of("a", "b")) parts.add(part + count[0]++);
+              noted = new StringBuilder().append(parts).toString();
+            }
+            return noted;
+          }
+          String label() { if (label == null) { List<Object> parts = new ArrayList<>(); parts.add(first()); parts.add(prices()); label = "" + parts; } return label; }
           void clear() { clearFirst(); text = null; prices = null; view = null; }
           Quote at(int next) {
             try { Quote made = (Quote) clone(); made.price = next; made.lines = new ArrayList<>(lines); return made; }
@@ -81,6 +106,7 @@ class UnknownCachesTest {
           void clear() { quote.clear(); }
           String read() { return quote.first() + quote.text() + quote.prices(); }
         }
+        static final Base PLAIN = new Base();
         static final Quote STANDARD = new Quote();
         static final Basket ONE = new Basket(1);
         static final Basket NOTHING = new Basket(0);
@@ -98,6 +124,20 @@ class UnknownCachesTest {
           return basket.total() + STANDARD.at(5).format().format(STANDARD.at(5).share());
         }
         @Workflow public static String otherEnds() { return STANDARD.at(1).grade() + STANDARD.at(1).surcharge() + STANDARD.at(5).surcharge() + STANDARD.at(5).counted(); }
+        static String noted(int price) { Quote made = STANDARD.at(price); made.tally = new int[1]; return made.noted() + made.seen + made.note + made.lines + made.tally[0]; }
+        @Workflow public static String writesNothing() { return noted(1) + noted(7); }
+        @Workflow public static String writesNumber() { return noted(2); }
+        @Workflow public static String writesText() { return noted(3); }
+        @Workflow public static String writesList() { return noted(4); }
+        @Workflow public static String writesArray() { return noted(5); }
+        @Workflow public static String clearsAnother() { return noted(6); }
+        @Workflow public static int draws() { Quote made = STANDARD.at(1); made.dice = new Random(1); made.noted(); return ((Random) made.dice).nextInt(); }
+        @Workflow public static boolean sharedPart() { Quote made = STANDARD.at(1); return made.held() == made.tally; }
+        @Workflow public static boolean ownPart() { Quote made = STANDARD.at(1); made.tally = new int[1]; return made.held() == made.tally; }
+        @Workflow public static boolean alikeConstant() { return STANDARD.at(2).kind() == PLAIN; }
+        @Workflow public static String nested() { Quote made = STANDARD.at(1); return made.label() + all(made) + made.label(); }
+        @Workflow public static String nestedInCopy() { return shop("s").quote().label() + shop("s").read(); }
+        @Workflow public static int fillsAnother() { Quote made = STANDARD.at(1); made.clearFirst(); made.label(); made.price = 5; return made.first(); }
         @Workflow public static String returnsEarly() { return STANDARD.at(5).grade(); }
         @Workflow public static String fails() { try { return STANDARD.at(6).grade(); } catch (IllegalStateException e) { return "caught"; } }
         @Workflow public static String ofAnEntity() { return STANDARD.at(1).owner(); }
@@ -139,6 +179,16 @@ class UnknownCachesTest {
       strings = {
         "read unrelated cleared readThenChanged neverCached ofAnEntity ownClones otherEnds",
         "returnsEarly! fails!",
+        "writesNothing nested store nestedInCopy nestedInCopy",
+        "writesNumber!",
+        "writesText!",
+        "writesList!",
+        "writesArray!",
+        "clearsAnother!",
+        "fillsAnother!",
+        "draws!",
+        "sharedPart ownPart!",
+        "alikeConstant!",
         "ask read unrelated cleared readThenChanged",
         "ask staleNumber! staleText! staleList! staleTwice! staleBasket!",
         "ask sharedList! sameList! heldView!",

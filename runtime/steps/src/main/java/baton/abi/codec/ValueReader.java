@@ -1,6 +1,7 @@
 package baton.abi.codec;
 
 import baton.Entity;
+import baton.abi.journal.Aliases;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
@@ -292,6 +293,11 @@ public final class ValueReader {
 
   private Object readFrozen() {
     long name = bytes.readLong();
+    if (!MarkWord.isFrozen(name)) {
+      Object value = readFrozen();
+      Aliases.set(value, ~name);
+      return value;
+    }
     return readWhole(readCodec(readTag()), thaws.test(name) ? newMark : name);
   }
 

@@ -2,6 +2,7 @@ package baton.abi.codec;
 
 import baton.Deletable;
 import baton.Entity;
+import baton.abi.journal.Aliases;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayDeque;
@@ -339,7 +340,12 @@ public final class ValueWriter {
     }
     nextNumber++;
     if (frozen && !omitsNames) {
-      bytes.writeByte(Tags.FROZEN).writeLong(mark);
+      bytes.writeByte(Tags.FROZEN);
+      long alias = Aliases.of(value, mark);
+      if (alias != mark) {
+        bytes.writeLong(~alias); // Its sign tells it from the name, which is negative.
+      }
+      bytes.writeLong(mark);
     }
     writeWhole(codec, value);
   }

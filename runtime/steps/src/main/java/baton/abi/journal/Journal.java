@@ -64,6 +64,7 @@ public final class Journal implements Undo {
   private boolean recordsEveryAssignment;
   private int size;
   private int epochStart;
+  private int markAfterLastFill;
   private long clearCount;
 
   public Journal(Meter meter) {
@@ -209,6 +210,7 @@ public final class Journal implements Undo {
     if (isFillingCache) {
       record(object, slot, number, reference);
       markInvisible(size - 1);
+      markAfterLastFill = size;
     } else if (size - epochStart < MANY_ENTRIES) {
       record(object, slot, number, reference);
     } else {
@@ -236,6 +238,11 @@ public final class Journal implements Undo {
       }
     }
     return written;
+  }
+
+  /** Whether an entry since that mark is visible, or fills a cache. */
+  public boolean hasWritesSince(int fromMark) {
+    return invisible.nextClearBit(fromMark) < size || markAfterLastFill > fromMark;
   }
 
   boolean isBusy() {
@@ -284,6 +291,7 @@ public final class Journal implements Undo {
     Arrays.fill(targets, 0, size, null);
     Arrays.fill(references, 0, size, null);
     size = 0;
+    markAfterLastFill = 0;
     clearCount++;
     invisible.clear();
     removals.clear();

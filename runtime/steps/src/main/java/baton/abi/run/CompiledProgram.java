@@ -32,6 +32,7 @@ import baton.steps.calls.StateJson;
 import baton.steps.program.Program;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployHistory;
+import baton.steps.upgrade.EndedCaches;
 import baton.steps.upgrade.KeyCheck;
 import baton.steps.upgrade.SearchPlan;
 import java.lang.invoke.MethodType;
@@ -285,11 +286,12 @@ public final class CompiledProgram implements Program {
   @Override
   public StateCheck newKeyCheck(Program replaced) {
     CompiledProgram old = (CompiledProgram) replaced;
-    return new KeyCheck(
-            new ProgramSandbox(old, old.typesByName()),
-            new ProgramSandbox(this, typesByName()),
-            SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)))
-        ::obstacleIn;
+    ProgramSandbox was = new ProgramSandbox(old, old.typesByName());
+    ProgramSandbox now = new ProgramSandbox(this, typesByName());
+    KeyCheck keys = new KeyCheck(was, now, SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)));
+    EndedCaches caches = new EndedCaches(was.codecs(), now.codecs());
+    return (type, key, state) ->
+        keys.obstacleIn(type, key, state).or(() -> caches.obstacleIn(was, now, type, key, state));
   }
 
   private Map<String, EntityType> typesByName() {

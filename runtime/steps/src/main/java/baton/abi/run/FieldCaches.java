@@ -51,13 +51,20 @@ public final class FieldCaches extends LegacyCaches {
 
   /** Takes the place of {@link #admits} in a cloneable class. A primitive value comes boxed. */
   public static boolean admitsIfCloneable(Object owner, Object value, int number, long inputs) {
-    if (Context.current() instanceof Execution) {
-      if (CloneSources.notesTrial(owner, value, number)) {
-        return false;
-      }
-      CloneSources.beforeFilling(owner, value, number, FieldCaches::inputs, inputs);
+    if (Context.current() instanceof Execution
+        && (CloneSources.notesTrial(owner, value, number)
+            || !CloneSources.beforeFilling(owner, value, number, FieldCaches::inputs, inputs))) {
+      return false;
     }
     return admits(owner, value, number, inputs);
+  }
+
+  /** Begins such a method, and returns {@link #inputs}. */
+  public static long beginIfCloneable(Object owner, int number) {
+    if (Context.current() instanceof Execution) {
+      CloneSources.beforeComputing(owner, number, inputs());
+    }
+    return inputs();
   }
 
   /** Precedes each other end of such a method, if the cache is empty there. */

@@ -4,6 +4,7 @@ import baton.abi.charges.JdkLoops;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Journal;
+import baton.abi.values.Backed;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
 import java.util.ConcurrentModificationException;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Part of a list, a list backwards, or a list that cannot be changed through this view. */
-public final class ListView<E> extends TrackedList<E> implements RandomAccess {
+public final class ListView<E> extends TrackedList<E> implements RandomAccess, Backed {
   private static final int WHOLE = -1;
 
   /** Each view of a view adds frames to every use, so their nesting is counted. */
@@ -199,6 +200,11 @@ public final class ListView<E> extends TrackedList<E> implements RandomAccess {
     out.writeBoolean(backwards);
     out.writeBoolean(readOnly);
     out.writeBoolean(length != WHOLE && expectedChanges != changes());
+  }
+
+  @Override
+  public final Object batonBacking() {
+    return backing;
   }
 
   @Override

@@ -4,6 +4,7 @@ import baton.abi.codec.Encodable;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Tracked;
+import baton.abi.values.Backed;
 import baton.abi.values.Barriers;
 import java.util.AbstractCollection;
 import java.util.Iterator;
@@ -15,7 +16,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A collection with one element for each entry of a map. Every set is one. */
-public abstract class MapView<K, V, E> extends AbstractCollection<E> implements Tracked, Encodable {
+public abstract class MapView<K, V, E> extends AbstractCollection<E>
+    implements Tracked, Encodable, Backed {
   long mark = Barriers.newMark();
   TrackedMap<K, V> map;
 
@@ -105,6 +107,11 @@ public abstract class MapView<K, V, E> extends AbstractCollection<E> implements 
     } else {
       out.writeValue(map);
     }
+  }
+
+  @Override
+  public final Object batonBacking() {
+    return map;
   }
 
   @Override

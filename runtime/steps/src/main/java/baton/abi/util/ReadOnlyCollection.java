@@ -5,6 +5,7 @@ import baton.abi.codec.Encodable;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Tracked;
+import baton.abi.values.Backed;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
 import java.util.AbstractCollection;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
 
 /** A collection that cannot be changed through this view. */
 public class ReadOnlyCollection<E> extends AbstractCollection<E>
-    implements SequencedCollection<E>, Tracked, Encodable {
+    implements SequencedCollection<E>, Tracked, Encodable, Backed {
   /** Stored as its ordinal. */
   public enum Style {
     VIEW,
@@ -175,6 +176,11 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
   public void writeContents(ValueWriter out) {
     out.writeByte(style.ordinal());
     out.writeValue(backing);
+  }
+
+  @Override
+  public final Object batonBacking() {
+    return backing;
   }
 
   @Override

@@ -4,6 +4,7 @@ import baton.abi.charges.IdentitySearches;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.util.ReadOnlyCollection.Style;
+import baton.abi.values.Backed;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
 import java.util.Collection;
@@ -14,7 +15,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 
 /** A map that cannot be changed through this view, or at all. */
-public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements SequencedMap<K, V> {
+public final class ReadOnlyMap<K, V> extends TrackedMap<K, V>
+    implements SequencedMap<K, V>, Backed {
   private static final int IMMUTABLE = 1;
   private static final int OWNS_BACKING = 2;
 
@@ -145,6 +147,11 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
   public void writeContents(ValueWriter out) {
     out.writeByte(immutable ? IMMUTABLE : ownsBacking ? OWNS_BACKING : 0);
     out.writeValue(backing);
+  }
+
+  @Override
+  public final Object batonBacking() {
+    return backing;
   }
 
   @Override

@@ -5,13 +5,18 @@ import baton.Unsupported;
 import baton.abi.FillsCache;
 import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.StoredClasses;
+import baton.abi.journal.Aliases;
+import baton.abi.journal.Journal;
 import baton.abi.journal.Leaves;
 import baton.abi.journal.MarkWord;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Deals with the caches in the clone of an object that is frozen for good. Such an object stores no
@@ -21,7 +26,8 @@ import java.util.function.LongSupplier;
  * <p>A cloneable class has a hidden field beside each cache. While the cache is unknown, that holds
  * a frozen snapshot of the source, and any assignment to the cache clears it. A read of an unknown
  * cache runs the method on both objects. If the results are alike, either is Java's answer, and
- * otherwise the request aborts.
+ * otherwise the request aborts. So it does if the method writes anything else, since Java may not
+ * run it at all.
  */
 public final class CloneSources {
   /** Ends the name of the hidden field, which begins with that of its cache. */
@@ -33,17 +39,21 @@ public final class CloneSources {
     Object batonBareClone();
   }
 
-  /**
-   * The bits in which the names of a cached value differ among a source and its clones. In Java
-   * those values may be one object or several, so comparing them by identity aborts.
-   */
-  private static final long VARIANT_BITS = 0xF_FFFFL << 40;
-
   /** The one bit in which a snapshot's name differs from its source's. */
   private static final long SNAPSHOT_BIT = 1L << 39;
 
   /** What a snapshot would have cached. */
   record Trial(Object snapshot, int number, Object value) {}
+
+  /**
+   * A method that is running on an unknown cache. All that it writes is journalled after the mark.
+   *
+   * @param isInner whether the outer method has called it, so that Java may never make this read
+   */
+  record Watch(Object owner, int number, long inputs, int mark, boolean isInner, Watch outer) {}
+
+  /** An object in a value. A hidden one is known only to its collection or its view. */
+  private record Part(Object object, boolean isHidden) {}
 
   private record Slot(Field cache, Field source) {
     boolean isEmpty(Object cached) {
@@ -130,6 +140,50 @@ public final class CloneSources {
   }
 
   /**
+   * Begins a cache's method. If the cache is unknown, a new epoch makes each write to an existing
+   * object show in the journal. An inner method shares the outer's epoch, or else the objects that
+   * the outer is still building would count as existing.
+   */
+  public static void beforeComputing(Object owner, int number, long inputs) {
+    if (sourceOf(owner, number) == null || isSnapshot(owner, number)) {
+      return;
+    }
+    Values values = Context.current().values;
+    Journal journal = Context.current().journal;
+    Watch outer = values.watch;
+    boolean isInner =
+        outer != null
+            && outer.inputs == inputs
+            && !journal.hasWritesSince(outer.mark)
+            && (MarkWord.of(owner) & ~MarkWord.FLAGS) != journal.epoch();
+    if (!isInner) {
+      journal.beginEpoch();
+      journal.recordEveryAssignment();
+    }
+    values.watch = new Watch(owner, number, inputs, journal.mark(), isInner, outer);
+  }
+
+  /** Null if the method has written something, or has outlasted its visit. */
+  private static Watch quietWatchOf(Object owner, int number) {
+    Watch watch = watchOf(owner, number);
+    return watch == null || Context.current().journal.hasWritesSince(watch.mark) ? null : watch;
+  }
+
+  private static Watch watchOf(Object owner, int number) {
+    Watch watch = Context.current().values.watch;
+    while (watch != null && (watch.owner != owner || watch.number != number)) {
+      watch = watch.outer;
+    }
+    return watch;
+  }
+
+  private static void endWatch(Object owner, int number) {
+    if (watchOf(owner, number) instanceof Watch watch) {
+      Context.current().values.watch = watch.outer;
+    }
+  }
+
+  /**
    * Precedes the end of a method that has returned or thrown without filling its cache. Aborts if
    * Java's might have found a value there instead.
    */
@@ -138,6 +192,7 @@ public final class CloneSources {
     if (!isSnapshot(owner, number) && inherited(owner, number, inputs, inputsAtStart) != null) {
       throw refusal(owner);
     }
+    endWatch(owner, number);
   }
 
   /**
@@ -146,17 +201,26 @@ public final class CloneSources {
    * clones.
    *
    * @param inputs gives a number that changes whenever the code uses an entity or the request
+   * @return false if the cache must stay unknown, because the method of another unknown cache reads
+   *     it. Java fills it only if it runs that method.
    */
-  public static void beforeFilling(
+  public static boolean beforeFilling(
       Object owner, Object value, int number, LongSupplier inputs, long inputsAtStart) {
+    Watch watch = quietWatchOf(owner, number);
+    boolean stores = true;
     if (inherited(owner, number, inputs, inputsAtStart) instanceof Object inherited) {
       Context context = Context.current();
-      if (inputs.getAsLong() != inputsAtStart || !isSafelyAlike(value, inherited, context)) {
+      if (watch == null
+          || inputs.getAsLong() != inputsAtStart
+          || context.values.reachesUntracked(owner)
+          || !isSafelyAlike(value, inherited, context)) {
         throw refusal(owner);
       }
       long source = MarkWord.of(sourceOf(owner, number)) ^ SNAPSHOT_BIT;
       freeze(owner, value, MarkWord.name(source, number), context);
+      stores = !watch.isInner;
     }
+    endWatch(owner, number);
     // A clone that a method makes of its own object is made while the cache is surely empty.
     if (value != null
         && !MarkWord.isFrozen(MarkWord.of(value))
@@ -164,6 +228,7 @@ public final class CloneSources {
         && MarkWord.of(snapshot) == (MarkWord.of(owner) ^ SNAPSHOT_BIT)) {
       write(SLOTS.get(value.getClass()).get(number).source, value, null);
     }
+    return stores;
   }
 
   /** Whether two objects that are not copies of each other may be one object in Java. */
@@ -171,7 +236,7 @@ public final class CloneSources {
     long mark = MarkWord.of(first);
     return MarkWord.isFrozen(mark)
         && first.getClass() == second.getClass()
-        && ((mark ^ MarkWord.of(second)) & ~VARIANT_BITS) == 0;
+        && Aliases.of(first, mark) == Aliases.of(second, MarkWord.of(second));
   }
 
   /** What the owner may have inherited from its source, or null if its cache is surely empty. */
@@ -239,24 +304,50 @@ public final class CloneSources {
             .allMatch(
                 field ->
                     values.areAlike(
-                        read(field, owner), read(field, snapshot), ObjectVisitor.PLAIN));
+                        read(field, owner),
+                        ObjectVisitor.PLAIN,
+                        read(field, snapshot),
+                        ObjectVisitor.PLAIN));
   }
 
-  /** A borrowed part cannot be frozen here, so it might change beneath the value later. */
   private static boolean isSafelyAlike(Object value, Object inherited, Context context) {
-    boolean[] mayChange = {false};
-    ObjectVisitor search =
-        (part, _) -> {
-          long mark = MarkWord.of(part);
-          mayChange[0] |= MarkWord.isInState(mark) || context.values.borrows.isBorrowed(mark);
-          return true;
-        };
-    return context.values.areAlike(value, inherited, search) && !mayChange[0];
+    List<Part> parts = new ArrayList<>();
+    List<Object> inheritedParts = new ArrayList<>();
+    return context.values.areAlike(
+            value,
+            (part, holder) -> parts.add(new Part(part, holder != null || endsInView(parts, part))),
+            inherited,
+            (part, _) -> inheritedParts.add(part))
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> mayStandFor(parts.get(i), inheritedParts.get(i), context));
+  }
+
+  private static boolean endsInView(List<Part> parts, Object backing) {
+    return !parts.isEmpty()
+        && parts.getLast().object instanceof Backed view
+        && view.batonBacking() == backing;
   }
 
   /**
-   * Each clone's value gets names of its own. A repeated method takes no number for that, since
-   * whether it is repeated depends on where the entities live.
+   * An object that existed before the method ran must be the same in both results, since {@code ==}
+   * can tell it from one that is alike. A borrowed part cannot be frozen here, so it might change
+   * beneath the value later.
+   */
+  private static boolean mayStandFor(Part part, Object inherited, Context context) {
+    long mark = MarkWord.of(part.object);
+    if (MarkWord.isInState(mark) || context.values.borrows.isBorrowed(mark)) {
+      return false;
+    } else if (part.isHidden) {
+      return true;
+    } else if (MarkWord.isFrozen(MarkWord.of(inherited))) {
+      return mayBeOne(part.object, inherited);
+    }
+    return !MarkWord.isFrozen(mark) || Aliases.of(part.object, mark) != mark;
+  }
+
+  /**
+   * Each clone's value gets names of its own, and its source's as aliases. A repeated method takes
+   * no number for that, since whether it is repeated depends on where the entities live.
    */
   private static void freeze(Object owner, Object value, long name, Context context) {
     if (Leaves.isLeaf(value)) {
@@ -267,7 +358,7 @@ public final class CloneSources {
     if (!MarkWord.isFrozen(clone)) {
       clone = borrows.nameOf(borrows.notes.isRefilling() ? -1 : borrows.reserve(1));
     }
-    context.values.freezeNew(value, name, MarkWord.name(clone, name) & VARIANT_BITS);
+    context.values.freezeNew(value, MarkWord.name(clone, name), name);
   }
 
   private static Object sourceOf(Object owner, int number) {

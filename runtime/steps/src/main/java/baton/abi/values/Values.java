@@ -11,6 +11,7 @@ import baton.abi.codec.Unencodable;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.AddedValues;
+import baton.abi.journal.Aliases;
 import baton.abi.journal.Journal;
 import baton.abi.journal.Leaves;
 import baton.abi.journal.MarkWord;
@@ -46,6 +47,9 @@ public final class Values {
 
   /** Null except while {@link CloneSources} tries a method. */
   CloneSources.Trial lastTrial;
+
+  /** The innermost method that is running on an unknown cache, or null. */
+  CloneSources.Watch watch;
 
   private final Context context;
   private final Journal journal;
@@ -99,6 +103,7 @@ public final class Values {
     movable.clear();
     context.hashing = 0; // Another transaction may be waiting inside a hashCode.
     threadLocals = null;
+    watch = null;
     accounting.beginVisit(facts.position());
   }
 
@@ -143,11 +148,11 @@ public final class Values {
    * equal marks.
    */
   public void freezeNew(Object value, long name) {
-    freezeNew(value, name, 0);
+    freezeNew(value, name, name);
   }
 
-  /** The same, with those bits flipped in each mark. */
-  void freezeNew(Object value, long name, long variant) {
+  /** The same, with {@link Aliases} that are derived likewise if the two names differ. */
+  void freezeNew(Object value, long name, long alias) {
     borrows.noteFrozenForGood();
     int[] count = {0};
     ObjectVisitor freezing =
@@ -158,7 +163,10 @@ public final class Values {
           } else if (MarkWord.isInState(mark)) {
             throw new Unencodable("changeable part of an entity", false);
           } else if (SizeAccounting.canStore(part)) {
-            journal.freeze(part, MarkWord.name(name, count[0]++) ^ variant);
+            if (alias != name) {
+              Aliases.set(part, MarkWord.name(alias, count[0]));
+            }
+            journal.freeze(part, MarkWord.name(name, count[0]++));
           } else if (context.isLegacy()) {
             borrows.borrow(part);
           } else {
@@ -193,9 +201,33 @@ public final class Values {
     return parts;
   }
 
-  /** Whether two values differ only in their identities. The visitor sees the first's parts. */
-  boolean areAlike(Object first, Object second, ObjectVisitor visitor) {
-    return contentsOf(first, visitor).equals(contentsOf(second, ObjectVisitor.PLAIN));
+  /** Whether two values differ only in their identities. Each visitor sees the parts of one. */
+  boolean areAlike(Object first, ObjectVisitor ofFirst, Object second, ObjectVisitor ofSecond) {
+    return contentsOf(first, ofFirst).equals(contentsOf(second, ofSecond));
+  }
+
+  /** Whether the value reaches an object, such as a Random, whose changes no journal records. */
+  boolean reachesUntracked(Object value) {
+    boolean[] found = {false};
+    var _ =
+        contentsOf(
+            value,
+            new ObjectVisitor() {
+              @Override
+              public boolean meet(Object part, Object holder) {
+                return !MarkWord.isFrozen(MarkWord.of(part));
+              }
+
+              @Override
+              public boolean tolerate(Object part) {
+                found[0] |=
+                    !Leaves.isLeaf(part)
+                        && !isConstant(part)
+                        && !MarkWord.isFrozen(MarkWord.of(part));
+                return true;
+              }
+            });
+    return found[0];
   }
 
   /** The value's bytes without any names, and then the objects in it that have no encoding. */
@@ -210,6 +242,7 @@ public final class Values {
 
           @Override
           public boolean tolerate(Object part) {
+            var _ = visitor.tolerate(part);
             return contents.add(new MarkWord.Key(part, null));
           }
         };

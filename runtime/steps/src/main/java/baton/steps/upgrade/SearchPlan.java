@@ -20,7 +20,8 @@ import java.util.TreeMap;
  *     numbers. By their types only dropped fields hold them, but an unchecked cast can make types
  *     lie.
  * @param changedCallbacks the old version's methods that a collection may call, and that have
- *     changed. If there are any, every entity must pass the {@link KeyCheck}.
+ *     changed, and the hidden fields of {@link EndedCaches}. If there are any, every entity must
+ *     pass the {@link KeyCheck}.
  * @param escapedOrders the old version's types whose stored values must also pass the {@link
  *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
  * @param searchedThrough the number of the snapshot whose state was searched in the review

@@ -205,7 +205,9 @@ public final class Upgrade {
             });
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
     Set<String> orders = escapedOrders(changed, consent);
-    return new SearchPlan(names, changed, orders, snapshotNumber);
+    List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
+    return new SearchPlan(
+        names, Stream.concat(changed.stream(), lost.stream()).toList(), orders, snapshotNumber);
   }
 
   private Set<String> escapedOrders(List<Ref> changed, AcceptedLosses consent) {

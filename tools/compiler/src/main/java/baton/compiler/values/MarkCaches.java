@@ -22,12 +22,14 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.OldNames;
 import baton.compiler.code.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -81,8 +83,15 @@ public final class MarkCaches {
     return ofCloneables;
   }
 
+  /** Stored values have names that are derived from it, so it outlasts a renaming. */
   static int numberOf(Field cache) {
-    return (cache.owner().name + "." + cache.node().name).hashCode();
+    String owner = firstName(cache.owner().name, cache.owner().visibleAnnotations);
+    String field = firstName(cache.node().name, cache.node().visibleAnnotations);
+    return (owner.replace('.', '/') + "." + field).hashCode();
+  }
+
+  private static String firstName(String name, List<AnnotationNode> annotations) {
+    return OldNames.in(annotations).stream().findFirst().orElse(name);
   }
 
   private static boolean mayBeCloned(ClassNode type, Hierarchy hierarchy) {
@@ -140,8 +149,11 @@ public final class MarkCaches {
     if (isCloneable) {
       checkOtherEnds(field, method, inputs);
     }
-    method.instructions.insert(
-        new Code().call(FieldCaches.class, "inputs").store(Type.LONG_TYPE, inputs).instructions());
+    Code start =
+        isCloneable
+            ? new Code().self().push(number).call(FieldCaches.class, "beginIfCloneable")
+            : new Code().call(FieldCaches.class, "inputs");
+    method.instructions.insert(start.store(Type.LONG_TYPE, inputs).instructions());
 
     LabelNode stores = new LabelNode();
     Code code = new Code().store(type, value).op(DUP);

@@ -24,6 +24,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
+import baton.compiler.code.OldNames;
 import baton.compiler.code.Types;
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -63,6 +64,13 @@ public final class TrackCloneSources {
     source
         .visitAnnotation(Type.getDescriptor(FillsCache.class), true)
         .visit("value", MarkCaches.numberOf(cache));
+    List<String> oldNames =
+        OldNames.in(cache.node().visibleAnnotations).stream()
+            .map(old -> old + CloneSources.SUFFIX)
+            .toList();
+    if (!oldNames.isEmpty()) {
+      source.visibleAnnotations.add(OldNames.annotation(oldNames));
+    }
     owner.fields.add(source);
 
     String assign = "baton$assign$" + cache.node().name;

@@ -131,7 +131,7 @@ final class Deploys {
         new AcceptedLosses(Set.of(), Set.of(), false, Set.of(waits)));
   }
 
-  private List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
+  List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
     Review review;
     try {
       review = Compatibility.review(jar, compilation.get(), storedKinds, consent);
