@@ -21,6 +21,7 @@ final class UsageMeter {
   private final Map<NodeProcess, Double> cpuBefore = new HashMap<>();
   private final Map<NodeProcess, Double> cpuLatest = new HashMap<>();
   private final Metrics before;
+  private final ThreadMeter threads;
   private final double driverBefore = driverCpuSeconds();
   private long maxResidentBytes;
 
@@ -30,6 +31,7 @@ final class UsageMeter {
     nodes = watchesCluster ? cluster.nodes() : List.of();
     sample();
     cpuBefore.putAll(cpuLatest);
+    threads = new ThreadMeter(nodes);
     before = Metrics.scrape(urls);
   }
 
@@ -42,6 +44,7 @@ final class UsageMeter {
 
   Usage stop() {
     double driverSeconds = driverCpuSeconds() - driverBefore;
+    Map<String, Usage.Threads> byName = threads.stop();
     Metrics now = Metrics.scrape(urls);
     Metrics risen = now.since(before);
     Map<String, Map<String, Double>> counters = new TreeMap<>();
@@ -56,7 +59,8 @@ final class UsageMeter {
         risen.sum("baton_batches_opened_total"),
         risen.max("baton_rounds_total") / batches,
         risen.sum("baton_huddle_runs_total") / batches,
-        counters);
+        counters,
+        byName);
   }
 
   private double cpuSeconds(boolean workers) {

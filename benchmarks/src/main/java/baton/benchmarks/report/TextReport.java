@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** A report in words. Its last line is the result, in a form that scripts may rely on. */
 public final class TextReport {
@@ -71,6 +72,9 @@ public final class TextReport {
         format(
             "  %s; driver %.1f us a request; memory %.1f GB",
             cpu(summary), summary.driverCpuMicrosPerRequest(), usage.memoryBytes() / 1e9));
+    if (!usage.threads().isEmpty()) {
+      lines.add("  by thread (and the busiest's share of a core): " + threads(run));
+    }
     if (usage.roundsPerBatch() > 0) {
       lines.add(
           format(
@@ -86,6 +90,23 @@ public final class TextReport {
       lines.add("  " + recovery(summary.recovery()));
     }
     return lines;
+  }
+
+  /** It leaves out the names with under a hundredth of the time. */
+  private static String threads(MeasuredRun run) {
+    double allSeconds = run.usage().workerCpuSeconds();
+    double microsForASecond = run.summary().workerCpuMicrosPerSale() / allSeconds;
+    return run.usage().threads().entrySet().stream()
+        .filter(named -> named.getValue().cpuSeconds() >= allSeconds / 100)
+        .sorted(Comparator.comparingDouble(named -> -named.getValue().cpuSeconds()))
+        .map(
+            named ->
+                format(
+                    "%s %.1f (%.0f%%)",
+                    named.getKey(),
+                    microsForASecond * named.getValue().cpuSeconds(),
+                    100 * named.getValue().busiestCpuSeconds() / run.tally().seconds.length))
+        .collect(Collectors.joining(", "));
   }
 
   private static List<String> scheduling(Usage usage) {

@@ -9,6 +9,7 @@ import java.util.Map;
  * @param logCpuSeconds null if the log is on other hosts, where the driver cannot see it
  * @param memoryBytes the peak resident size of all nodes, or else what the workers' JVMs committed
  * @param counters how far each counter of each worker rose
+ * @param threads the workers' threads by the first word of their names, if they are on this host
  */
 public record Usage(
     double workerCpuSeconds,
@@ -18,7 +19,15 @@ public record Usage(
     double batches,
     double roundsPerBatch,
     double reexecutionsPerBatch,
-    Map<String, Map<String, Double>> counters) {
+    Map<String, Map<String, Double>> counters,
+    Map<String, Threads> threads) {
+  /** The CPU time of all threads of one name, and that of the busiest of them. */
+  public record Threads(double cpuSeconds, double busiestCpuSeconds) {
+    public Threads plus(Threads other) {
+      return new Threads(
+          cpuSeconds + other.cpuSeconds, Math.max(busiestCpuSeconds, other.busiestCpuSeconds));
+    }
+  }
 
   /** How far a counter without labels rose, over the workers. */
   DoubleSummaryStatistics rises(String counter) {
@@ -38,6 +47,7 @@ public record Usage(
         watcher.batches,
         watcher.roundsPerBatch,
         watcher.reexecutionsPerBatch,
-        watcher.counters);
+        watcher.counters,
+        watcher.threads);
   }
 }
