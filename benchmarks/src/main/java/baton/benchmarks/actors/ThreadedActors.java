@@ -122,7 +122,7 @@ final class ThreadedActors implements AutoCloseable {
           Burst calls = burst;
           calls
               .take(Math.max(0, windowOfAShard - shard.openCount()), nowNanos)
-              .forEach(shard::submit);
+              .forEach(request -> shard.submit(request, nowNanos));
           Shard.Output output = shard.advance(nowNanos);
           send(output.envelopes(), output.reports());
           calls.note(output.answers(), nowNanos);

@@ -59,9 +59,19 @@ public final class Shard {
     visits = new Visits(context, owner, origin::isKnownBusy, outbox, marker, counters);
   }
 
-  /** The caller bounds how many are open, by {@link #openCount}. */
-  public void submit(ClientRequest request) {
-    origin.submit(request);
+  /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */
+  public void submit(ClientRequest request, long nowNanos) {
+    origin.submit(request, nowNanos);
+  }
+
+  /** How many more submissions could run in good time. It may be negative. */
+  public int room() {
+    return origin.room();
+  }
+
+  /** The size of the replies that wait for their manifests. */
+  public long heldReplyBytes() {
+    return origin.heldReplyBytes();
   }
 
   public void receive(Envelope envelope, long nowNanos) {

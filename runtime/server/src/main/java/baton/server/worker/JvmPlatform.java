@@ -12,6 +12,7 @@ import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.run.RehearsalLane;
 import baton.engine.run.SpareThreads;
 import baton.server.effects.Webhooks;
+import baton.server.memory.HeapPressure;
 import baton.server.spans.Spans;
 import baton.steps.RequestLog;
 import java.security.SecureRandom;
@@ -37,6 +38,7 @@ final class JvmPlatform implements Platform {
   private final SecureRandom random = new SecureRandom();
   private final RecentEvents events = new RecentEvents();
   private final ApplicationLog applicationLog = new ApplicationLog();
+  private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
   private final Executor jobs;
   private final HelperThreads spareThreads =
       new HelperThreads(Runtime.getRuntime().availableProcessors());
@@ -137,6 +139,11 @@ final class JvmPlatform implements Platform {
   @Override
   public long heapBytes() {
     return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public boolean isHeapNearlyFull() {
+    return heapPressure.isNearlyFull(System.nanoTime());
   }
 
   @Override

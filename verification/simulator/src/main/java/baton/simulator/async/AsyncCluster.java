@@ -200,7 +200,7 @@ public final class AsyncCluster {
     int shard = loop.random.nextInt(shards.size());
     links.later(
         () -> {
-          shards.get(shard).submit(request);
+          shards.get(shard).submit(request, nanos());
           turns.get(shard).soon();
         });
   }

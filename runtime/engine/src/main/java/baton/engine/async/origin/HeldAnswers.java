@@ -17,7 +17,11 @@ import java.util.List;
  * replies and refusals too. Otherwise a generation that has been deposed could serve stale ones.
  */
 final class HeldAnswers {
-  private record Held(RequestAnswer answer, RequestLog log) {}
+  private record Held(RequestAnswer answer, RequestLog log) {
+    int bytes() {
+      return answer.reply() == null ? 0 : answer.reply().body().length;
+    }
+  }
 
   private final AsyncCounters counters;
   private final Long2ObjectOpenHashMap<List<Held>> byBatchPosition = new Long2ObjectOpenHashMap<>();
@@ -29,6 +33,7 @@ final class HeldAnswers {
   private List<RequestLog> logs = new ArrayList<>();
   private long settledPosition;
   private int count;
+  private long bytes;
 
   HeldAnswers(long firstPosition, AsyncCounters counters) {
     settledPosition = firstPosition;
@@ -43,9 +48,14 @@ final class HeldAnswers {
     return count;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   void add(long batchPosition, RequestAnswer answer, RequestLog log) {
     Held held = new Held(answer, log);
     count++;
+    bytes += held.bytes();
     if (isCommitted(batchPosition)) {
       release(batchPosition, held);
     } else {
@@ -88,6 +98,7 @@ final class HeldAnswers {
   private void release(long batchPosition, Held held) {
     counters.incrementIf(batchPosition >= settledPosition, AsyncCounter.ANSWERS_OUT_OF_ORDER);
     count--;
+    bytes -= held.bytes();
     answers.add(held.answer);
     if (!held.log.lines().isEmpty()) {
       logs.add(held.log);

@@ -10,6 +10,10 @@ final class OpenRequest {
   final long age;
   final long fingerprint;
 
+  // What the origin's window measures it by.
+  long admittedNanos;
+  int underWayCount;
+
   /** Null for a look-up or an inspection. */
   final StandingPolicy.Score score;
 

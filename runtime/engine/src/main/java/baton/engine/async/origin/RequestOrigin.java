@@ -46,6 +46,7 @@ public final class RequestOrigin {
   private final StandingPolicy policy;
   private final Scout scout;
   private final HeldAnswers answers;
+  private final AdmissionWindow window = new AdmissionWindow();
   private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
   private final ArrayDeque<StandingBatch> unplaced = new ArrayDeque<>();
@@ -80,6 +81,16 @@ public final class RequestOrigin {
     return byAge.size() + answers.count();
   }
 
+  /** How many more requests could run in good time. It may be negative. */
+  public int room() {
+    return window.limit() - byAge.size();
+  }
+
+  /** The size of the replies that wait for their manifests. */
+  public long heldReplyBytes() {
+    return answers.bytes();
+  }
+
   public long settledPosition() {
     return answers.settledPosition();
   }
@@ -98,7 +109,7 @@ public final class RequestOrigin {
    * A position is always asked for after its request has arrived, so it is above all that were
    * answered by then.
    */
-  public void submit(ClientRequest client) {
+  public void submit(ClientRequest client, long monotonicNanos) {
     counters.increment(AsyncCounter.SUBMISSIONS);
     Submission submission = client.submission();
     OpenRequest request =
@@ -108,6 +119,8 @@ public final class RequestOrigin {
             RequestRules.fingerprintOf(submission, context.fingerprintKey()),
             submission instanceof Submission.Call call ? policy.scoreOf(call) : null);
     byAge.put(request.age, request);
+    request.admittedNanos = monotonicNanos;
+    request.underWayCount = byAge.size();
     if (request.score == null || request.score.deservesPosition()) {
       unsealed.add(request);
     } else {
@@ -336,6 +349,7 @@ public final class RequestOrigin {
       OpenRequest request, long batchPosition, SubmissionReply reply, RequestLog log) {
     counters.increment(AsyncCounter.TRANSACTIONS);
     byAge.remove(request.age);
+    window.ran(request.admittedNanos, request.underWayCount, nowNanos);
     answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
   }
 

@@ -32,4 +32,8 @@ public sealed interface AsyncControl {
   /** The sender holds so many changes that the snapshot of that number should be cut at once. */
   @Tag(4)
   record CutWanted(@Tag(1) long number) implements AsyncControl {}
+
+  /** The sender has run out of room for changes that are not on its disk, or has room again. */
+  @Tag(5)
+  record FullOfChanges(@Tag(1) boolean isFull) implements AsyncControl {}
 }

@@ -85,6 +85,9 @@ final class AsyncOrdering implements Ordering {
   private long cutCount;
   private long snapshotCount;
 
+  /** The workers that have no room for more changes until their disks have caught up. */
+  private int fullCount;
+
   private boolean needsCut;
   private boolean isDraining;
   private boolean isClosed;
@@ -245,6 +248,10 @@ final class AsyncOrdering implements Ordering {
     }
   }
 
+  void fullOfChanges(boolean isFull) {
+    fullCount += isFull ? 1 : -1;
+  }
+
   void cutWanted(long number) {
     if (number > cutNumber) {
       needsCut = true;
@@ -258,7 +265,10 @@ final class AsyncOrdering implements Ordering {
    */
   void advance() {
     boolean isPaused =
-        isDraining || needsCut || placedCount - snapshotCount >= settings.maxUnsnapshotted();
+        isDraining
+            || needsCut
+            || fullCount > 0
+            || placedCount - snapshotCount >= settings.maxUnsnapshotted();
     if (sequencer == null || !sequencer.hasSeals() || (isPaused && sequencer.allowsCut())) {
       return;
     }

@@ -32,7 +32,7 @@ import java.util.Map;
  * replay to serving, and hands each packet to the part that it is for.
  */
 public final class AsyncScheduler implements Scheduler {
-  /** How many times {@code maxUncutBytes} a replay lets the changes in memory grow to. */
+  /** How many times {@code maxUncutBytes} the changes in memory may grow to. */
   private static final int FULL_FACTOR = 4;
 
   /** A strike here takes one round trip, where one of the round scheduler takes a whole batch. */
@@ -67,6 +67,7 @@ public final class AsyncScheduler implements Scheduler {
   private long wantedCutNumber;
   private long replayStuckAt;
   private boolean allowsHeavy = true;
+  private boolean wasFullOfChanges;
   private boolean hasEnded;
 
   public AsyncScheduler(SchedulerContext context) {
@@ -85,12 +86,7 @@ public final class AsyncScheduler implements Scheduler {
 
   @Override
   public void start() {
-    replayOwner =
-        new ReplayOwner(
-            program.entityTypes(),
-            overlay,
-            pending,
-            () -> overlay.unstoredBytes() / FULL_FACTOR > maxUncutBytes);
+    replayOwner = new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges);
     receiveEarly();
   }
 
@@ -101,6 +97,10 @@ public final class AsyncScheduler implements Scheduler {
       if (overlay.uncutBytes() > maxUncutBytes && wantedCutNumber <= cutNumber) {
         wantedCutNumber = cutNumber + 1;
         packets.sendToLeader(new AsyncControl.CutWanted(wantedCutNumber));
+      }
+      if (isFullOfChanges() != wasFullOfChanges) {
+        wasFullOfChanges = !wasFullOfChanges;
+        packets.sendToLeader(new AsyncControl.FullOfChanges(wasFullOfChanges));
       }
     }
     if (ordering != null && !hasEnded) {
@@ -224,6 +224,7 @@ public final class AsyncScheduler implements Scheduler {
       case AsyncControl.CutReplay() -> cut(overlay.cut());
       case AsyncControl.Closed closed -> ordering.closed(closed);
       case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
+      case AsyncControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(isFull);
     }
   }
 
@@ -256,6 +257,10 @@ public final class AsyncScheduler implements Scheduler {
 
   private void cut(List<Change> changes) {
     context.ready().accept(new Ready.Cut(++cutNumber, changes));
+  }
+
+  private boolean isFullOfChanges() {
+    return overlay.unstoredBytes() / FULL_FACTOR > maxUncutBytes;
   }
 
   private void noteReplayStep() {

@@ -6,7 +6,6 @@ import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
-import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
@@ -23,11 +22,6 @@ import java.util.function.Consumer;
 
 /** One worker's shard and hosts, from when its generation begins to serve. */
 final class MemberActors implements HostLane.Results {
-  /** The worker's thread admits this many at a time, so that its other events get their turn. */
-  private static final int MAX_TAKEN_AT_ONCE = 512;
-
-  /** An origin has this many of the admission queue's sub-batches open, at most. */
-  private static final int OPEN_SUB_BATCHES = 2;
 
   private final SchedulerContext context;
   private final Platform platform;
@@ -37,6 +31,7 @@ final class MemberActors implements HostLane.Results {
   private final Consumer<VisitFailure> failed;
   private final BatchAppender appender;
   private final Shard shard;
+  private final Intake intake;
   private final HostLane host;
   private final HostLane slowHost;
   private long timerNanos = AsyncContext.NEVER;
@@ -61,6 +56,7 @@ final class MemberActors implements HostLane.Results {
     CrashMarker marker = markerOf(CrashMarkers.WORKER_THREAD);
     marker.expectTurns(actors.first().limits().loopTurns());
     shard = new Shard(actors, self, overlay, pending, marker);
+    intake = new Intake(context, shard);
     host = newLane(actors, topology.host(self), RehearsalLane.PLAIN);
     slowHost = newLane(actors, topology.slowHost(self), RehearsalLane.RESERVING);
   }
@@ -79,12 +75,8 @@ final class MemberActors implements HostLane.Results {
 
   /** Ends a run of events. */
   void advance(boolean allowsHeavy) {
-    AdmissionQueue admission = context.admission();
-    long room = (long) OPEN_SUB_BATCHES * admission.maxSubBatchSize() - shard.openCount();
-    if (room > 0 && admission.queuedCount() > 0) {
-      admission.take((int) Math.min(room, MAX_TAKEN_AT_ONCE)).forEach(shard::submit);
-    }
     long nowNanos = context.clock().monotonicNanos();
+    intake.admit(nowNanos);
     Shard.Output output = shard.advance(nowNanos);
     packets.send(output.envelopes());
     output.reports().forEach(appender::add);
@@ -94,11 +86,9 @@ final class MemberActors implements HostLane.Results {
     if (!output.answers().isEmpty()) {
       platform.ran(output.answers());
       context.ready().accept(new Ready.Answered(output.answers(), output.logs()));
-      if (admission.queuedCount() > 0) {
-        context
-            .deferred()
-            .add(() -> {}); // The answers have made room, so the worker must flush again.
-      }
+    }
+    if (intake.isDue(nowNanos)) {
+      wakeAt(nowNanos, nowNanos);
     }
     long hostsNanos =
         Math.min(host.advance(nowNanos, allowsHeavy), slowHost.advance(nowNanos, allowsHeavy));

@@ -39,6 +39,11 @@ public interface Platform extends SpareThreads {
   /** The most that the heap may grow to. */
   long heapBytes();
 
+  /** Whether a recent collection of the whole heap has left little of it free. */
+  default boolean isHeapNearlyFull() {
+    return false;
+  }
+
   /** For timeouts and metrics. */
   long monotonicNanos();
 

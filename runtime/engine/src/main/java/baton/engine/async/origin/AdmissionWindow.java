@@ -1,0 +1,40 @@
+package baton.engine.async.origin;
+
+/**
+ * A heuristic: how many requests an origin may have under way, so that they run within a target
+ * time. More would only queue at the busiest actor, where they hold luggage and can no longer be
+ * refused. The rest wait in the admission queue. Its gain is in journal page 193.
+ *
+ * <p>A request that ran after some time, with some number under way, has measured a rate. The limit
+ * is what that rate gets through in the target time (Little's law). Only requests that have run are
+ * measured, so those that wait for a frozen worker widen the window, and the others go on. The wait
+ * for the manifest is left out, since a slow log is no reason to run less.
+ */
+final class AdmissionWindow {
+  static final long TARGET_NANOS = 100_000_000;
+  static final int MIN_LIMIT = 512;
+
+  /** After this long, what has been measured counts half. */
+  private static final long HALF_LIFE_NANOS = 250_000_000;
+
+  // Sums over the requests that have run lately.
+  private double underWaySum;
+  private double nanosSum;
+
+  private long halveAtNanos = Long.MIN_VALUE;
+
+  /** A request that was admitted then, with that many under way, has run. */
+  void ran(long admittedNanos, int underWayCount, long nowNanos) {
+    if (nowNanos >= halveAtNanos) {
+      halveAtNanos = nowNanos + HALF_LIFE_NANOS;
+      underWaySum /= 2;
+      nanosSum /= 2;
+    }
+    underWaySum += underWayCount;
+    nanosSum += nowNanos - admittedNanos;
+  }
+
+  int limit() {
+    return (int) Math.max(MIN_LIMIT, TARGET_NANOS * underWaySum / Math.max(1, nanosSum));
+  }
+}

@@ -1,0 +1,38 @@
+package baton.engine.async.origin;
+
+import static baton.engine.async.origin.AdmissionWindow.MIN_LIMIT;
+import static baton.engine.async.origin.AdmissionWindow.TARGET_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class AdmissionWindowTest {
+  private final AdmissionWindow window = new AdmissionWindow();
+  private long nowNanos;
+
+  @Test
+  void itAllowsWhatTheMeasuredRateRunsInTheTargetTime() {
+    assertThat(window.limit()).isEqualTo(MIN_LIMIT);
+
+    runForThreeSeconds(1_000, TARGET_NANOS / 4);
+
+    assertThat(window.limit()).isEqualTo(4_000);
+  }
+
+  @Test
+  void itNarrowsWhenRequestsSlowDownAndWidensAgainAfterwards() {
+    runForThreeSeconds(4_000, TARGET_NANOS);
+    runForThreeSeconds(4_000, 20 * TARGET_NANOS);
+    assertThat(window.limit()).isEqualTo(MIN_LIMIT);
+
+    runForThreeSeconds(MIN_LIMIT, TARGET_NANOS / 10);
+    assertThat(window.limit()).isBetween(9 * MIN_LIMIT, 10 * MIN_LIMIT);
+  }
+
+  private void runForThreeSeconds(int underWayCount, long eachNanos) {
+    for (int i = 0; i < 3_000; i++) {
+      nowNanos += 1_000_000;
+      window.ran(nowNanos - eachNanos, underWayCount, nowNanos);
+    }
+  }
+}
