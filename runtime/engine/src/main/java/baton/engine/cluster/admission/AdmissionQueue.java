@@ -263,19 +263,27 @@ public final class AdmissionQueue {
    * turn.
    */
   public List<ClientRequest> take(int maxCount) {
+    return take(maxCount, maxCount);
+  }
+
+  /**
+   * Likewise, but it finishes the last client's turn as far as {@code maxCount} allows. A post that
+   * was cut in two would wait behind all others a second time.
+   */
+  public List<ClientRequest> take(int wantedCount, int maxCount) {
     if (queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
-        > maxCount) {
-      putSingleCallsFirst(maxCount / 4);
+        > wantedCount) {
+      putSingleCallsFirst(wantedCount / 4);
     }
     long nowMillis = clock.realMillis();
     List<List<SubmissionGroup.QueuedSubmission>> turns = new ArrayList<>();
     int count = 0;
-    int internalRoom = Math.ceilDiv(maxCount, 2);
+    int internalRoom = Math.ceilDiv(wantedCount, 2);
     int internalTurn = 0;
     LargeCalls largeCalls = new LargeCalls();
     Map<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> passedOver = new LinkedHashMap<>();
     for (long bytes = 0;
-        !queues.isEmpty() && count < maxCount && bytes <= quotas.subBatchBytes(); ) {
+        !queues.isEmpty() && count < wantedCount && bytes <= quotas.subBatchBytes(); ) {
       Map.Entry<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> next = queues.pollFirstEntry();
       ArrayDeque<SubmissionGroup.QueuedSubmission> queue = next.getValue();
       // Wakes and answers get no more than half, unless no client is left waiting.
@@ -324,8 +332,31 @@ public final class AdmissionQueue {
     if (!queues.isEmpty()) {
       telemetry.count("sub_batches_capped", 1);
     }
-    drainRate.took(count, maxCount, !queues.isEmpty(), nowMillis);
+    drainRate.took(count, wantedCount, !queues.isEmpty(), nowMillis);
     return interleave(turns, count);
+  }
+
+  /** Says that the scheduler has no room for what is queued, so that the time counts as backlog. */
+  public void heldBack() {
+    drainRate.heldBack(clock.realMillis());
+  }
+
+  /**
+   * Hands back the groups that have had no turn for too long while others had theirs, which they
+   * have had without a pause since that time. So overload is a quick refusal, and a failover is
+   * still only a delay.
+   */
+  public void refuseLongWaits(long movingSinceMillis) {
+    long latestMillis = clock.realMillis() - settings.maxQueueMillis() / 2;
+    if (movingSinceMillis < latestMillis) {
+      handBackWhile(
+          queue -> {
+            SubmissionGroup group = queue.getFirst().group();
+            return group.admittedMillis() < latestMillis
+                && !group.hasHadTurn()
+                && !isInternal(group.client());
+          });
+    }
   }
 
   /** Puts requests for which their batch had no room back at the front of their clients' queues. */

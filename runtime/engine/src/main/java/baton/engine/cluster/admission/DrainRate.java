@@ -29,6 +29,12 @@ final class DrainRate {
     hasLeftBacklog = leavesBacklog;
   }
 
+  void heldBack(long nowMillis) {
+    if (!hasLeftBacklog) {
+      took(0, limit, true, nowMillis);
+    }
+  }
+
   void gotBack(int returnedCount) {
     takenCount -= returnedCount;
     hasLeftBacklog |= returnedCount > 0;

@@ -30,6 +30,7 @@ final class SubmissionGroup {
   private long lastTurnMillis;
   private long replyBytes;
   private int unresolvedCount;
+  private boolean hasHadTurn;
   private boolean isFull;
 
   SubmissionGroup(
@@ -85,7 +86,12 @@ final class SubmissionGroup {
     return lastTurnMillis;
   }
 
+  boolean hasHadTurn() {
+    return hasHadTurn;
+  }
+
   void hadTurn(long nowMillis) {
+    hasHadTurn = true;
     lastTurnMillis = nowMillis;
   }
 

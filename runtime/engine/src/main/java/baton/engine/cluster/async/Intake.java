@@ -20,16 +20,26 @@ final class Intake {
   /** It has only this many open while the heap is nearly full. */
   private static final int OPEN_IN_A_FULL_HEAP = 64;
 
-  // However long the open requests take, this many more are admitted this often. Otherwise one
-  // client's slow requests could fill the window, and keep out the quick ones of all others.
-  private static final int ASSURED_COUNT = 128;
+  /** A smaller number would leave no share for the single calls that go first. */
+  private static final int MIN_TAKEN_AT_ONCE = 32;
+
+  /**
+   * However long the open requests take, some more are admitted this often. Otherwise one client's
+   * slow requests could fill the window, and keep out the quick ones of all others.
+   */
   private static final long ASSURED_NANOS = 100_000_000;
+
+  /** If even that is this late, the cluster has stalled, and is not merely overloaded. */
+  private static final long PAUSE_NANOS = 400_000_000;
 
   private final AdmissionQueue admission;
   private final Platform platform;
   private final long maxHeldBytes;
   private final Shard shard;
   private long assuredAtNanos = Long.MIN_VALUE;
+
+  /** Since when submissions have been admitted without a pause. */
+  private long movingSinceNanos;
 
   Intake(SchedulerContext context, Shard shard) {
     this.shard = shard;
@@ -39,19 +49,36 @@ final class Intake {
   }
 
   boolean isDue(long nowNanos) {
-    return admission.queuedCount() > 0 && room(nowNanos) > 0;
+    return admission.queuedCount() > 0
+        && (shard.room() > 0 || nowNanos >= assuredAtNanos)
+        && roomInMemory() > 0;
   }
 
   void admit(long nowNanos) {
     if (isDue(nowNanos)) {
-      for (ClientRequest request : admission.take(room(nowNanos))) {
+      int maxCount = roomInMemory();
+      int timely = Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE);
+      for (ClientRequest request : admission.take(Math.min(timely, maxCount), maxCount)) {
         shard.submit(request, nowNanos);
       }
+      movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;
       assuredAtNanos = nowNanos + ASSURED_NANOS;
+    } else if (admission.queuedCount() > 0) {
+      admission.heldBack();
     }
   }
 
-  private int room(long nowNanos) {
+  void tick(long nowNanos) {
+    if (isMoving(nowNanos)) {
+      admission.refuseLongWaits(movingSinceNanos / 1_000_000);
+    }
+  }
+
+  private boolean isMoving(long nowNanos) {
+    return nowNanos - PAUSE_NANOS < assuredAtNanos;
+  }
+
+  private int roomInMemory() {
     if (shard.heldReplyBytes() > maxHeldBytes) {
       return 0;
     }
@@ -59,7 +86,6 @@ final class Intake {
         platform.isHeapNearlyFull()
             ? OPEN_IN_A_FULL_HEAP
             : OPEN_SUB_BATCHES * admission.maxSubBatchSize();
-    int timely = Math.max(shard.room(), nowNanos >= assuredAtNanos ? ASSURED_COUNT : 0);
-    return Math.min(MAX_TAKEN_AT_ONCE, Math.min(timely, maxOpen - shard.openCount()));
+    return maxOpen - shard.openCount();
   }
 }

@@ -97,6 +97,7 @@ final class MemberActors implements HostLane.Results {
 
   void tick() {
     appender.tick();
+    intake.tick(context.clock().monotonicNanos());
   }
 
   void addCountersTo(Map<String, Long> totals) {

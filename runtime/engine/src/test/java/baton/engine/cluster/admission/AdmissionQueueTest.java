@@ -58,6 +58,30 @@ class AdmissionQueueTest {
     assertThat(admission.maxSubBatchSize()).isEqualTo(2 * SHARE);
   }
 
+  @Test
+  void theLastTurnIsFinishedAsFarAsThereIsRoom() {
+    admit(100);
+    admit(100);
+    admit(100);
+
+    assertThat(admission.take(32, 1_000)).hasSize(100);
+    assertThat(admission.take(128, 150)).hasSize(150);
+  }
+
+  @Test
+  void aPostThatGetsNoTurnForASecondIsRefusedOnlyIfOthersGotTheirs() {
+    admit(200);
+    admit(100);
+    admission.take(1, 1_000);
+    nanos += 1_100_000_000L;
+    admit(10);
+
+    admission.refuseLongWaits(500);
+    assertThat(admission.queuedCount()).isEqualTo(72 + 100 + 10);
+    admission.refuseLongWaits(0);
+    assertThat(admission.queuedCount()).isEqualTo(72 + 10);
+  }
+
   interface Before {
     record Order(long sum) {}
 

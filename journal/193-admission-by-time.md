@@ -1,0 +1,34 @@
+# Why the async scheduler collapsed, and admission by time
+
+```sh
+bin/baton bench --workers 8 --scale 0.01 --bulk 100 --rate 200000 --in-flight 100000 --seconds 8 --warmup 10 --worker-flag=--set=asyncScheduler=true
+```
+
+## The problem
+
+[On a whole host](121-the-async-scheduler.md#on-a-whole-host-it-collapses) the async scheduler sold 0 to 13,770 a second. The command above showed the same on eight cores. Its seconds sold 0, 6,293, 88,262, 0, 0, 0, 0 and 0.
+That run was not deadlocked: it passed its audit, and a profile of the empty seconds shows hosts running and striking requests. We found three causes.
+
+1. **A missed section struck the whole hot queue,** for the 125 sales that the section then allowed. So the work grew with the square of the queue. With four workers and 40,000 in flight, a request took 3.07 positions and 2.06 strikes.
+2. **Origins admitted by count,** 13,000 each on ten workers, so nearly all that clients had in flight queued at that host. A post of 100 is answered whole, and 30 of them are hot. So no post ended until the queue did, and then all ended at once.
+   Meanwhile the driver sent many again: 24% of the requests were duplicates.
+3. **Each event sent its own packets:** 0.4 to 0.55 for a request.
+
+## The choice
+
+| a window of | what is wrong with it |
+| --- | --- |
+| the answers of the last 100 ms | Requests that wait for one frozen worker fill it, and stop all the others. A slow log shrinks it to nothing |
+| the same, not counting old requests | The queue at the hot host is made of old requests |
+| a multiple of the shortest wait | Under load the shortest wait rises too, so the window drifts open |
+| **what runs in 100 ms, at the rate that finished requests have measured** | One client's slow requests can fill it. So one more turn is admitted every 100 ms regardless |
+
+We built only the last, as `AdmissionWindow`. What it holds back stays in the admission queue, where clients take turns and abandoned calls are dropped. A post that has had no turn for a second, while others had theirs, is refused.
+`Intake` also stops for memory: while replies that wait for a manifest exceed `maxHeldBytes`, and nearly so while the last full collection left under a tenth of the old generation free.
+The sequencer places nothing while any worker has too many changes that its disk has not taken.
+
+## What failed
+
+**The window alone made the rate worse.** The same command sold in every second, but only 291 to 22,348, and 6,755 on average where it had been 11,819. Short queues had taken away the only batching that there was, and a request now took 4.75 packets.
+
+`DrainRate` counted a stall as backlog only if the last take had left some. This scheduler takes each post as it comes, so it measured an endless rate and shed nothing.
