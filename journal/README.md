@@ -240,6 +240,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 111 | [Only `init` founds a cluster](111-only-init-founds-a-cluster.md) |
 | 112 | [A lone worker asks the log for the time](112-a-lone-worker-asks-the-log-for-the-time.md) |
 | 130 | [Formats that can grow](130-formats-that-can-grow.md) |
+| 170 | [An operator raises the cluster version](170-rolling-upgrades.md) |
+| 171 | [A worker drains before it leaves](171-draining.md) |
 | 150 | [Attempts to break the review of a deploy](150-attempts-on-deploys.md) |
 | 160 | [A deploy compares the code that steers a search](160-walks.md) |
 | 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
@@ -257,6 +259,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 48 | [The stored form of an entity](48-stored-form.md) |
 | 53 | [Clients that hold connections, do not read, or come from another web site](53-hostile-http-clients.md) |
 | 64 | [The feed, backups and erasure read the log](64-data-that-leaves.md) |
+| 172 | [Backups to a bucket, seconds behind](172-backups-to-a-bucket.md) |
 | 65 | [Finding an abort's stack trace by running it again](65-seeing-it-run.md) |
 | 69 | [A deploy that edits a constant](69-parts-of-constants.md) |
 | 70 | [Reads that are not logged](70-reads.md) |

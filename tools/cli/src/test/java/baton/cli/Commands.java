@@ -49,6 +49,11 @@ public final class Commands {
 
   static Process start(String classPath, Path output, List<String> javaOptions, List<?> arguments)
       throws IOException {
+    return builder(classPath, output, javaOptions, arguments).start();
+  }
+
+  static ProcessBuilder builder(
+      String classPath, Path output, List<String> javaOptions, List<?> arguments) {
     Class<?> main = arguments.getFirst().equals("log") ? LogNodeMain.class : Main.class;
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
@@ -65,7 +70,6 @@ public final class Commands {
     arguments.forEach(argument -> command.add(argument.toString()));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(Redirect.appendTo(output.toFile()))
-        .start();
+        .redirectOutput(Redirect.appendTo(output.toFile()));
   }
 }

@@ -12,13 +12,13 @@ class LocalPathsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "backup --log data -o s3://backups/market",
+        "backup --log data -o gs://backups/market",
         "backup --log data -o ann@vault:backups",
         "backup --log data -o minio1:9000/backups",
         "backup --log data --output=~/backups",
         "export --log data -o gs://exports",
         "export --log data -o -",
-        "restore s3://backups/market --log data",
+        "restore gs://backups/market --log data",
         "compile app -o file:///tmp/app.jar",
         "dev app --dir s3:/data",
         "deploy https://example.com/app.jar",

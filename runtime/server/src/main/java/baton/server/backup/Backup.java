@@ -13,10 +13,8 @@ import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.LogTrimmed;
 import baton.server.archive.RetainedSnapshots;
-import baton.server.files.FolderLock;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class Backup {
   /** Bounds what a restore reads to find one position. */
-  private static final int DELTAS_IN_A_SEGMENT = 256;
+  static final int DELTAS_IN_A_SEGMENT = 256;
 
   private static final int TRIES = 3;
 
@@ -55,6 +53,7 @@ public final class Backup {
   private final List<BackupListing.Segment> segments;
   private long nextReadNanos = System.nanoTime();
   private long addedBytes;
+  private boolean hasGap;
 
   private Backup(
       LogReader log, BackupFolder folder, LogHead head, BackupListing before, long bytesPerSecond) {
@@ -68,23 +67,19 @@ public final class Backup {
     segments = new ArrayList<>(before.segments());
   }
 
-  /** If it fails, the folder still holds the backup that it held before. */
-  public static Result take(LogReader log, Path path, long bytesPerSecond) throws IOException {
-    try (Closeable _ = FolderLock.take(path)) {
-      BackupFolder folder = new BackupFolder(path);
-      Optional<BackupListing> found =
-          folder.hasListing() ? Optional.of(folder.verify()) : Optional.empty();
+  /** If it fails, the store still holds the backup that it held before. */
+  public static Result take(LogReader log, BackupStore store, long bytesPerSecond)
+      throws IOException {
+    try (Closeable _ = store.lock()) {
+      BackupFolder folder = new BackupFolder(store);
+      Optional<BackupListing> found = folder.find(!store.isRemote());
       for (int tries = 1; ; tries++) {
-        LogHead head = log.awaitSettled();
-        BackupListing before = found.orElse(BackupListing.empty(head.snapshot().clusterId()));
         try {
-          if (before.endPosition() > head.nextPosition()
-              || !new HistoryCheck(log, head, folder, before.withoutUnsettled()).passes()) {
-            throw new BackupRefused(
-                path
-                    + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
+          Backup run = begin(log, folder, found, bytesPerSecond);
+          for (String name : folder.publishAndFindGarbage(run.copy(true))) {
+            store.delete(name);
           }
-          return new Backup(log, folder, head, before.withoutUnsettled(), bytesPerSecond).copy();
+          return run.result();
         } catch (LogTrimmed trimmed) {
           if (tries == TRIES) {
             throw trimmed;
@@ -94,7 +89,39 @@ public final class Backup {
     }
   }
 
-  private Result copy() throws IOException {
+  /** Reads the log's head, and refuses a log that does not continue what was found. */
+  static Backup begin(
+      LogReader log, BackupFolder folder, Optional<BackupListing> found, long bytesPerSecond)
+      throws IOException {
+    LogHead head = log.awaitSettled();
+    BackupListing before = found.orElse(BackupListing.empty(head.snapshot().clusterId()));
+    if (before.endPosition() > head.nextPosition()
+        || !new HistoryCheck(log, head, folder, before.withoutUnsettled()).passes()) {
+      throw new BackupRefused(
+          folder
+              + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
+    }
+    return new Backup(log, folder, head, before.withoutUnsettled(), bytesPerSecond);
+  }
+
+  LogHead head() {
+    return head;
+  }
+
+  /** What {@link #copy} has done. */
+  Result result() {
+    return new Result(
+        head.nextPosition() - 1,
+        addedBytes,
+        hasGap,
+        head.code().ancestors().stream().map(old -> old.endPosition() - 1).toList());
+  }
+
+  /**
+   * Returns the listing to publish. Unless it {@code wantsBases}, it leaves them out if the deltas
+   * alone join up with what the folder holds.
+   */
+  BackupListing copy(boolean wantsBases) throws IOException {
     copyTail("input", head.snapshot(), head.batches(), head.endPosition());
     if (!head.unsettled().isEmpty()) {
       // These were acknowledged too. Each run has its own file, so that a failed one harms none.
@@ -109,16 +136,10 @@ public final class Backup {
       copyTail("input", tail.snapshot(), tail.batches(), head.endPosition());
     }
     List<BackupListing.Release> releases = copyCode();
-    boolean isJoined = copyState();
+    hasGap = !copyState(wantsBases) && !before.segments().isEmpty();
     segments.sort(Comparator.comparingLong(BackupListing.Segment::firstNumber));
-    folder.publish(
-        new BackupListing(
-            head.version(), before.clusterId(), head.code().hash(), releases, bases, segments));
-    return new Result(
-        head.nextPosition() - 1,
-        addedBytes,
-        !isJoined && !before.segments().isEmpty(),
-        head.code().ancestors().stream().map(old -> old.endPosition() - 1).toList());
+    return new BackupListing(
+        head.version(), before.clusterId(), head.code().hash(), releases, bases, segments);
   }
 
   /**
@@ -170,10 +191,14 @@ public final class Backup {
   }
 
   /** Goes back a base at a time. Returns whether it got to where the folder's snapshots end. */
-  private boolean copyState() throws IOException {
+  private boolean copyState(boolean wantsBases) throws IOException {
     long held =
         before.segments().stream().mapToLong(BackupListing.Segment::lastNumber).max().orElse(0);
     long oldestKept = head.snapshot().oldestKeptNumber();
+    if (!wantsBases && !before.segments().isEmpty() && held >= oldestKept) {
+      copyDeltas(held, head.snapshot().number());
+      return true;
+    }
     Snapshot.Base base = head.snapshot().base();
     copyBase(base);
     copyDeltas(Math.max(held, base.number()), head.snapshot().number());
@@ -197,12 +222,19 @@ public final class Backup {
   }
 
   private void copyBase(Snapshot.Base base) throws IOException {
-    if (base.number() == 0 || bases.stream().anyMatch(old -> old.number() == base.number())) {
-      return;
+    if (lacks(base)) {
+      bases.add(writeBase(base));
     }
+  }
+
+  boolean lacks(Snapshot.Base base) {
+    return base.number() > 0 && bases.stream().noneMatch(old -> old.number() == base.number());
+  }
+
+  BackupListing.Base writeBase(Snapshot.Base base) throws IOException {
     try (BackupFolder.Draft file = folder.create("base-" + base.number())) {
       addChanges(file, SnapshotIndex.CODEC.decode(log.state(base.number(), base.index())));
-      bases.add(new BackupListing.Base(file.finish(), base.number()));
+      return new BackupListing.Base(file.finish(), base.number());
     }
   }
 

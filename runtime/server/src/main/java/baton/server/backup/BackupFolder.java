@@ -1,9 +1,10 @@
 package baton.server.backup;
 
+import static baton.server.backup.BackupStore.LISTING;
+
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterVersion;
-import baton.server.files.DurableFiles;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
@@ -11,24 +12,24 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
 /** The files of a backup, and their checksums. */
 final class BackupFolder {
-  private static final String LISTING = "backup.json";
   private static final String SUFFIX = ".baton";
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The listing as it is stored. */
@@ -38,71 +39,116 @@ final class BackupFolder {
     void accept(BackupRecord item) throws IOException;
   }
 
-  private final Path path;
+  /** What tells one compiled application from another. */
+  record JarStamp(int length, int checksum) {}
 
-  BackupFolder(Path path) {
-    this.path = path;
+  private final BackupStore store;
+  private final boolean hasRandomNames;
+  private final Map<BackupListing.Stored, JarStamp> jarStamps = new HashMap<>();
+
+  /** As it was last read or written, or null. */
+  private BackupListing current;
+
+  BackupFolder(BackupStore store) {
+    this(store, store.isRemote());
   }
 
-  boolean hasListing() {
-    return Files.exists(path.resolve(LISTING));
+  /** Where two may write at once, random names keep each from overwriting the other's files. */
+  BackupFolder(BackupStore store, boolean hasRandomNames) {
+    this.hasRandomNames = hasRandomNames;
+    this.store = store;
   }
 
   /** Reads every file, and refuses the backup with the name of the first that is not as listed. */
   BackupListing verify() throws IOException {
-    if (!hasListing()) {
-      throw new BackupRefused(
-          path + " has no " + LISTING + ", so it is not a backup, or one that never finished.");
-    }
-    BackupListing listing = readListing();
-    if (listing.format() < ClusterVersion.POSITIONAL || listing.format() > ClusterVersion.NEWEST) {
-      throw new BackupRefused(
-          "The backup has format "
-              + listing.format()
-              + ", which this version of Baton cannot read.");
-    }
-    for (BackupListing.Stored file : listing.files()) {
-      Path where = path.resolve(file.name());
-      if (!Files.exists(where)) {
-        throw damaged(file.name(), "is missing");
-      } else if (Files.size(where) != file.bytes()) {
-        throw damaged(
-            file.name(), "has " + Files.size(where) + " bytes instead of " + file.bytes());
-      }
-      try (var in = new CheckedInputStream(Files.newInputStream(where), new CRC32C())) {
-        in.transferTo(OutputStream.nullOutputStream());
-        check(file, in);
-      }
-    }
-    return listing;
+    return find(true)
+        .orElseThrow(
+            () ->
+                new BackupRefused(
+                    store
+                        + " has no "
+                        + LISTING
+                        + ", so it is not a backup, or one that never finished."));
   }
 
-  /** Makes the listed files the backup, and deletes any that an interrupted run left. */
-  void publish(BackupListing listing) throws IOException {
-    DurableFiles.sync(path);
-    DurableFiles.replace(
-        path.resolve(LISTING),
-        JSON.writerWithDefaultPrettyPrinter()
-            .writeValueAsString(new Sealed(checksumOf(listing), listing)));
-    Set<String> listed =
-        listing.files().stream().map(BackupListing.Stored::name).collect(Collectors.toSet());
-    try (Stream<Path> files = Files.list(path)) {
-      for (Path file : files.toList()) {
-        String name = file.getFileName().toString();
-        if (name.matches("(code|base|deltas|input|unsettled)-[-\\d]+\\" + SUFFIX)
-            && !listed.contains(name)) {
-          Files.delete(file);
+  /** The listing, if there is one. It checks the size of every file, and if asked its contents. */
+  Optional<BackupListing> find(boolean readsFiles) throws IOException {
+    current = null;
+    Optional<byte[]> json = store.readListing();
+    if (json.isEmpty()) {
+      return Optional.empty();
+    }
+    current = parseListing(json.get());
+    if (current.format() < ClusterVersion.POSITIONAL || current.format() > ClusterVersion.NEWEST) {
+      throw new BackupRefused(
+          "The backup has format "
+              + current.format()
+              + ", which this version of Baton cannot read.");
+    }
+    Map<String, Long> sizes = store.sizes();
+    for (BackupListing.Stored file : current.files()) {
+      Long size = sizes.get(file.name());
+      if (size == null) {
+        throw damaged(file.name(), "is missing");
+      } else if (size != file.bytes()) {
+        throw damaged(file.name(), "has " + size + " bytes instead of " + file.bytes());
+      } else if (readsFiles) {
+        try (var in = new CheckedInputStream(store.open(file.name()), new CRC32C())) {
+          in.transferTo(OutputStream.nullOutputStream());
+          check(file, in);
         }
       }
     }
+    return Optional.of(current);
+  }
+
+  /** Makes the listed files the backup. Returns whether that changed it. */
+  boolean publish(BackupListing listing) throws IOException {
+    if (listing.equals(current)) {
+      return false;
+    }
+    store.replaceListing(
+        JSON.writerWithDefaultPrettyPrinter()
+            .writeValueAsString(new Sealed(checksumOf(listing), listing)));
+    current = listing;
+    return true;
+  }
+
+  /**
+   * Publishes the listing, and returns the files that no listing will ever name again. They are
+   * found first: a rival that had written one by then can no longer publish it.
+   */
+  Set<String> publishAndFindGarbage(BackupListing listing) throws IOException {
+    Set<String> names = new HashSet<>(store.sizes().keySet());
+    names.removeIf(name -> !name.matches("(code|base|deltas|input|unsettled)-[-\\d]+\\" + SUFFIX));
+    listing.files().forEach(file -> names.remove(file.name()));
+    return publish(listing) || !store.isRemote() ? names : Set.of();
+  }
+
+  byte[] jarOf(BackupListing.Release release) throws IOException {
+    List<byte[]> jar = new ArrayList<>();
+    read(release.file(), item -> jar.add(((BackupRecord.Jar) item).bytes()));
+    return jar.getFirst();
+  }
+
+  JarStamp stampOf(BackupListing.Release release) throws IOException {
+    if (!jarStamps.containsKey(release.file())) {
+      byte[] jar = jarOf(release);
+      jarStamps.put(release.file(), new JarStamp(jar.length, Blobs.checksum(jar, 0)));
+    }
+    return jarStamps.get(release.file());
   }
 
   void read(BackupListing.Stored file, Visitor visitor) throws IOException {
-    var checked =
-        new CheckedInputStream(Files.newInputStream(path.resolve(file.name())), new CRC32C());
+    var checked = new CheckedInputStream(store.open(file.name()), new CRC32C());
     try (var in = new DataInputStream(new BufferedInputStream(checked))) {
       for (long left = file.bytes(); left > 0; ) {
-        byte[] bytes = in.readNBytes(in.readInt());
+        int length = in.readInt();
+        if (length < 0 || length > left) {
+          throw damaged(file.name(), "has a record that does not fit in it");
+        }
+        byte[] bytes = new byte[length];
+        in.readFully(bytes);
         left -= Integer.BYTES + bytes.length;
         visitor.accept(BackupRecord.CODEC.decode(bytes));
       }
@@ -124,12 +170,17 @@ final class BackupFolder {
   }
 
   Draft create(String name) throws IOException {
-    return new Draft(name + SUFFIX);
+    return new Draft(name + (hasRandomNames ? "-" + RANDOM.nextLong(Long.MAX_VALUE) : "") + SUFFIX);
   }
 
-  private BackupListing readListing() throws IOException {
+  @Override
+  public String toString() {
+    return store.toString();
+  }
+
+  private BackupListing parseListing(byte[] json) throws IOException {
     try {
-      Sealed sealed = JSON.readValue(path.resolve(LISTING).toFile(), Sealed.class);
+      Sealed sealed = JSON.readValue(json, Sealed.class);
       if (sealed == null || sealed.checksum() != checksumOf(sealed.listing())) {
         throw damaged(LISTING, "fails its checksum");
       }
@@ -150,24 +201,21 @@ final class BackupFolder {
   }
 
   private BackupRefused damaged(String name, String how) {
-    return new BackupRefused("The backup is damaged: " + path.resolve(name) + " " + how + ".");
+    return new BackupRefused("The backup is damaged: " + store + "/" + name + " " + how + ".");
   }
 
   /** A file that is being written. */
   final class Draft implements Closeable {
-    /** One large sync at the end would stall the syncs of a log node that shares the disk. */
-    private static final int BYTES_BETWEEN_SYNCS = 2 << 20;
 
     private final String name;
-    private final FileOutputStream file;
+    private final BackupStore.Upload file;
     private final CRC32C checksum = new CRC32C();
     private final DataOutputStream out;
     private long bytes;
-    private long syncedBytes;
 
     private Draft(String name) throws IOException {
       this.name = name;
-      file = new FileOutputStream(path.resolve(name).toFile());
+      file = store.create(name);
       out = new DataOutputStream(new BufferedOutputStream(new CheckedOutputStream(file, checksum)));
     }
 
@@ -177,21 +225,13 @@ final class BackupFolder {
       out.writeInt(encoded.length);
       out.write(encoded);
       bytes += Integer.BYTES + encoded.length;
-      if (bytes - syncedBytes >= BYTES_BETWEEN_SYNCS) {
-        sync();
-      }
       return Integer.BYTES + encoded.length;
     }
 
     BackupListing.Stored finish() throws IOException {
-      sync();
-      return new BackupListing.Stored(name, bytes, checksum.getValue());
-    }
-
-    private void sync() throws IOException {
       out.flush();
-      file.getChannel().force(false);
-      syncedBytes = bytes;
+      file.finish();
+      return new BackupListing.Stored(name, bytes, checksum.getValue());
     }
 
     @Override

@@ -3,6 +3,7 @@ package baton.server.backup;
 import baton.engine.cluster.port.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,10 @@ record BackupListing(
       Stored file, long firstNumber, long lastNumber, long firstPosition, long endPosition) {
     static final String UNSETTLED = "unsettled";
 
+    long deltaCount() {
+      return lastNumber - firstNumber;
+    }
+
     /** Whether it has voids that the cluster may have filled since. The next run replaces it. */
     boolean hasUnsettledBatches() {
       return file.name().startsWith(UNSETTLED);
@@ -42,8 +47,26 @@ record BackupListing(
   }
 
   BackupListing withoutUnsettled() {
-    List<Segment> settled = segments.stream().filter(each -> !each.hasUnsettledBatches()).toList();
-    return new BackupListing(format, clusterId, codeHash, releases, bases, settled);
+    return without(Segment::hasUnsettledBatches);
+  }
+
+  BackupListing without(Predicate<Segment> isDropped) {
+    return withSegments(segments.stream().filter(isDropped.negate()));
+  }
+
+  BackupListing with(Segment segment) {
+    return withSegments(
+        Stream.concat(segments.stream(), Stream.of(segment))
+            .sorted(Comparator.comparingLong(Segment::firstNumber)));
+  }
+
+  BackupListing with(Base base) {
+    List<Base> all = Stream.concat(bases.stream(), Stream.of(base)).toList();
+    return new BackupListing(format, clusterId, codeHash, releases, all, segments);
+  }
+
+  private BackupListing withSegments(Stream<Segment> all) {
+    return new BackupListing(format, clusterId, codeHash, releases, bases, all.toList());
   }
 
   static BackupListing empty(long clusterId) {

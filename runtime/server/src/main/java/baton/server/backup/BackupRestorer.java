@@ -24,7 +24,6 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.SnapshotStamp;
 import baton.engine.cluster.storage.TransferSteps;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -69,8 +68,8 @@ public final class BackupRestorer {
   private long readNumber;
 
   /** Checks all of the backup, and that it can restore that position, or else its last. */
-  public BackupRestorer(Path path, OptionalLong position) throws IOException {
-    folder = new BackupFolder(path);
+  public BackupRestorer(BackupStore store, OptionalLong position) throws IOException {
+    folder = new BackupFolder(store);
     listing = folder.verify();
     wantedEnd = position.isPresent() ? position.getAsLong() + 1 : listing.endPosition();
     keepsLastDeploy = position.isEmpty();
@@ -147,12 +146,11 @@ public final class BackupRestorer {
   private DeployedCode writeCode() throws IOException {
     List<DeployedCode.Ancestor> ancestors = new ArrayList<>();
     for (BackupListing.Release release : listing.releases()) {
-      List<byte[]> jar = new ArrayList<>();
-      folder.read(release.file(), item -> jar.add(((BackupRecord.Jar) item).bytes()));
-      BlobRef blobRef = write(Streams.CODE, jar.getFirst());
+      byte[] jar = folder.jarOf(release);
+      BlobRef blobRef = write(Streams.CODE, jar);
       boolean isLast = release.endPosition() == Long.MAX_VALUE;
       if (isLast || (release.endPosition() >= wantedEnd && !keepsLastDeploy)) {
-        String hash = isLast ? listing.codeHash() : ProgramCache.hashOf(jar.getFirst());
+        String hash = isLast ? listing.codeHash() : ProgramCache.hashOf(jar);
         return new DeployedCode(blobRef, hash, point.snapshot().storedKinds().size(), ancestors);
       }
       ancestors.add(new DeployedCode.Ancestor(blobRef, release.endPosition()));

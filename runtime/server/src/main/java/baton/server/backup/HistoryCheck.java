@@ -4,14 +4,12 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotStamp;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.RetainedSnapshots;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +53,6 @@ final class HistoryCheck {
     }
     for (int i = 0; i < listing.releases().size(); i++) {
       BackupListing.Release held = listing.releases().get(i);
-      List<byte[]> jar = new ArrayList<>();
-      folder.read(held.file(), item -> jar.add(((BackupRecord.Jar) item).bytes()));
       BlobRef blobRef = logged.get(i).blobRef();
       long endPosition = logged.get(i).endPosition();
       boolean ranAsLong =
@@ -64,8 +60,9 @@ final class HistoryCheck {
               ? endPosition >= listing.endPosition()
               : endPosition == held.endPosition();
       if (!ranAsLong
-          || blobRef.length() != jar.getFirst().length
-          || blobRef.checksum() != Blobs.checksum(jar.getFirst(), 0)) {
+          || !folder
+              .stampOf(held)
+              .equals(new BackupFolder.JarStamp(blobRef.length(), blobRef.checksum()))) {
         return false;
       }
     }

@@ -171,13 +171,14 @@ class BackupHistoryTest {
     backUp(other.batch(10, 4).cut().batch(10, 5).cut());
 
     // The folder as 0.2.0 would have left it, with the first run's deltas from the old history.
-    BackupListing listing = new BackupFolder(backup).verify();
+    BackupListing listing = new BackupFolder(new FolderStore(backup)).verify();
     List<BackupListing.Segment> segments = new ArrayList<>(listing.segments());
-    BackupListing.Segment foreign = new BackupFolder(oldBackup).verify().segments().getFirst();
+    BackupListing.Segment foreign =
+        new BackupFolder(new FolderStore(oldBackup)).verify().segments().getFirst();
     String name = foreign.file().name();
     segments.replaceAll(each -> each.file().name().equals(name) ? foreign : each);
     Files.copy(oldBackup.resolve(name), backup.resolve(name), StandardCopyOption.REPLACE_EXISTING);
-    new BackupFolder(backup)
+    new BackupFolder(new FolderStore(backup))
         .publish(
             new BackupListing(
                 listing.format(),
@@ -196,7 +197,7 @@ class BackupHistoryTest {
   void everyFileIsSyncedBeforeTheListingNamesIt() throws IOException {
     List<Path> synced = SyncedFiles.during(() -> backUp(old));
 
-    assertThat(new BackupFolder(backup).verify().files())
+    assertThat(new BackupFolder(new FolderStore(backup)).verify().files())
         .isNotEmpty()
         .allSatisfy(
             file ->
@@ -235,13 +236,13 @@ class BackupHistoryTest {
   void theBatchesOfAnInterruptedRestoreAreNotTakenTwice() throws IOException {
     backUp(old.batch(10, 2).cutWithinLastBatch());
     FileLog whole = newLog();
-    new BackupRestorer(backup, OptionalLong.empty()).fill(whole);
+    new BackupRestorer(new FolderStore(backup), OptionalLong.empty()).fill(whole);
     List<byte[]> records =
         whole.readFrom(Streams.CONTROL, 0).stream().map(Log.Entry::bytes).toList();
     FileLog interrupted = newLog();
     interrupted.append(Streams.CONTROL, records.subList(0, records.size() - 1));
 
-    new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted);
+    new BackupRestorer(new FolderStore(backup), OptionalLong.empty()).fill(interrupted);
 
     assertThat(ControlLogState.read(interrupted).batches()).hasSize(1);
   }
@@ -261,11 +262,11 @@ class BackupHistoryTest {
                   }
                   return method.invoke(log, arguments);
                 });
-    BackupRestorer restorer = new BackupRestorer(backup, OptionalLong.empty());
+    BackupRestorer restorer = new BackupRestorer(new FolderStore(backup), OptionalLong.empty());
     assertThatThrownBy(() -> restorer.fill(interrupted)).hasMessage("killed");
 
     assertThat(Founding.attempt(log, new byte[1], 7)).isFalse();
-    new BackupRestorer(backup, OptionalLong.empty()).fill(log);
+    new BackupRestorer(new FolderStore(backup), OptionalLong.empty()).fill(log);
     assertThat(ControlLogState.read(log).snapshot()).isPresent();
   }
 
@@ -355,12 +356,13 @@ class BackupHistoryTest {
   }
 
   private static Backup.Result backUp(MadeHistory history, Path path) throws IOException {
-    return Backup.take(new LogReader(history.log, Duration.ZERO), path, Long.MAX_VALUE);
+    return Backup.take(
+        new LogReader(history.log, Duration.ZERO), new FolderStore(path), Long.MAX_VALUE);
   }
 
   private ControlLogState restore(OptionalLong position) throws IOException {
     FileLog log = newLog();
-    new BackupRestorer(backup, position).fill(log);
+    new BackupRestorer(new FolderStore(backup), position).fill(log);
     return ControlLogState.read(log);
   }
 

@@ -42,7 +42,7 @@ class LongRestoreTest {
     for (int i = 0; i < BATCH_COUNT; i++) {
       history.batch(1, 1);
     }
-    Backup.take(new LogReader(history.log, Duration.ZERO), backup, Long.MAX_VALUE);
+    Backup.take(new LogReader(history.log, Duration.ZERO), new FolderStore(backup), Long.MAX_VALUE);
   }
 
   @Test
@@ -87,7 +87,7 @@ class LongRestoreTest {
   }
 
   private void restore() throws IOException {
-    new BackupRestorer(backup, OptionalLong.empty()).fill(log);
+    new BackupRestorer(new FolderStore(backup), OptionalLong.empty()).fill(log);
   }
 
   private void assertWhole() {

@@ -6,7 +6,6 @@ import baton.server.archive.LogReader;
 import baton.server.backup.BackupRestorer;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,10 +21,11 @@ import picocli.CommandLine.Spec;
     description =
         "Fills an empty log from a backup, and prints its last position. Workers wait for it.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "The backup.")
-  Path folder;
+  @Parameters(paramLabel = "BACKUP", description = "A folder, or s3://BUCKET/PREFIX.")
+  String place;
 
   @Mixin LogOptions log = new LogOptions();
+  @Mixin StoreOptions stores = new StoreOptions();
 
   @Option(
       names = "--to-position",
@@ -42,7 +42,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     BackupRestorer restorer =
         new BackupRestorer(
-            folder, position == null ? OptionalLong.empty() : OptionalLong.of(position));
+            stores.at(place), position == null ? OptionalLong.empty() : OptionalLong.of(position));
     boolean mayMeanAHost = log.isBareNewName();
     long restored = log.write(restorer::fill);
     spec.commandLine().getOut().println(restored);

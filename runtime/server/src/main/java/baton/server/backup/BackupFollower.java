@@ -1,0 +1,203 @@
+package baton.server.backup;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.server.archive.LogReader;
+import baton.server.backup.BackupListing.Segment;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
+
+/**
+ * Keeps a backup close behind its cluster, by many short runs. A run copies only deltas and input.
+ * Whatever takes long is done on another thread, and listed by a later run: copying a base, merging
+ * the runs' small segments so that the listing stays short, and deleting what that has replaced.
+ */
+public final class BackupFollower implements Closeable {
+  /** A file outlasts its listing by this much, since a restore may be reading by that listing. */
+  private static final Duration GARBAGE_TERM = Duration.ofHours(1);
+
+  private final LogReader log;
+  private final BackupStore store;
+  private final BackupFolder folder;
+  private final long bytesPerSecond;
+  private final Duration garbageTerm;
+  private final Closeable lock;
+  private final ExecutorService background =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("backup upkeep").daemon().factory());
+
+  /** Null before the first run, and after one that has failed. */
+  private BackupListing published;
+
+  /** What the background work will change in the listing, or null if there is none. */
+  private Future<UnaryOperator<BackupListing>> upkeep;
+
+  private Set<String> garbage = Set.of();
+  private long sweptNanos = System.nanoTime();
+
+  public BackupFollower(LogReader log, BackupStore store, long bytesPerSecond) throws IOException {
+    this(log, store, bytesPerSecond, GARBAGE_TERM);
+  }
+
+  BackupFollower(LogReader log, BackupStore store, long bytesPerSecond, Duration garbageTerm)
+      throws IOException {
+    this.log = log;
+    this.store = store;
+    this.bytesPerSecond = bytesPerSecond;
+    this.garbageTerm = garbageTerm;
+    folder = new BackupFolder(store, true);
+    lock = store.lock();
+  }
+
+  /**
+   * Adds all that has been acknowledged. After a failure it starts again from what the store holds,
+   * and drops its background work, since another writer may have deleted that work's files.
+   */
+  public Backup.Result catchUp() throws IOException {
+    BackupListing last = published;
+    published = null;
+    if (last == null && upkeep != null) {
+      upkeep.cancel(false);
+      upkeep = null;
+    }
+    Optional<BackupListing> before =
+        last == null ? folder.find(false) : Optional.of(withUpkeep(last));
+    Backup run = Backup.begin(log, folder, before, bytesPerSecond);
+    BackupListing next = run.copy(false);
+    Backup.Result result = run.result();
+    if (last != null && !result.hasGap() && run.head().isSnapshotChecked()) {
+      next = withoutOldInput(last.lastSegment(), next);
+    }
+    if (upkeep == null && System.nanoTime() - sweptNanos >= garbageTerm.toNanos()) {
+      sweep(folder.publishAndFindGarbage(next));
+    } else {
+      folder.publish(next);
+    }
+    published = next;
+    if (upkeep == null) {
+      startUpkeep(run);
+    }
+    return result;
+  }
+
+  /** Whether a later run has work to list. */
+  boolean hasUpkeep() {
+    return upkeep != null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    background.close();
+    lock.close();
+  }
+
+  /** The last run's input is covered by this run's deltas and input. */
+  private static BackupListing withoutOldInput(Segment old, BackupListing next) {
+    boolean isCovered = old.deltaCount() == 0 && !old.equals(next.withoutUnsettled().lastSegment());
+    return isCovered ? next.without(old::equals) : next;
+  }
+
+  private BackupListing withUpkeep(BackupListing listing) throws IOException {
+    if (upkeep == null || !upkeep.isDone()) {
+      return listing;
+    }
+    Future<UnaryOperator<BackupListing>> done = upkeep;
+    upkeep = null;
+    if (done.state() == Future.State.FAILED) {
+      Throwable cause = done.exceptionNow();
+      throw cause instanceof IOException failure
+          ? failure
+          : new IOException(cause.getMessage(), cause);
+    }
+    return done.resultNow().apply(listing);
+  }
+
+  /** Deletes what was garbage at the last sweep. If that fails, a later sweep finds it again. */
+  private void sweep(Set<String> found) {
+    Set<String> due = garbage;
+    garbage = found;
+    sweptNanos = System.nanoTime();
+    var _ =
+        background.submit(
+            () -> {
+              for (String name : due) {
+                if (found.contains(name)) {
+                  store.delete(name);
+                }
+              }
+              return null;
+            });
+  }
+
+  private void startUpkeep(Backup run) {
+    List<Segment> small = mergeable(published);
+    Snapshot.Base base = run.head().snapshot().base();
+    if (!small.isEmpty()) {
+      upkeep =
+          background.submit(
+              () -> {
+                Segment merged = merge(small);
+                return listing -> listing.without(small::contains).with(merged);
+              });
+    } else if (run.lacks(base)) {
+      upkeep =
+          background.submit(
+              () -> {
+                BackupListing.Base copy = run.writeBase(base);
+                return listing -> listing.with(copy);
+              });
+    }
+  }
+
+  /** The first unbroken run of small segments that would fill one, or none. */
+  private static List<Segment> mergeable(BackupListing listing) {
+    List<Segment> run = new ArrayList<>();
+    for (Segment segment : listing.segments()) {
+      if (segment.deltaCount() == 0 || segment.deltaCount() >= Backup.DELTAS_IN_A_SEGMENT) {
+        continue;
+      } else if (!run.isEmpty() && run.getLast().lastNumber() != segment.firstNumber()) {
+        run.clear();
+      }
+      run.add(segment);
+      if (segment.lastNumber() - run.getFirst().firstNumber() >= Backup.DELTAS_IN_A_SEGMENT) {
+        return run;
+      }
+    }
+    return List.of();
+  }
+
+  /** Each segment begins with the cut that the one before it ends with, which is kept only once. */
+  private Segment merge(List<Segment> parts) throws IOException {
+    Segment first = parts.getFirst();
+    Segment last = parts.getLast();
+    try (BackupFolder.Draft file =
+        folder.create("deltas-" + first.firstNumber() + "-" + last.lastNumber())) {
+      for (Segment part : parts) {
+        folder.read(
+            part.file(),
+            item -> {
+              boolean isOpening =
+                  item instanceof BackupRecord.Cut(Snapshot cut)
+                      && cut.number() == part.firstNumber();
+              if (!isOpening || part.equals(first)) {
+                file.add(item);
+              }
+            });
+      }
+      return new Segment(
+          file.finish(),
+          first.firstNumber(),
+          last.lastNumber(),
+          first.firstPosition(),
+          last.endPosition());
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package baton.server.backup;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.Optional;
+
+/** Where the files of a backup are kept. Its {@code toString} names the place for the user. */
+public interface BackupStore {
+  /** The file that names all the others. */
+  String LISTING = "backup.json";
+
+  /** A file that is being written. Closing it before {@link #finish} abandons it. */
+  abstract class Upload extends OutputStream {
+    /** Returns once all of the file is durable. */
+    public abstract void finish() throws IOException;
+
+    @Override
+    public abstract void write(byte[] bytes, int offset, int length) throws IOException;
+
+    @Override
+    public final void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+  }
+
+  /** Keeps other writers out until it is closed, unless the store {@link #isRemote}. */
+  Closeable lock() throws IOException;
+
+  /** A remote store has no lock, so writers may race, and reading from it is costly. */
+  boolean isRemote();
+
+  Optional<byte[]> readListing() throws IOException;
+
+  /**
+   * Replaces the listing atomically. Fails if another writer has done so since this store last read
+   * or wrote it.
+   */
+  void replaceListing(String text) throws IOException;
+
+  /** The size of each file, by its name. */
+  Map<String, Long> sizes() throws IOException;
+
+  InputStream open(String name) throws IOException;
+
+  Upload create(String name) throws IOException;
+
+  void delete(String name) throws IOException;
+}
