@@ -10,6 +10,7 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.workloads.WorkloadCall;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ final class Study {
             Tuning.DEFAULT,
             stored,
             new SplittableRandom(1),
-            new BatchSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(next);
     return cluster;
   }
@@ -108,7 +109,7 @@ final class Study {
     for (int from = 0, to; from < calls.size() || cluster.unansweredCount() > 0; from = to) {
       to = Math.min(calls.size(), from + shape.batchSize);
       cluster.submitAll(calls.subList(from, to).stream().map(this::submissionOf).toList());
-      BatchSimulator.Logged logged = cluster.runBatch(next.timeMillis()).logged();
+      SchedulerSimulator.Logged logged = cluster.runBatch(next.timeMillis()).logged();
       next =
           next.movedTo(
               logged.endPosition(), next.timeMillis() + MILLIS_BETWEEN_BATCHES, next.idRules());

@@ -110,10 +110,14 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
    * replay as they first ran.
    */
   public static byte[] before(long endPosition, byte[] bytes) {
-    BatchPart part = decode(bytes);
+    return decode(bytes).encodeBefore(endPosition);
+  }
+
+  /** See {@link #before}. */
+  public byte[] encodeBefore(long endPosition) {
     ByteWriter out = new ByteWriter();
     ByteWriter scratch = new ByteWriter();
-    for (LoggedCall logged : part.calls) {
+    for (LoggedCall logged : calls) {
       if (logged.position < endPosition) {
         Writer single = new Writer(scratch, logged.position);
         single.addCall(
@@ -121,12 +125,12 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
         out.writeRaw(scratch.array(), 0, scratch.size());
       }
     }
-    for (StruckCall struck : part.strikes) {
+    for (StruckCall struck : strikes) {
       new Writer(scratch, struck.position).addStrike(struck.group, 0);
       out.writeRaw(scratch.array(), 0, scratch.size());
     }
-    Writer keys = new Writer(scratch, 0);
-    part.keys.forEach(logged -> keys.addKey(logged.group, logged.typeNumber, logged.key));
+    Writer names = new Writer(scratch, 0);
+    keys.forEach(logged -> names.addKey(logged.group, logged.typeNumber, logged.key));
     return out.writeRaw(scratch.array(), 0, scratch.size()).toByteArray();
   }
 

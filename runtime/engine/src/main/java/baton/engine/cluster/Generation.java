@@ -19,11 +19,14 @@ import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
+import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import baton.engine.cluster.wire.RoundTrips;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.run.VisitFailure;
 import java.util.BitSet;
@@ -53,6 +56,7 @@ final class Generation implements MemberChannel {
   private final MemberRole memberRole;
   private final HealthMonitor monitor;
   private final ClusterClock clusterClock;
+  private final Periodic replayPings;
   private final long enteredAt;
 
   /** Null on every worker but the leader. */
@@ -73,6 +77,7 @@ final class Generation implements MemberChannel {
     platform = services.ports().platform();
     Telemetry telemetry = services.telemetry();
     self = roster.indexOf(services.self());
+    replayPings = new Periodic(clock);
     enteredAt = clock.now();
     tree = new BroadcastTree(roster.size());
     children = tree.childrenOf(self);
@@ -177,6 +182,7 @@ final class Generation implements MemberChannel {
     jobs.tick();
     if (isReplayAdvancing()) {
       links.forgetRoundTrips();
+      pingEnoughPeers();
     }
     links.tick();
     memberRole.tick(failover);
@@ -348,6 +354,15 @@ final class Generation implements MemberChannel {
    */
   private boolean isReplayAdvancing() {
     return !memberRole.isServing() && clock.now() < scheduler.progress().replayStuckAt();
+  }
+
+  /**
+   * In a replay it may speak to only one worker, and could not tell which of the two is distant.
+   */
+  private void pingEnoughPeers() {
+    if (replayPings.isDue(Timeouts.of(settings.membership(), roster.size()).heartbeatMillis())) {
+      tree.neighboursOf(self).stream().limit(RoundTrips.ENOUGH_PEERS).forEach(links::pingOnce);
+    }
   }
 
   private long logTroubleMillis() {

@@ -41,6 +41,9 @@ public final class SerialReplay {
     /** Runs application code, always on one other thread, and then its result on this one. */
     void run(Supplier<Runnable> work);
 
+    /** Adds to one of the worker's counters. */
+    void count(String counter, long amount);
+
     /** Every owner has just that state. Have them all cut a snapshot, and then {@link #resume}. */
     void paused(CutPoint at);
 
@@ -254,14 +257,19 @@ public final class SerialReplay {
 
   private void ran(ReplayHost.Step step) {
     require(Stage.RUNNING);
+    ports.count("entity_calls", host.takeCallCount());
     switch (step) {
-      case ReplayHost.Waiting(List<ReplaySlot> wanted) ->
-          fetch(
-              wanted.stream().map(slot -> new Name(slot.type.number(), slot.key)).toList(),
-              /* needsFirst= */ true);
+      case ReplayHost.Waiting(List<ReplaySlot> wanted) -> {
+        ports.count("replay_misses", 1);
+        fetch(
+            wanted.stream().map(slot -> new Name(slot.type.number(), slot.key)).toList(),
+            /* needsFirst= */ true);
+      }
       case ReplayHost.Slice slice -> {
         digests.check(slice.replayed(), slice.endPosition());
+        ports.count("replays_over_budget", host.peakBytes() > budgetBytes ? 1 : 0);
         moveTo(slice);
+        ports.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
         writeBack(slice);
       }
       case ReplayHost.TooLarge() -> throw new IllegalStateException("a sole host slices instead");

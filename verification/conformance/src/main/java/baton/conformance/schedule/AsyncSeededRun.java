@@ -9,10 +9,10 @@ import baton.engine.settings.Tuning;
 import baton.simulator.async.AsyncCluster;
 import baton.simulator.async.AsyncHistory;
 import baton.simulator.async.RandomAsyncTuning;
-import baton.simulator.batch.BatchSimulator;
-import baton.simulator.batch.BatchSimulator.Answer;
 import baton.simulator.batch.RandomTuning;
 import baton.simulator.cluster.EventLoop;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Answer;
 import baton.testkit.state.StateText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -129,13 +129,13 @@ public final class AsyncSeededRun {
               : "a request is never answered");
     }
     cluster.end(false);
-    for (BatchSimulator.Logged logged : history.settledFrom(0)) {
+    for (SchedulerSimulator.Logged logged : history.settledFrom(0)) {
       List<Answer> answers = new ArrayList<>();
       answersByPosition
           .subMap(logged.batch().firstPosition(), logged.endPosition())
           .values()
           .forEach(answers::addAll);
-      judge.check(new BatchSimulator.Result(logged, answers));
+      judge.check(new SchedulerSimulator.Result(logged, answers));
     }
     StateText.difference(judge.state(), scenario.forms().describe(history.snapshot()))
         .ifPresent(difference -> require(false, "the final state differs at " + difference));
@@ -184,7 +184,7 @@ public final class AsyncSeededRun {
 
   private void sendInternalCalls() {
     if (follower != null && random.nextInt(16) == 0) {
-      for (BatchSimulator.Logged logged : history.settledFrom(followedPosition)) {
+      for (SchedulerSimulator.Logged logged : history.settledFrom(followedPosition)) {
         follower.follow(logged);
         followedPosition = logged.endPosition();
       }

@@ -8,9 +8,10 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.simulator.batch.BatchSimulator.Logged;
 import baton.simulator.batch.CrashExposure;
 import baton.simulator.batch.RandomTuning;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.testkit.state.StateText;
 import java.util.ArrayList;
@@ -153,7 +154,7 @@ public final class SeededRun {
       throw new AssertionError(unanswered.getFirst().name() + " is never answered");
     }
     timeMillis += 1_000 * random.nextInt(2);
-    BatchSimulator.Result result = withoutRefusals(cluster.runBatch(timeMillis));
+    SchedulerSimulator.Result result = withoutRefusals(cluster.runBatch(timeMillis));
     serial.check(result);
     log.add(result.logged());
     Set<Submission> answered = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -166,11 +167,11 @@ public final class SeededRun {
   }
 
   /** A request that cramped workers refuse stays unanswered, and goes to the next cluster. */
-  private BatchSimulator.Result withoutRefusals(BatchSimulator.Result result) {
-    List<BatchSimulator.Answer> answers =
+  private SchedulerSimulator.Result withoutRefusals(SchedulerSimulator.Result result) {
+    List<SchedulerSimulator.Answer> answers =
         result.answers().stream().filter(answer -> !isCramped || answer.reply() != null).toList();
     hasRefused = answers.size() < result.answers().size();
-    return new BatchSimulator.Result(result.logged(), answers);
+    return new SchedulerSimulator.Result(result.logged(), answers);
   }
 
   /** As a new generation does: from the last snapshot, with the requests that were waiting. */
@@ -196,7 +197,7 @@ public final class SeededRun {
             .with("budgetBytes", 1_024L << random.nextInt(7))
             .with("cacheBytes", 0)
             .with("loanCacheBytes", 0);
-    BatchSimulator.Options options = new BatchSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.trace = trace;
     options.maxUnstoredBytes = 256L << random.nextInt(10);
     Placement placement = Placement.even(1 + random.nextInt(3));
@@ -260,7 +261,7 @@ public final class SeededRun {
     int workers = 1 + random.nextInt(random.nextInt(4) == 0 ? MAX_WORKERS : 8);
     Placement placement = new Placement(workers, _ -> random.nextInt(workers));
     Tuning tuning = Tuning.DEFAULT;
-    BatchSimulator.Options options = new BatchSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.trace = trace;
     if (workers % 4 == 3) {
       tuning =

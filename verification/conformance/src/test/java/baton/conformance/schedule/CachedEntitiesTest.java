@@ -1,15 +1,18 @@
 package baton.conformance.schedule;
 
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.async.AsyncSimulator;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -48,7 +51,7 @@ class CachedEntitiesTest {
               }
               """));
 
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   /** Alone it runs in a huddle. With a second worker it could stand after one visit. */
@@ -89,6 +92,7 @@ class CachedEntitiesTest {
 
   /** The small pages are samples, with which the first transaction claims all the others. */
   @Test
+  @RoundsOnly
   void theFirstTransactionOfABatchIsNotLentAllThatItClaims() {
     int pageCount = 10 * PAGES_IN_A_BUDGET;
     start(PAGES.program(), Placement.even(4), SMALL.with("budgetAllocatedBytes", 1 << 30));
@@ -105,6 +109,23 @@ class CachedEntitiesTest {
   }
 
   /** They are encoded only when the cache has too many changes, or at a snapshot. */
+  @Test
+  @AsyncOnly
+  void aRequestThatCannotFitIsNotLentAllThatItClaims() {
+    int pageCount = 10 * PAGES_IN_A_BUDGET;
+    start(PAGES.program(), Placement.even(4), SMALL.with("budgetAllocatedBytes", 1 << 30));
+    for (int number = 0; number < pageCount; number++) {
+      run(Call.of("Page", "open", number, number < 40 ? 1 : PAGE_BYTES));
+    }
+    ((AsyncSimulator) cluster).runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
+    long before = cluster.total("packet_bytes_sent");
+
+    assertThat(run(Call.of("Page", "settle", pageCount)).getFirst()).contains("LimitExceeded");
+
+    // It tries a host and then a slow host, and each may be lent two budgets.
+    assertThat(cluster.total("packet_bytes_sent") - before).isLessThan(4 * BUDGET_BYTES);
+  }
+
   @Test
   void theGrowthOfBusyEntitiesCountsBeforeTheyAreEncoded() {
     List<Object> encoded = new ArrayList<>();
@@ -152,6 +173,7 @@ class CachedEntitiesTest {
 
   /** Expected to fail: this is in docs/known-issues.md. */
   @Test
+  @RoundsOnly
   void knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges() {
     int changedBytes = bytesChangedByABatch(SMALL);
 
@@ -172,19 +194,18 @@ class CachedEntitiesTest {
   }
 
   private long lentCount() {
-    return cluster.acrossWorkers(SchedulerCounter.LOANS).getSum()
-        + cluster.acrossWorkers(SchedulerCounter.COPIES).getSum();
+    return cluster.total("loans") + cluster.total("copies");
   }
 
   private void start(Program program, Placement placement, Tuning tuning) {
     cluster =
-        new BatchSimulator(
+        Simulators.create(
             program,
             placement,
             tuning,
             new HashMap<>(),
             new SplittableRandom(1),
-            new BatchSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 

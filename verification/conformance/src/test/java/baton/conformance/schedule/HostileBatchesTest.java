@@ -1,17 +1,21 @@
 package baton.conformance.schedule;
 
+import baton.engine.cluster.settings.BatchSettings;
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.async.AsyncSimulator;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -49,10 +53,10 @@ class HostileBatchesTest {
               """));
 
   private Tuning tuning = Tuning.DEFAULT.with("budgetBytes", BUDGET_BYTES);
-  private final BatchSimulator.Options options = new BatchSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(HEAPS);
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
 
   @Test
   void retriesOfALargeReplyAreAnsweredAFewInEachBatch() {
@@ -61,8 +65,8 @@ class HostileBatchesTest {
     Submission read = call("read", Call.on("Heap", "h", "text"));
     run(List.of(read));
 
-    assertThat(run(Collections.nCopies(200, read))).isLessThan(2 * BUDGET_BYTES);
-    assertThat(run(Collections.nCopies(200, call("read", null)))).isLessThan(2 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(Collections.nCopies(200, read))).isLessThan(2 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(Collections.nCopies(200, call("read", null)))).isLessThan(2 * BUDGET_BYTES);
   }
 
   @Test
@@ -73,7 +77,7 @@ class HostileBatchesTest {
     Submission read = call("read", Call.on("Heap", "h", "text"));
     run(List.of(read));
 
-    assertThat(run(Collections.nCopies(300, read))).isLessThan(10_000_000);
+    assertThat(bytesAtOnce(Collections.nCopies(300, read))).isLessThan(10_000_000);
   }
 
   @Test
@@ -85,10 +89,11 @@ class HostileBatchesTest {
       cluster.submit(0, call("read" + i, Call.on("Heap", "h", "text")));
     }
 
-    assertThat(run(List.of())).isLessThan(3 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(List.of())).isLessThan(3 * BUDGET_BYTES);
   }
 
   @Test
+  @RoundsOnly
   void rehearsalsWaitUntilBatchesHaveTakenTheirLargeResults() {
     tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
     start();
@@ -98,11 +103,10 @@ class HostileBatchesTest {
 
     for (int answered = 0; answered < 200; ) {
       answered += runBatch().size();
-      long waiting = cluster.acrossWorkers(SchedulerCounter.REHEARSALS_ENDED).getSum() - answered;
+      long waiting = cluster.total("rehearsals_ended") - answered;
       assertThat(waiting * VALUE_BYTES).isLessThan(2 * BUDGET_BYTES);
     }
-    assertThat(cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum())
-        .isEqualTo(200);
+    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200);
   }
 
   @Test
@@ -139,6 +143,7 @@ class HostileBatchesTest {
   }
 
   @Test
+  @RoundsOnly
   void aSmallRehearsalAsksForNoMoreKeysThanItHasRoomFor() {
     tuning = tuning.with("budgetAllocatedBytes", 5_000);
     start();
@@ -146,16 +151,16 @@ class HostileBatchesTest {
       cluster.submit(0, call("open" + i, Call.of("Heap", "openMany", i + "k".repeat(1_000), 100)));
     }
 
-    while (cluster.acrossWorkers(SchedulerCounter.REHEARSALS_ENDED).getSum() == 0) {
+    while (cluster.total("rehearsals_ended") == 0) {
       runBatch();
     }
 
-    assertThat(cluster.acrossWorkers(SchedulerCounter.PACKET_BYTES_SENT).getSum())
-        .isLessThan(BUDGET_BYTES);
+    assertThat(cluster.total("packet_bytes_sent")).isLessThan(BUDGET_BYTES);
     assertThat(run(List.of())).isPositive();
   }
 
   @Test
+  @RoundsOnly
   void aWaitingRehearsalHoldsNothingOfItsRunAhead() {
     List<Integer> journalSizes = new ArrayList<>();
     tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
@@ -187,9 +192,9 @@ class HostileBatchesTest {
     Submission heavy = call("heavy", Call.of("Heap", "churn", "h", garbage));
     cluster.submit(0, heavy);
     while (cluster.unansweredCount() > 0) {
-      BatchSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       assertThat(result.answers()).allMatch(answer -> answer.reply() == null);
-      serial.check(new BatchSimulator.Result(result.logged(), List.of()));
+      serial.check(new SchedulerSimulator.Result(result.logged(), List.of()));
     }
 
     cluster.allowHeavyRequests(true);
@@ -217,13 +222,29 @@ class HostileBatchesTest {
 
   private void start(Program program, int workerCount) {
     cluster =
-        new BatchSimulator(
+        Simulators.create(
             program, Placement.even(workerCount), tuning, stored, new SplittableRandom(1), options);
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 
   private Submission call(String id, Call call) {
     return serial.submissionOf(new Scenario.Request(id, call));
+  }
+
+  /**
+   * Each must have a large reply. The async scheduler has many batches under way, so what it makes
+   * while the log stalls is held to what the round scheduler's undurable batches may come to.
+   */
+  private long bytesAtOnce(List<Submission> submissions) {
+    if (!(cluster instanceof AsyncSimulator async)) {
+      return run(submissions);
+    }
+    long before = async.total("transactions");
+    async.submitAll(submissions);
+    async.runWithoutTheLog(EventLoop.SECOND);
+    long heldBytes = VALUE_BYTES * (async.total("transactions") - before);
+    run(List.of());
+    return heldBytes / BatchSettings.DEFAULT.maxUndurableBatches();
   }
 
   /** Returns the most bytes of replies that one batch gave. */
@@ -237,9 +258,9 @@ class HostileBatchesTest {
   }
 
   private List<SubmissionReply> runBatch() {
-    BatchSimulator.Result result = cluster.runBatch(0);
+    SchedulerSimulator.Result result = cluster.runBatch(0);
     serial.check(result);
-    return result.answers().stream().map(BatchSimulator.Answer::reply).toList();
+    return result.answers().stream().map(SchedulerSimulator.Answer::reply).toList();
   }
 
   /** Notes the size of a runner's journal whenever a transaction resumes on it. */

@@ -1,15 +1,19 @@
 package baton.conformance.schedule;
 
+import baton.engine.cluster.settings.SnapshotSettings;
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.async.AsyncSimulator;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
@@ -102,7 +106,7 @@ class LargeEntitiesTest {
               }
               """));
 
-  private final BatchSimulator.Options options = new BatchSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private int shelvesRead;
   private final Map<StateKey, byte[]> stored =
       new HashMap<>() {
@@ -115,7 +119,7 @@ class LargeEntitiesTest {
       };
   private final SerialRun serial = new SerialRun(SHELVES);
   private Tuning tuning = Tuning.DEFAULT;
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   /** A lone worker runs it in a huddle, and each of two runs many shelves in one visit. */
@@ -178,7 +182,7 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
     cluster.snapshot();
-    List<BatchSimulator.Logged> log = new ArrayList<>();
+    List<SchedulerSimulator.Logged> log = new ArrayList<>();
 
     assertThat(abortOf(Call.of("Shelf", "loans", 500), log))
         .contains("LimitExceeded", "state to be searched");
@@ -204,8 +208,8 @@ class LargeEntitiesTest {
 
     List<SubmissionReply> replies = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      BatchSimulator.Result result = cluster.runBatch(0);
-      for (BatchSimulator.Answer answer : result.answers()) {
+      SchedulerSimulator.Result result = cluster.runBatch(0);
+      for (SchedulerSimulator.Answer answer : result.answers()) {
         if (answer.reply() instanceof SubmissionReply reply) {
           replies.add(reply);
           if (reply.status() == SubmissionReply.Status.ABORTED) {
@@ -221,11 +225,11 @@ class LargeEntitiesTest {
     assertThat(replies).filteredOn(it -> it.status() != SubmissionReply.Status.ABORTED).hasSize(3);
   }
 
-  private String abortOf(Call call, List<BatchSimulator.Logged> log) {
+  private String abortOf(Call call, List<SchedulerSimulator.Logged> log) {
     cluster.submit(0, serial.submissionOf(new Scenario.Request("aborts", call)));
-    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
-      BatchSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
@@ -257,9 +261,7 @@ class LargeEntitiesTest {
     }
     shelvesRead = 0;
 
-    cluster.runBatch(0);
-
-    assertThat(shelvesRead).isBetween(1, SHELF_COUNT / 4);
+    assertThat(shelvesHeldAtOnce()).isBetween(1, SHELF_COUNT / 4);
   }
 
   @Test
@@ -282,11 +284,29 @@ class LargeEntitiesTest {
     for (int snapshots : new int[] {3, 10}) {
       for (int i = 0; i < snapshots; i++) {
         cluster.snapshot();
+        if (cluster instanceof AsyncSimulator async) { // Its hosts go by the clock.
+          async.runWithoutTheLog(SnapshotSettings.DEFAULT.snapshotMillis() * EventLoop.MILLI);
+        }
       }
       shelvesRead = 0;
       askEachShelf();
       assertThat(shelvesRead).isEqualTo(snapshots == 3 ? 0 : SHELF_COUNT);
     }
+  }
+
+  /** An owner of the async scheduler keeps nothing that it reads, so there it is what is lent. */
+  private int shelvesHeldAtOnce() {
+    if (!(cluster instanceof AsyncSimulator async)) {
+      cluster.runBatch(0);
+      return shelvesRead;
+    }
+    long most = 0;
+    for (int step = 0; async.total("transactions") < SHELF_COUNT; step++) {
+      assertThat(step).isLessThan(1_000_000);
+      async.runWithoutTheLog(20);
+      most = Math.max(most, async.total("grants") + async.total("read_copies") - async.total("hosted_requests"));
+    }
+    return (int) most;
   }
 
   /** Leaves a lone worker with nothing in its cache. */
@@ -308,7 +328,7 @@ class LargeEntitiesTest {
 
   private void start(int workerCount) {
     cluster =
-        new BatchSimulator(
+        Simulators.create(
             SHELVES.program(),
             Placement.even(workerCount),
             tuning,
@@ -319,9 +339,9 @@ class LargeEntitiesTest {
   }
 
   private long rehearsalsOf(Call call) {
-    long before = cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum();
+    long before = Simulators.heavyCount(cluster);
     run(call);
-    return cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum() - before;
+    return Simulators.heavyCount(cluster) - before;
   }
 
   /** The serial run checks the reply, so a stopped run cannot pass for an abort. */

@@ -1,5 +1,11 @@
 package baton.conformance.schedule;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.async.AsyncSimulator;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,12 +15,11 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.testkit.Call;
@@ -82,9 +87,9 @@ class LongRequestsTest {
               }
               """));
 
-  private final BatchSimulator.Options options = new BatchSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private SerialRun serial;
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
@@ -96,7 +101,7 @@ class LongRequestsTest {
   private void start(Tuning tuning) {
     serial = new SerialRun(PAYROLLS);
     cluster =
-        new BatchSimulator(
+        Simulators.create(
             PAYROLLS.program(),
             Placement.even(4),
             tuning,
@@ -109,6 +114,7 @@ class LongRequestsTest {
   }
 
   @Test
+  @RoundsOnly
   void theClockGoesOnBetweenLongRequestsThatReadIt() {
     for (int n = 0; n < 10; n++) {
       submit(Call.of("Payroll", "stamp"));
@@ -177,11 +183,12 @@ class LongRequestsTest {
     cluster.submit(0, wakeOf("Payroll", "p"));
 
     assertThat(runAll()).singleElement().matches(LongRequestsTest::isCommitted);
-    assertThat(cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum()).isOne();
+    assertThat(Simulators.heavyCount(cluster)).isOne();
   }
 
   /** Or each change of generation would put one more run of it ahead of the one that counts. */
   @Test
+  @RoundsOnly
   void aRehearsalThatStillWaitsForItsThreadEndsWithItsGeneration() {
     List<String> runnerCalls = new ArrayList<>();
     Program watched =
@@ -216,6 +223,7 @@ class LongRequestsTest {
    * most give up once five others have run.
    */
   @Test
+  @RoundsOnly
   void knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp() {
     ArrayDeque<Supplier<Runnable>> jobs = new ArrayDeque<>();
     RehearsalRunner lane =
@@ -260,26 +268,50 @@ class LongRequestsTest {
 
   /** Each walk finds its 30 keys one by one, among entities that change in every batch. */
   @Test
+  @RoundsOnly
   void overdueRequestsDoNotTakeABatchForEachOfTheirKeys() {
     assertThat(batchesForWalks(5, 1)).isLessThan(40);
   }
 
   @Test
+  @RoundsOnly
   void aQueueOfThemDoesNotTakeARoundTripForEachKey() {
     start(Tuning.DEFAULT.with("strikesBeforeOverdue", 1));
     batchesForWalks(20, 2);
 
-    assertThat(cluster.acrossWorkers(SchedulerCounter.OVERDUE_FETCHES).getSum()).isLessThan(40);
+    assertThat(cluster.total("overdue_fetches")).isLessThan(40);
   }
 
   /** In docs/known-issues.md. Here each pause is over after about one round trip. */
   @Test
+  @RoundsOnly
   void knownIssueTheyStillWaitLongWhereRoundTripsAreSlow() {
     options.nanosPerLook = 1;
     int batchCount = batchesForWalks(5, 1);
 
     assertThatThrownBy(() -> assertThat(batchCount).isLessThan(40))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** The bounds are the turns in as many batches as the round scheduler is allowed. */
+  @ParameterizedTest
+  @CsvSource({"5, 300, 12000", "20, 600, 120000"})
+  @AsyncOnly
+  void walksAmongBusyEntitiesAreNotOvertakenForLong(int count, int openTurns, int maxTurns) {
+    submit(Call.of("Stone", "lay"));
+    runAll();
+    for (int n = 0; n < count; n++) {
+      submit(Call.of("Stone", "walk", n));
+    }
+    for (int walksLeft = count, turnCount = 0; walksLeft > 0; ) {
+      while (cluster.unansweredCount() < walksLeft + openTurns) {
+        submit(Call.of("Stone", "turn", turnCount++));
+      }
+      assertThat(turnCount).isLessThan(maxTurns);
+      for (SchedulerSimulator.Answer answer : runBatch()) {
+        walksLeft -= new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
+      }
+    }
   }
 
   /** An entity that several requests use in a batch counts as busy. */
@@ -295,7 +327,7 @@ class LongRequestsTest {
       for (int n = 0; n < 300 * turnsOfEachStone; n++) {
         submit(Call.of("Stone", "turn", n));
       }
-      for (BatchSimulator.Answer answer : runBatch()) {
+      for (SchedulerSimulator.Answer answer : runBatch()) {
         walkCount += new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
       }
     }
@@ -309,7 +341,7 @@ class LongRequestsTest {
   private SubmissionReply runUntilAnswered(String id, int maxBatches, IntConsumer beforeBatch) {
     for (int batch = 0; batch < maxBatches; batch++) {
       beforeBatch.accept(batch);
-      for (BatchSimulator.Answer answer : runBatch()) {
+      for (SchedulerSimulator.Answer answer : runBatch()) {
         if (answer.submission().name().equals(id)) {
           return answer.reply();
         }
@@ -334,8 +366,8 @@ class LongRequestsTest {
     return replies;
   }
 
-  private List<BatchSimulator.Answer> runBatch() {
-    BatchSimulator.Result result = cluster.runBatch(++timeMillis);
+  private List<SchedulerSimulator.Answer> runBatch() {
+    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
     serial.check(result);
     return result.answers();
   }

@@ -42,7 +42,7 @@ class MovedObjectsTest {
                 "r" + number, Call.on("Shop", shop, workflow, "s" + random.nextInt(shops))));
       }
     }
-    var _ = SeededRun.runSteadily(new Scenario("quotes", COPIES, requests), seed, null);
+    runOnBoth(new Scenario("quotes", COPIES, requests), seed);
   }
 
   @ParameterizedTest
@@ -62,6 +62,11 @@ class MovedObjectsTest {
         requests.add(new Request("r" + number, call));
       }
     }
-    var _ = SeededRun.runSteadily(new Scenario("freight", FREIGHT, requests), seed, null);
+    runOnBoth(new Scenario("freight", FREIGHT, requests), seed);
+  }
+
+  private static void runOnBoth(Scenario scenario, long seed) {
+    var _ = SeededRun.runSteadily(scenario, seed, null);
+    var _ = AsyncSeededRun.run(scenario, seed, null);
   }
 }

@@ -10,7 +10,7 @@ import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.nio.ByteBuffer;
@@ -132,9 +132,9 @@ class OversizedRequestsTest {
               }
               """));
 
-  private final List<BatchSimulator.Logged> log = new ArrayList<>();
-  private final BatchSimulator.Options options = new BatchSimulator.Options();
-  private BatchSimulator cluster;
+  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private SchedulerSimulator cluster;
 
   /** The first kind is large when stored, and the second only when decoded. */
   @ParameterizedTest
@@ -152,7 +152,7 @@ class OversizedRequestsTest {
         .isEqualTo(first);
     assertThat(textOf(run(0, "some", Call.of("Show", "sellAll", 20)))).isEqualTo("20");
     for (Tuning tuning : List.of(Tuning.DEFAULT, SMALL)) {
-      BatchSimulator other = newCluster(2, tuning);
+      SchedulerSimulator other = newCluster(2, tuning);
       log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
       assertThat(stateOf(other).equals(stateOf(cluster))).as("the same state").isTrue();
     }
@@ -166,7 +166,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "broadcast", 450, 1, isText));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    BatchSimulator other = newCluster(1, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -178,7 +178,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "relayed", 50, isInCallback));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    BatchSimulator other = newCluster(1, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -240,7 +240,7 @@ class OversizedRequestsTest {
       assertThat(reply.status()).isEqualTo(Status.ABORTED);
       assertThat(textOf(reply)).contains("baton.LimitExceeded");
     }
-    BatchSimulator other = newCluster(2, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(2, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -251,10 +251,10 @@ class OversizedRequestsTest {
     for (int audit = 0; audit < 10; audit++) {
       Submission call = SHOWS.submission("audit" + audit, Call.of("Show", "audit", SHOW_COUNT));
       cluster.submit(0, call);
-      List<BatchSimulator.Answer> answers = new ArrayList<>();
+      List<SchedulerSimulator.Answer> answers = new ArrayList<>();
       while (answers.stream().noneMatch(it -> it.submission() == call)) {
         cluster.submit(1, SHOWS.submission("sale" + log.size(), Call.of("Show", "sellAll", 6)));
-        BatchSimulator.Result result = cluster.runBatch(0);
+        SchedulerSimulator.Result result = cluster.runBatch(0);
         log.add(result.logged());
         answers.addAll(result.answers());
       }
@@ -282,7 +282,7 @@ class OversizedRequestsTest {
       for (String id : List.of("sale" + batch, "resale" + batch)) {
         cluster.submit(1, SHOWS.submission(id, Call.of("Show", "sellAll", 6)));
       }
-      for (BatchSimulator.Answer answer : cluster.runBatch(0).answers()) {
+      for (SchedulerSimulator.Answer answer : cluster.runBatch(0).answers()) {
         assertThat(answer.reply().status()).isEqualTo(Status.COMMITTED);
         openCount -= answer.submission().name().startsWith("inspect") ? 1 : 0;
       }
@@ -300,7 +300,7 @@ class OversizedRequestsTest {
       Call call = Call.of("Show", "reportBefore", closingMillis, SHOW_COUNT);
       cluster.submit(0, SHOWS.submission("report" + lead, call));
       while (cluster.unansweredCount() > 0) {
-        for (BatchSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
+        for (SchedulerSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
           reply = answer.reply();
         }
       }
@@ -323,8 +323,8 @@ class OversizedRequestsTest {
     }
   }
 
-  private BatchSimulator newCluster(int workerCount, Tuning tuning) {
-    return new BatchSimulator(
+  private SchedulerSimulator newCluster(int workerCount, Tuning tuning) {
+    return Simulators.create(
         SHOWS.program(),
         Placement.even(workerCount),
         tuning,
@@ -340,16 +340,16 @@ class OversizedRequestsTest {
 
   private SubmissionReply run(int worker, Submission submission) {
     cluster.submit(worker, submission);
-    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      BatchSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
     return answers.getFirst().reply();
   }
 
-  private static Map<StateKey, ByteBuffer> stateOf(BatchSimulator simulator) {
+  private static Map<StateKey, ByteBuffer> stateOf(SchedulerSimulator simulator) {
     Map<StateKey, ByteBuffer> state = new HashMap<>();
     simulator.snapshot().forEach((key, bytes) -> state.put(key, ByteBuffer.wrap(bytes)));
     return state;

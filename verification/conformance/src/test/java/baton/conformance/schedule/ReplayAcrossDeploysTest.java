@@ -8,12 +8,11 @@ import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
-import baton.simulator.batch.BatchSimulator.Logged;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -75,7 +74,7 @@ class ReplayAcrossDeploysTest {
   @MethodSource("seeds")
   void fewSmallWorkersReplayWithinTheirBudgetsAfterEachDeploy(long seed) {
     random = new SplittableRandom(seed);
-    BatchSimulator first = serving(RELEASES.getFirst());
+    SchedulerSimulator first = serving(RELEASES.getFirst());
     for (int number = 0; number < HALL_COUNT; number++) {
       first.submit(0, call(RELEASES.getFirst(), "open" + number, "open", "[" + number + "]"));
     }
@@ -91,7 +90,7 @@ class ReplayAcrossDeploysTest {
   /** What the replay stores is where the next cluster starts. */
   private void crashAndReplay(Program program) {
     Map<StateKey, byte[]> lastSnapshot = new HashMap<>(stored);
-    BatchSimulator cluster = serving(program);
+    SchedulerSimulator cluster = serving(program);
     for (int count = 0; count < HALL_COUNT; count++) {
       // A third are only ever read, and so stay in their first layout.
       int[] halls = {random.nextInt(HALL_COUNT * 2 / 3), random.nextInt(HALL_COUNT)};
@@ -109,33 +108,33 @@ class ReplayAcrossDeploysTest {
             .with("budgetBytes", 8_192 << random.nextInt(3))
             .with("cacheBytes", 0)
             .with("loanCacheBytes", 0);
-    BatchSimulator.Options options = new BatchSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.maxUnstoredBytes = 8_192L << random.nextInt(6);
-    BatchSimulator survivors =
-        new BatchSimulator(
+    SchedulerSimulator survivors =
+        Simulators.create(
             program, Placement.even(1 + random.nextInt(3)), small, lastSnapshot, random, options);
-    log.forEach(logged -> assertThat(survivors.replay(List.of(logged))).isEqualTo(logged.digest()));
+    Simulators.replayAndCheck(survivors, log);
     stored = survivors.snapshot();
 
-    assertThat(survivors.acrossWorkers(SchedulerCounter.REPLAY_SLICES).getSum()).isPositive();
+    assertThat(survivors.total("replay_slices")).isPositive();
     assertThat(stored.keySet()).isEqualTo(expected.keySet());
     expected.forEach((key, bytes) -> assertThat(stored.get(key)).as("%s", key).isEqualTo(bytes));
   }
 
-  private BatchSimulator serving(Program program) {
+  private SchedulerSimulator serving(Program program) {
     Placement placement = Placement.even(4 + random.nextInt(8));
-    BatchSimulator cluster =
-        new BatchSimulator(
-            program, placement, Tuning.DEFAULT, stored, random, new BatchSimulator.Options());
+    SchedulerSimulator cluster =
+        Simulators.create(
+            program, placement, Tuning.DEFAULT, stored, random, new SchedulerSimulator.Options());
     cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT));
     return cluster;
   }
 
   /** Returns the log, having checked each sale's reply against those before it. */
-  private List<Logged> runAll(BatchSimulator cluster) {
+  private List<Logged> runAll(SchedulerSimulator cluster) {
     List<Logged> log = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      BatchSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       result.answers().stream()
           .sorted(Comparator.comparingLong(answer -> answer.reply().position()))
@@ -144,7 +143,7 @@ class ReplayAcrossDeploysTest {
     return log;
   }
 
-  private void check(BatchSimulator.Answer answer) {
+  private void check(SchedulerSimulator.Answer answer) {
     if (sales.get(((Submission.Call) answer.submission()).requestId()) instanceof int[] halls) {
       sold[halls[0]]++;
       assertThat(new String(answer.reply().body(), UTF_8))

@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.Entity;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -88,10 +87,10 @@ class ReplayMemoryTest {
 
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(SHOWS);
-  private final List<BatchSimulator.Logged> log = new ArrayList<>();
+  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
   private final Census census = new Census();
   private final Program counted = new InterceptedProgram(SHOWS.program(), census);
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   @ParameterizedTest
@@ -118,11 +117,12 @@ class ReplayMemoryTest {
     Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
     log.clear();
     run(200, _ -> Call.of("Show", "sellTo", 0, buyer));
-    assertThat(log).hasSizeLessThan(3);
+    assertThat(log).filteredOn(batch -> batch.callsInOrder().size() > 8).isNotEmpty();
+    assertThat(Simulators.isAsync() || log.size() < 3).isTrue();
 
-    BatchSimulator other = replayAndCompare(snapshot, workerCount);
+    SchedulerSimulator other = replayAndCompare(snapshot, workerCount);
 
-    assertThat(other.acrossWorkers(SchedulerCounter.BATCHES).getMax())
+    assertThat(other.acrossWorkers(Simulators.isAsync() ? "replay_slices" : "batches").getMax())
         .isGreaterThanOrEqualTo(200 / 8 / workerCount + 2);
   }
 
@@ -139,7 +139,7 @@ class ReplayMemoryTest {
       log.add(cluster.runBatch(0).logged());
     }
 
-    BatchSimulator other =
+    SchedulerSimulator other =
         newCluster(tracing, 1, SMALL.with("budgetBytes", 1_024), new HashMap<>());
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
@@ -164,7 +164,7 @@ class ReplayMemoryTest {
     log.clear();
     run(100, _ -> Call.of("Show", "sell", 0));
 
-    BatchSimulator other = newCluster(counted, 1, SMALL, snapshot);
+    SchedulerSimulator other = newCluster(counted, 1, SMALL, snapshot);
     other.replay(log);
 
     assertThat(census.decodedCount).isOne();
@@ -183,12 +183,12 @@ class ReplayMemoryTest {
 
     Scenario.Request all = new Scenario.Request("all", Call.of("Show", "sellBack", links - 1));
     cluster.submit(0, serial.submissionOf(all));
-    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
       answers.addAll(cluster.runBatch(0).answers());
     }
 
-    assertThat(answers).singleElement().extracting(BatchSimulator.Answer::reply).isNull();
+    assertThat(answers).singleElement().extracting(SchedulerSimulator.Answer::reply).isNull();
   }
 
   /** Starting the call again at each link would take the square of its length. */
@@ -204,18 +204,16 @@ class ReplayMemoryTest {
     log.clear();
     run(1, _ -> Call.of("Show", "sellBack", links - 1));
 
-    BatchSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
+    SchedulerSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
     other.replay(log);
 
-    assertThat(other.acrossWorkers(SchedulerCounter.ENTITY_CALLS).getSum()).isLessThan(4L * links);
+    assertThat(other.total("entity_calls")).isLessThan(4L * links);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
   }
 
-  private BatchSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
-    BatchSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
-    for (BatchSimulator.Logged batch : log) {
-      assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest());
-    }
+  private SchedulerSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
+    SchedulerSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
+    Simulators.replayAndCheck(other, log);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
     return other;
   }
@@ -226,15 +224,15 @@ class ReplayMemoryTest {
     cluster.serve(SerialRun.FIRST_BATCH.movedTo(position, 0, SerialRun.FIRST_BATCH.idRules()));
   }
 
-  private static BatchSimulator newCluster(
+  private static SchedulerSimulator newCluster(
       Program program, int workerCount, Tuning tuning, Map<StateKey, byte[]> state) {
-    return new BatchSimulator(
+    return Simulators.create(
         program,
         Placement.even(workerCount),
         tuning,
         state,
         new SplittableRandom(1),
-        new BatchSimulator.Options());
+        new SchedulerSimulator.Options());
   }
 
   private void run(int count, IntFunction<Call> calls) {
@@ -244,7 +242,7 @@ class ReplayMemoryTest {
             .map(serial::submissionOf)
             .toList());
     while (cluster.unansweredCount() > 0) {
-      BatchSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       serial.check(result);
       log.add(result.logged());
     }

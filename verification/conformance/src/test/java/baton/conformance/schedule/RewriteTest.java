@@ -1,5 +1,12 @@
 package baton.conformance.schedule;
 
+import baton.simulator.async.RandomAsyncTuning;
+import baton.simulator.async.AsyncHistory;
+import baton.simulator.async.AsyncCluster;
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.async.AsyncSimulator;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +20,9 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.simulator.batch.BatchSimulator.Logged;
 import baton.simulator.batch.RandomTuning;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -68,6 +76,7 @@ class RewriteTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @RoundsOnly
   void noCrashKeepsADroppedValueOrLosesAnother(int seed) {
     random = new SplittableRandom(seed);
     IntStream.range(0, TILL_COUNT).forEach(till -> unanswered.add(call(FIRST, "open", till)));
@@ -94,6 +103,46 @@ class RewriteTest {
     crash();
     cluster.snapshot();
 
+    checkTills(stored, expected);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesOneOfTheAsyncScheduler(int seed) {
+    EventLoop loop = new EventLoop(seed, null);
+    random = loop.random;
+    IntStream.range(0, TILL_COUNT).forEach(till -> unanswered.add(call(FIRST, "open", till)));
+    AsyncHistory history = new AsyncHistory(FIRST);
+    runThroughCrashes(loop, history);
+
+    long[] expected = submitRewritesAmongOthers();
+    history.deploy(DROPPED);
+    runThroughCrashes(loop, history);
+
+    checkTills(history.snapshot(), expected);
+  }
+
+  private void runThroughCrashes(EventLoop loop, AsyncHistory history) {
+    for (int life = 1; !unanswered.isEmpty() || !history.isAllInSnapshot(); life++) {
+      assertThat(life).isLessThan(1_000);
+      AsyncCluster generation =
+          new AsyncCluster(
+              loop,
+              history,
+              RandomAsyncTuning.next(random),
+              RandomTuning.tighten(Tuning.DEFAULT, random),
+              /* isTracing= */ false,
+              answer -> {
+                assertThat(answer.reply().status()).isEqualTo(SubmissionReply.Status.COMMITTED);
+                unanswered.remove(answer.request().submission());
+              });
+      unanswered.forEach(submission -> generation.submit(() -> submission));
+      loop.runFor(life * loop.span(1_000, 20_000));
+      generation.end(true);
+    }
+  }
+
+  private static void checkTills(Map<StateKey, byte[]> stored, long[] expected) {
     for (int till = 0; till < TILL_COUNT; till++) {
       byte[] state = stored.get(new StateKey("Till", "" + till));
       assertThat(new String(state, ISO_8859_1)).doesNotContain(SECRET);
@@ -121,9 +170,9 @@ class RewriteTest {
 
   private void runBatch() {
     assertThat(log).hasSizeLessThan(1_000);
-    BatchSimulator.Result result = cluster.runBatch(0);
+    SchedulerSimulator.Result result = cluster.runBatch(0);
     log.add(result.logged());
-    for (BatchSimulator.Answer answer : result.answers()) {
+    for (SchedulerSimulator.Answer answer : result.answers()) {
       if (answer.reply() == null) {
         cluster.submitAll(List.of(answer.submission()));
       } else {
@@ -141,7 +190,7 @@ class RewriteTest {
 
   /** On another number of workers, with other limits. */
   private void recover(Program program) {
-    BatchSimulator.Options options = new BatchSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.maxSubBatchSize = 1 + random.nextInt(8);
     cluster =
         new BatchSimulator(

@@ -3,13 +3,14 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.batch.SubmissionReply.Status;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -99,10 +100,10 @@ class SchedulerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private Tuning tuning = Tuning.DEFAULT;
-  private final BatchSimulator.Options options = new BatchSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private final SerialRun serial = new SerialRun(RELAYS);
   private final List<Integer> roundCounts = new ArrayList<>();
-  private BatchSimulator cluster;
+  private SchedulerSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
@@ -139,7 +140,7 @@ class SchedulerTest {
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(1, 12).mapToObj(n -> "" + n).toList());
     assertThat(RELAYS.describe(cluster.snapshot())).containsOnlyKeys("Relay/r0", "Relay/r1");
-    assertThat(total(SchedulerCounter.HUDDLE_RUNS)).isPositive();
+    assertThat(Simulators.hostedCount(cluster)).isPositive();
   }
 
   /** Every stand-in exists, so the search would go on to the limit, and claim each key. */
@@ -147,12 +148,12 @@ class SchedulerTest {
   void aSearchForAFreeKeyClaimsOnlySoManyObjects() {
     start(32);
     open(1_000);
-    long bytesBefore = total(SchedulerCounter.PACKET_BYTES_SENT);
+    long bytesBefore = total("packet_bytes_sent");
     List<SubmissionReply> replies =
         run(IntStream.range(0, 10).mapToObj(_ -> fresh(Call.on("Relay", "r0", "firstFree", 990))));
 
     assertThat(replies.stream().map(SchedulerTest::bodyOf)).hasSize(10).containsOnly("1000");
-    assertThat(total(SchedulerCounter.PACKET_BYTES_SENT) - bytesBefore).isLessThan(10 * 30_000);
+    assertThat(total("packet_bytes_sent") - bytesBefore).isLessThan(10 * 30_000);
   }
 
   @Test
@@ -163,20 +164,21 @@ class SchedulerTest {
         IntStream.range(0, 1_000)
             .mapToObj(n -> chain("collect", IntStream.range(6 * n, 6 * n + 6))));
 
-    assertThat(total(SchedulerCounter.HUDDLE_RUNS)).isZero();
-    LongSummaryStatistics replies = cluster.acrossWorkers(SchedulerCounter.RETURNS_RECEIVED);
+    assertThat(Simulators.hostedCount(cluster)).isZero();
+    LongSummaryStatistics replies = cluster.acrossWorkers("returns_received");
     assertThat(replies.getSum()).isGreaterThan(4_000);
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
   }
 
   @Test
+  @RoundsOnly
   void repliesOfUniformChainsSpreadOverTheWorkers() {
     tuning = tuning.with("hoppingPercent", 0);
     start(32);
     open(20_000);
     run(Stream.generate(() -> chain("collect", random.ints(6, 0, 20_000))).limit(1_000));
 
-    LongSummaryStatistics replies = cluster.acrossWorkers(SchedulerCounter.RETURNS_RECEIVED);
+    LongSummaryStatistics replies = cluster.acrossWorkers("returns_received");
     assertThat(replies.getSum()).isGreaterThan(4_000);
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
   }
@@ -192,12 +194,13 @@ class SchedulerTest {
                 .mapToObj(n -> chain("pass", IntStream.of(3 * n, 0, 1, 2, 3 * n + 1, 3 * n + 2))));
 
     assertThat(replies).allMatch(reply -> bodyOf(reply).equals("6"));
-    assertThat(total(SchedulerCounter.RETURNS_RECEIVED)).isZero();
+    assertThat(total("returns_received")).isZero();
   }
 
   /** Chains that are cut short are rehearsed link by link, which only a few can afford. */
   @ParameterizedTest
   @CsvSource({"10, 10, 10", "300, 0, 64"})
+  @RoundsOnly
   void slowRoundsCutChainsShortOnlyWhileTheyAreFew(int chainCount, long leastCut, long mostCut) {
     int links = 30;
     tuning = tuning.with("usualHops", tuning.maxHops()); // So that no other rule ends the hops.
@@ -208,7 +211,7 @@ class SchedulerTest {
         IntStream.range(0, chainCount)
             .mapToObj(n -> chain("pass", IntStream.range(links * n, links * (n + 1)))));
 
-    assertThat(total(SchedulerCounter.HUDDLE_RUNS)).isBetween(leastCut, mostCut);
+    assertThat(Simulators.hostedCount(cluster)).isBetween(leastCut, mostCut);
   }
 
   @Test
@@ -222,7 +225,11 @@ class SchedulerTest {
 
     assertThat(bodyOf(run(Stream.of(fresh(Call.of("Relay", "addToAll", keys)))).getFirst()))
         .isEqualTo("600");
-    assertThat(roundCounts).singleElement().matches(rounds -> rounds <= 10);
+    if (Simulators.isAsync()) {
+      assertThat(total("struck_for_missing_object")).isZero();
+    } else {
+      assertThat(roundCounts).singleElement().matches(rounds -> rounds <= 10);
+    }
   }
 
   @Test
@@ -230,13 +237,15 @@ class SchedulerTest {
     start(8);
     open(300);
     List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
+    long lentBefore = Simulators.isAsync() ? total("luggage_loans") : 0;
     Call early = Call.on("Relay", "r299", "add");
     Stream.of(early, Call.of("Relay", "addToAll", keys), early)
         .forEach(call -> cluster.submit(0, fresh(call)));
 
     assertThat(finish()).hasSize(3);
-    assertThat(total(SchedulerCounter.LOANS)).isGreaterThan(200);
-    assertThat(total(SchedulerCounter.RETURNS_RECEIVED)).isLessThanOrEqualTo(tuning.maxHops());
+    assertThat(Simulators.isAsync() ? total("luggage_loans") - lentBefore : total("loans"))
+        .isGreaterThan(200);
+    assertThat(total("returns_received")).isLessThanOrEqualTo(tuning.maxHops());
   }
 
   @Test
@@ -244,10 +253,13 @@ class SchedulerTest {
     tuning = tuning.with("budgetBytes", 50_000);
     start(16);
     open(2_001);
-    long struckBefore = total(SchedulerCounter.STRUCK_FOR_NO_ROOM);
+    long struckBefore = Simulators.isAsync() ? 0 : total("struck_for_no_room");
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
-    assertThat(total(SchedulerCounter.STRUCK_FOR_NO_ROOM)).isGreaterThan(struckBefore);
+    assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
+    if (!Simulators.isAsync()) {
+      assertThat(total("struck_for_no_room")).isGreaterThan(struckBefore);
+    }
   }
 
   @Test
@@ -260,7 +272,7 @@ class SchedulerTest {
         fresh(
             Call.of(
                 "Relay", "addToAll", IntStream.range(0, 1_000).mapToObj(n -> "r" + n).toList())));
-    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
       answers.addAll(cluster.runBatch(timeMillis).answers());
     }
@@ -282,16 +294,19 @@ class SchedulerTest {
     for (boolean isAnswered = false; !isAnswered; ) {
       cluster.submit(1, fresh(Call.on("Relay", "r0", "add")));
       cluster.submit(2, fresh(Call.of("Relay", "open", "other" + requestCount)));
-      List<BatchSimulator.Answer> answers = runBatch();
+      List<SchedulerSimulator.Answer> answers = runBatch();
       othersAnswered += answers.size();
       isAnswered = answers.stream().anyMatch(answer -> answer.submission() == chase);
     }
     finish();
 
     assertThat(othersAnswered).isGreaterThan(10);
-    assertThat(total(SchedulerCounter.OVERDUE_REQUESTS)).isPositive();
-    assertThat(cluster.counters().getFirst().mostAttempts()).isLessThan(10);
-    assertThat(roundCounts).allMatch(rounds -> rounds <= tuning.maxHops() + 7);
+    if (!(cluster instanceof BatchSimulator rounds)) {
+      return;
+    }
+    assertThat(total("overdue_requests")).isPositive();
+    assertThat(rounds.counters().getFirst().mostAttempts()).isLessThan(10);
+    assertThat(roundCounts).allMatch(count -> count <= tuning.maxHops() + 7);
   }
 
   @Test
@@ -300,9 +315,9 @@ class SchedulerTest {
     open(1);
     run(Stream.of(fresh(Call.on("Relay", "r0", "spin", 1_000_000, true))));
 
-    assertThat(total(SchedulerCounter.STRUCK_AS_OVER_BUDGET)).isOne();
-    assertThat(total(SchedulerCounter.REHEARSED_RESULTS_USED)).isOne();
-    assertThat(total(SchedulerCounter.HUDDLE_RUNS)).isZero();
+    assertThat(total(Simulators.isAsync() ? "struck_as_heavy" : "struck_as_over_budget")).isOne();
+    assertThat(Simulators.heavyCount(cluster)).isOne();
+    assertThat(Simulators.hostedCount(cluster)).isEqualTo(Simulators.isAsync() ? 1 : 0);
   }
 
   @Test
@@ -319,12 +334,13 @@ class SchedulerTest {
   }
 
   @Test
+  @RoundsOnly
   void readsOfAHotObjectRunOnceForEachWorkerAndStayOutOfItsHuddle() {
     start(4);
     open(1);
-    long huddleRuns = total(SchedulerCounter.HUDDLE_RUNS);
-    long continuations = total(SchedulerCounter.CONTINUATIONS_SENT);
-    long records = total(SchedulerCounter.TRANSACTIONS);
+    long huddleRuns = Simulators.hostedCount(cluster);
+    long continuations = total("continuations_sent");
+    long records = total("transactions");
 
     List<SubmissionReply> replies =
         run(
@@ -332,15 +348,14 @@ class SchedulerTest {
                 .mapToObj(n -> fresh(Call.on("Relay", "r0", n % 6 == 0 ? "add" : "peek"))));
 
     assertThat(replies).filteredOn(reply -> reply.status() == Status.READ).hasSize(50);
-    assertThat(total(SchedulerCounter.HUDDLE_RUNS) - huddleRuns).isEqualTo(10);
-    assertThat(total(SchedulerCounter.TRANSACTIONS) - records).isEqualTo(10);
-    assertThat(total(SchedulerCounter.CONTINUATIONS_SENT) - continuations)
-        .isLessThanOrEqualTo(10 + 4);
+    assertThat(Simulators.hostedCount(cluster) - huddleRuns).isEqualTo(10);
+    assertThat(total("transactions") - records).isEqualTo(10);
+    assertThat(total("continuations_sent") - continuations).isLessThanOrEqualTo(10 + 4);
   }
 
   private void start(int workerCount) {
     cluster =
-        new BatchSimulator(
+        Simulators.create(
             RELAYS.program(),
             Placement.even(workerCount),
             tuning,
@@ -377,16 +392,16 @@ class SchedulerTest {
   }
 
   /** Every answer is checked against the serial run. */
-  private List<BatchSimulator.Answer> runBatch() {
+  private List<SchedulerSimulator.Answer> runBatch() {
     assertThat(roundCounts).as("batches").hasSizeLessThan(5_000);
-    BatchSimulator.Result result = cluster.runBatch(++timeMillis);
+    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
     serial.check(result);
     roundCounts.add(result.logged().rounds());
     return result.answers();
   }
 
-  private long total(SchedulerCounter counter) {
-    return cluster.acrossWorkers(counter).getSum();
+  private long total(String counter) {
+    return cluster.total(counter);
   }
 
   private static String bodyOf(SubmissionReply reply) {

@@ -10,8 +10,8 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -53,12 +53,12 @@ class UnreadableStateTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
   void itsRequestsAbortAndItsBytesAreKept(int workerCount) {
-    BatchSimulator first = start(workerCount);
+    SchedulerSimulator first = start(workerCount);
     run(first, Call.of("Till", "open", "bad"), Call.of("Till", "open", "good"));
     byte[] damaged = Arrays.copyOf(first.snapshot().get(BAD), 8);
     stored.put(BAD, damaged);
 
-    BatchSimulator cluster = start(workerCount);
+    SchedulerSimulator cluster = start(workerCount);
     for (int i = 0; i < workerCount; i++) {
       assertThat(
               run(
@@ -78,7 +78,7 @@ class UnreadableStateTest {
   /** No application is known to get here, so the failure is planted. */
   @Test
   void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
-    BatchSimulator cluster = start(1, failingToEncode(TILLS.program()));
+    SchedulerSimulator cluster = start(1, failingToEncode(TILLS.program()));
     assertThat(run(cluster, Call.of("Till", "open", "good"))).containsExactly("null");
 
     assertThatThrownBy(
@@ -107,24 +107,24 @@ class UnreadableStateTest {
         });
   }
 
-  private BatchSimulator start(int workerCount) {
+  private SchedulerSimulator start(int workerCount) {
     return start(workerCount, TILLS.program());
   }
 
-  private BatchSimulator start(int workerCount, Program program) {
-    BatchSimulator cluster =
-        new BatchSimulator(
+  private SchedulerSimulator start(int workerCount, Program program) {
+    SchedulerSimulator cluster =
+        Simulators.create(
             program,
             Placement.even(workerCount),
             Tuning.DEFAULT,
             stored,
             new SplittableRandom(1),
-            new BatchSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
     return cluster;
   }
 
-  private List<String> run(BatchSimulator cluster, Call... calls) {
+  private List<String> run(SchedulerSimulator cluster, Call... calls) {
     cluster.submitAll(
         Arrays.stream(calls)
             .map(call -> serial.submissionOf(new Scenario.Request("id" + requestCount++, call)))

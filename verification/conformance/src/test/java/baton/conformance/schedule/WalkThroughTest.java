@@ -6,6 +6,7 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,7 @@ class WalkThroughTest {
 
   @Test
   void theArchitectureShowsWhatReallyHappens() throws IOException {
-    BatchSimulator.Options options = new BatchSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.trace = trace::add;
     Placement placement = new Placement(2, partition -> ON_WORKER_ONE.contains(partition) ? 1 : 0);
     cluster =

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -46,6 +47,19 @@ public final class AsyncCluster {
    * often.
    */
   private static final int MILLIS_IN_A_MILLI = 10;
+
+  /**
+   * @param budgets by shard. A host has those of the shard with its own index
+   * @param isCalm whether no link or append stalls, and snapshots are cut only on request
+   */
+  record Setup(
+      Topology topology,
+      AsyncTuning tuning,
+      IntFunction<Tuning> budgets,
+      Batch first,
+      long fingerprintKey,
+      LongSupplier timeMillis,
+      boolean isCalm) {}
 
   /** Calls an actor's {@code advance} a little after its events, so that several may share it. */
   private final class Turns {
@@ -110,6 +124,7 @@ public final class AsyncCluster {
 
   private final EventLoop loop;
   private final AsyncHistory history;
+  private final Setup setup;
   private final boolean isTracing;
   private final Consumer<RequestAnswer> clients;
   private final AsyncContext context;
@@ -120,12 +135,14 @@ public final class AsyncCluster {
   private final List<BatchHost> hosts = new ArrayList<>();
   private final List<Consumer<Envelope>> mailboxes = new ArrayList<>();
   private final List<Turns> turns = new ArrayList<>();
+  private final long[] sentBytes;
   private final PositionSequencer sequencer;
   private final CommitQueue commits;
   private final long cutPeriodMicros;
   private final double slowAppendChance;
   private long nextCutMicros;
   private long slowRunMicros;
+  private long logStalledUntilMicros;
 
   // The snapshot under way. There is none while the list is null.
   private List<List<Change>> parts;
@@ -144,14 +161,56 @@ public final class AsyncCluster {
       Tuning budgets,
       boolean isTracing,
       Consumer<RequestAnswer> clients) {
+    this(loop, history, drawSetup(loop, history, tuning, budgets), isTracing, clients);
+  }
+
+  AsyncCluster(
+      EventLoop loop,
+      AsyncHistory history,
+      Setup setup,
+      boolean isTracing,
+      Consumer<RequestAnswer> clients) {
     this.loop = loop;
     this.history = history;
+    this.setup = setup;
     this.isTracing = isTracing;
     this.clients = clients;
+    topology = setup.topology;
+    context = contextOf(0);
+    sentBytes = new long[topology.shardCount()];
+    links = new SeededLinks(loop, setup.isCalm);
+    for (int address = 0; address < topology.sequencer(); address++) {
+      if (topology.isShard(address)) {
+        addShard(address);
+      } else {
+        addHost(address);
+      }
+    }
+    sequencer = new PositionSequencer(context);
+    commits = new CommitQueue(setup.first, 0);
+    mailboxes.add(sequencer::receive);
+    turns.add(new Turns(this::advanceSequencer));
+    slowAppendChance = setup.isCalm ? 0 : 0.1 * loop.random.nextInt(3);
+    cutPeriodMicros = setup.isCalm ? 86_400 * EventLoop.SECOND : loop.span(2_000, 200_000);
+    slowRunMicros = setup.isCalm || loop.random.nextBoolean() ? 0 : loop.random.nextInt(1_000);
+    nextCutMicros = loop.now() + cutPeriodMicros;
+    turns.getLast().soon();
+    loop.trace(
+        "cluster",
+        "%d shards, %d hosts, %d slow; %s"
+            .formatted(
+                topology.shardCount(),
+                topology.hostCount(),
+                topology.slowHostCount(),
+                setup.tuning));
+  }
+
+  private static Setup drawSetup(
+      EventLoop loop, AsyncHistory history, AsyncTuning tuning, Tuning budgets) {
     SplittableRandom random = loop.random;
     int shardCount = 1 + random.nextInt(random.nextInt(8) == 0 ? 32 : 6);
     int hostCount = 1 + random.nextInt(shardCount);
-    topology =
+    Topology topology =
         new Topology(
             new Placement(shardCount, _ -> random.nextInt(shardCount)),
             hostCount,
@@ -164,30 +223,14 @@ public final class AsyncCluster {
             random.nextLong(),
             random.nextLong(),
             next.limits());
-    context =
-        new AsyncContext(
-            history.program(), topology, tuning, budgets, first, AsyncHistory.FINGERPRINT_KEY);
-    links = new SeededLinks(loop);
-    for (int address = 0; address < topology.sequencer(); address++) {
-      if (topology.isShard(address)) {
-        addShard(address);
-      } else {
-        addHost(address);
-      }
-    }
-    sequencer = new PositionSequencer(context);
-    commits = new CommitQueue(first, 0);
-    mailboxes.add(sequencer::receive);
-    turns.add(new Turns(this::advanceSequencer));
-    slowAppendChance = 0.1 * random.nextInt(3);
-    cutPeriodMicros = loop.span(2_000, 200_000);
-    slowRunMicros = random.nextBoolean() ? 0 : random.nextInt(1_000);
-    nextCutMicros = loop.now() + cutPeriodMicros;
-    turns.getLast().soon();
-    loop.trace(
-        "cluster",
-        "%d shards, %d hosts, %d slow; %s"
-            .formatted(shardCount, hostCount, topology.slowHostCount(), tuning));
+    return new Setup(
+        topology,
+        tuning,
+        _ -> budgets,
+        first,
+        AsyncHistory.FINGERPRINT_KEY,
+        () -> MILLIS_IN_A_MILLI * loop.now() / EventLoop.MILLI,
+        /* isCalm= */ false);
   }
 
   /** How long each run on a slow host takes from now on. */
@@ -198,11 +241,38 @@ public final class AsyncCluster {
   /** To any shard. */
   public void submit(ClientRequest request) {
     int shard = loop.random.nextInt(shards.size());
-    links.later(
-        () -> {
-          shards.get(shard).submit(request, nanos());
-          turns.get(shard).soon();
-        });
+    links.later(() -> submit(shard, request));
+  }
+
+  void submit(int shard, ClientRequest request) {
+    shards.get(shard).submit(request, nanos());
+    turns.get(shard).soon();
+  }
+
+  void allowHeavyRequests(boolean allowed) {
+    hosts.forEach(host -> host.allowHeavyRequests(allowed));
+  }
+
+  void cutSoon() {
+    nextCutMicros = loop.now();
+    turns.getLast().soon();
+  }
+
+  void stallLogUntil(long micros) {
+    logStalledUntilMicros = micros;
+  }
+
+  /** The counters of that shard, and of the hosts with its index. */
+  Map<String, Long> totalsOf(int shard) {
+    Map<String, Long> totals = new HashMap<>();
+    totals.put("packet_bytes_sent", sentBytes[shard]);
+    shards.get(shard).counters().addTo(totals);
+    for (int address = topology.host(0); address < topology.sequencer(); address++) {
+      if (indexOf(address) == shard) {
+        hosts.get(address - topology.host(0)).counters().addTo(totals);
+      }
+    }
+    return totals;
   }
 
   /** Whether every loan is back, and every stamp has been forgotten. */
@@ -238,6 +308,23 @@ public final class AsyncCluster {
     return totals;
   }
 
+  /** An actor's number among those of its kind. */
+  private int indexOf(int address) {
+    return topology.isShard(address) || address == topology.sequencer()
+        ? address % topology.sequencer()
+        : address - (topology.isSlowHost(address) ? topology.slowHost(0) : topology.host(0));
+  }
+
+  private AsyncContext contextOf(int address) {
+    return new AsyncContext(
+        history.program(),
+        topology,
+        setup.tuning,
+        setup.budgets.apply(indexOf(address)),
+        setup.first,
+        setup.fingerprintKey);
+  }
+
   private void addShard(int address) {
     Store store =
         key -> {
@@ -249,7 +336,9 @@ public final class AsyncCluster {
         };
     Overlay overlay = new Overlay(store);
     overlays.add(overlay);
-    Shard shard = new Shard(context, address, overlay, new PendingIndex(overlay), CrashMarker.NONE);
+    Shard shard =
+        new Shard(
+            contextOf(address), address, overlay, new PendingIndex(overlay), CrashMarker.NONE);
     shards.add(shard);
     mailboxes.add(envelope -> shard.receive(envelope, nanos()));
     turns.add(new Turns(() -> advance(shard, address)));
@@ -273,7 +362,7 @@ public final class AsyncCluster {
 
   /** The links of its two other threads have numbers that no actor has. */
   private void addHost(int address) {
-    BatchHost host = new BatchHost(context, address, CrashMarker.NONE);
+    BatchHost host = new BatchHost(contextOf(address), address, CrashMarker.NONE);
     HostDecoder decoder = new HostDecoder(context);
     HostEncoder encoder = new HostEncoder(context, address);
     int helper = topology.sequencer() + 1;
@@ -311,6 +400,7 @@ public final class AsyncCluster {
   /** A report may first wait for its input to reach the log, so reports keep no order. */
   private void send(List<Envelope> envelopes, List<BatchReport> reports) {
     for (Envelope envelope : envelopes) {
+      sentBytes[indexOf(envelope.from())] += indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length;
       links.send(envelope.from(), envelope.to(), () -> deliver(envelope));
     }
     reports.forEach(report -> links.at(loop.now() + appendMicros(), () -> reported(report)));
@@ -336,7 +426,7 @@ public final class AsyncCluster {
     commits.reported(
         report.firstPosition(),
         report.sources(),
-        List.of(new Payload.InlinePayload(report.input())),
+        List.of(),
         report.digest(),
         0);
     turns.getLast().soon();
@@ -357,7 +447,7 @@ public final class AsyncCluster {
       totalsAtCut = totals();
       cutPosition = sequencer.cut();
     }
-    sequencer.place(MILLIS_IN_A_MILLI * loop.now() / EventLoop.MILLI, IdRules.NONE);
+    sequencer.place(setup.timeMillis.getAsLong(), IdRules.NONE);
     PositionSequencer.Output output = sequencer.take();
     for (PositionSequencer.Range range : output.ranges()) {
       commits.placed(range.batch(), range.endPosition());
@@ -371,6 +461,10 @@ public final class AsyncCluster {
   }
 
   private void append(Manifest manifest) {
+    if (loop.now() <= logStalledUntilMicros) {
+      links.at(logStalledUntilMicros + 1, () -> append(manifest));
+      return;
+    }
     history.commit(manifest);
     if (loop.chance(0.25)) {
       history.requireRecoverable();

@@ -8,7 +8,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Payload;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.BatchSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.Arrays;
@@ -25,11 +25,16 @@ import java.util.stream.Stream;
 public final class AsyncHistory {
   static final long FINGERPRINT_KEY = 0x5EED;
 
-  private final Program program;
-  private final TreeMap<Long, BatchSimulator.Logged> batches = new TreeMap<>();
+  private Program program;
+  private final TreeMap<Long, SchedulerSimulator.Logged> batches = new TreeMap<>();
   private final Map<String, SubmissionReply> gapReplies = new HashMap<>();
+
+  /** By first position, those of the batches that are reported and not yet listed. */
+  private final Map<Long, byte[]> inputs = new HashMap<>();
+
   private final ReportedSources sources = new ReportedSources();
   private Map<StateKey, byte[]> snapshot = new HashMap<>();
+  private boolean isChecked = true;
   private long snapshotPosition;
   private long settledPosition;
   private Batch next = new Batch(0, 0, 0, 0, Limits.DEFAULT);
@@ -38,17 +43,43 @@ public final class AsyncHistory {
     this.program = program;
   }
 
+  /**
+   * One that starts from the state in that map, and applies its snapshots there. It runs nothing
+   * itself, so all that the program is asked to do is the scheduler's work.
+   */
+  static AsyncHistory unchecked(Program program, Map<StateKey, byte[]> stored, Batch first) {
+    AsyncHistory history = new AsyncHistory(program);
+    history.isChecked = false;
+    history.snapshot = stored;
+    history.snapshotPosition = first.firstPosition();
+    history.settledPosition = first.firstPosition();
+    history.next = first;
+    return history;
+  }
+
+  long settledPosition() {
+    return settledPosition;
+  }
+
+  /** Changes the code, which is allowed only with nothing left to replay. */
+  public void deploy(Program code) {
+    if (!isAllInSnapshot()) {
+      throw new IllegalStateException("input is left to replay");
+    }
+    program = code;
+  }
+
   public Program program() {
     return program;
   }
 
   /** The settled batches from that position on, in order and with no gaps. */
-  public Collection<BatchSimulator.Logged> settledFrom(long position) {
+  public Collection<SchedulerSimulator.Logged> settledFrom(long position) {
     return batches.subMap(position, settledPosition).values();
   }
 
   public boolean isCommitted(long position) {
-    return batches.floorEntry(position) instanceof Map.Entry<Long, BatchSimulator.Logged> below
+    return batches.floorEntry(position) instanceof Map.Entry<Long, SchedulerSimulator.Logged> below
         && position < below.getValue().endPosition();
   }
 
@@ -67,18 +98,16 @@ public final class AsyncHistory {
   }
 
   void reported(BatchReport report) {
+    inputs.put(report.firstPosition(), report.input());
     sources.add(report, settledPosition);
   }
 
   void commit(Manifest manifest) {
     for (Manifest.Listed listed : manifest.batches()) {
-      List<BatchPart> parts =
-          listed.parts().stream()
-              .map(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()))
-              .toList();
+      List<BatchPart> parts = List.of(BatchPart.decode(Objects.requireNonNullElse(inputs.remove(listed.firstPosition()), new byte[0])));
       batches.put(
           listed.firstPosition(),
-          new BatchSimulator.Logged(
+          new SchedulerSimulator.Logged(
               manifest.batchOf(listed), listed.endPosition(), parts, listed.digest(), 0));
     }
     settledPosition = manifest.settledPosition();
@@ -89,16 +118,19 @@ public final class AsyncHistory {
    * Checks that a crash now would be recovered, although some batches are committed out of order.
    */
   void requireRecoverable() {
-    if (batches.ceilingKey(settledPosition) != null) {
+    if (isChecked && batches.ceilingKey(settledPosition) != null) {
       var _ = replayTo(next.firstPosition());
     }
   }
 
   /** The parts must come to exactly what a replay up to that position gives. */
   void commitSnapshot(long position, List<List<Change>> parts) {
-    Map<StateKey, byte[]> replayed = replayTo(position);
+    Map<StateKey, byte[]> replayed = isChecked ? replayTo(position) : null;
     parts.forEach(part -> InOrderReplay.apply(part, snapshot));
     snapshotPosition = position;
+    if (!isChecked) {
+      return;
+    }
     // The pages of an index depend on the order of changes, so it is judged by what it lists.
     Stream.concat(replayed.keySet().stream(), snapshot.keySet().stream())
         .filter(key -> !key.isIndex() && !Arrays.equals(replayed.get(key), snapshot.get(key)))
@@ -114,7 +146,7 @@ public final class AsyncHistory {
   Batch recover() {
     Batch before =
         batches.floorEntry(settledPosition - 1)
-                instanceof Map.Entry<Long, BatchSimulator.Logged> last
+                instanceof Map.Entry<Long, SchedulerSimulator.Logged> last
             ? last.getValue().batch()
             : next.movedTo(0, 0, next.idRules());
     while (settledPosition < next.firstPosition()) {
@@ -123,7 +155,7 @@ public final class AsyncHistory {
             Objects.requireNonNullElse(batches.ceilingKey(settledPosition), next.firstPosition());
         batches.put(
             settledPosition,
-            new BatchSimulator.Logged(
+            new SchedulerSimulator.Logged(
                 before.movedTo(settledPosition, before.timeMillis(), before.idRules()),
                 end,
                 List.of(),
@@ -133,6 +165,7 @@ public final class AsyncHistory {
       before = batches.get(settledPosition).batch();
       settledPosition = batches.get(settledPosition).endPosition();
     }
+    inputs.clear();
     sources.forgetFrom(settledPosition);
     snapshot = replayTo(settledPosition);
     snapshotPosition = settledPosition;

@@ -19,9 +19,9 @@ final class SeededLinks {
   private final Map<Long, Link> links = new HashMap<>();
   private boolean isClosed;
 
-  SeededLinks(EventLoop loop) {
+  SeededLinks(EventLoop loop, boolean isCalm) {
     this.loop = loop;
-    stallChance = 0.03 * loop.random.nextInt(3);
+    stallChance = isCalm ? 0 : 0.03 * loop.random.nextInt(3);
   }
 
   long delayMicros() {

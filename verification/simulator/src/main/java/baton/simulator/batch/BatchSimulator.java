@@ -4,7 +4,6 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ReplayInput;
 import baton.engine.batch.Submission;
-import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.BatchResult;
 import baton.engine.schedule.BatchScheduler;
 import baton.engine.schedule.metrics.SchedulerCounter;
@@ -12,14 +11,14 @@ import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,42 +26,7 @@ import java.util.random.RandomGenerator;
  * event, such as a packet's arrival or a rehearsal's progress, so different seeds try different
  * interleavings.
  */
-public final class BatchSimulator {
-  /** A batch as the log would have it. */
-  public record Logged(
-      Batch batch, long endPosition, List<BatchPart> parts, long digest, int rounds) {
-    public List<BatchPart.LoggedCall> callsInOrder() {
-      return BatchPart.effectiveCalls(parts);
-    }
-  }
-
-  /** The reply is null if the request was refused. */
-  public record Answer(Submission submission, SubmissionReply reply) {}
-
-  public record Result(Logged logged, List<Answer> answers) {}
-
-  /** What a run may vary besides its tuning. */
-  public static final class Options {
-    /** Gets a line for each step that each worker takes, or is null. */
-    public Consumer<String> trace;
-
-    /** Time passes by this much whenever a worker looks at its clock. At zero it never runs out. */
-    public long nanosPerLook;
-
-    /** How long a worker has waited for each packet, by its own clock. */
-    public long nanosPerPacket;
-
-    public int maxSubBatchSize = 1 << 22;
-
-    public long fingerprintKey;
-
-    /** A replay stops for a snapshot when a worker holds more changes than this. */
-    public long maxUnstoredBytes = Long.MAX_VALUE;
-
-    /** Makes the last worker's tuning from that of the others. */
-    public UnaryOperator<Tuning> lastTuning = UnaryOperator.identity();
-  }
-
+public final class BatchSimulator implements SchedulerSimulator {
   /** Enough for the longest transaction that the default limits allow, many times over. */
   private static final long MAX_ROUNDS = 2_000_000;
 
@@ -101,15 +65,15 @@ public final class BatchSimulator {
     }
   }
 
-  /** Runs logged batches again, as one, and returns their digest. Only before {@link #serve}. */
+  @Override
   public long replay(List<Logged> joined) {
     List<Batch> batches = joined.stream().map(Logged::batch).toList();
     List<List<BatchPart>> shares =
         workers.stream().<List<BatchPart>>map(_ -> new ArrayList<>()).toList();
     joined.forEach(
         logged ->
-            logged.parts.forEach(part -> shares.get(random.nextInt(shares.size())).add(part)));
-    long endPosition = joined.getLast().endPosition;
+            logged.parts().forEach(part -> shares.get(random.nextInt(shares.size())).add(part)));
+    long endPosition = joined.getLast().endPosition();
     long digest = 0;
     for (long position = batches.getFirst().firstPosition(); position < endPosition; ) {
       long firstPosition = position;
@@ -132,20 +96,23 @@ public final class BatchSimulator {
     return digest;
   }
 
+  @Override
   public void serve(Batch first) {
     workers.forEach(worker -> worker.scheduler().serve(first, options.maxSubBatchSize));
   }
 
+  @Override
   public void allowHeavyRequests(boolean allowed) {
     workers.forEach(worker -> worker.scheduler().allowHeavyRequests(allowed));
   }
 
+  @Override
   public void submit(int worker, Submission submission) {
     unansweredCount++;
     workers.get(worker).submit(submission);
   }
 
-  /** Deals them out to the workers in turn, which keeps them roughly in order. */
+  @Override
   public void submitAll(List<? extends Submission> submissions) {
     for (Submission submission : submissions) {
       submit(nextWorker, submission);
@@ -153,11 +120,12 @@ public final class BatchSimulator {
     }
   }
 
+  @Override
   public int unansweredCount() {
     return unansweredCount;
   }
 
-  /** Waits until some worker needs a batch, and runs one. Something must be unanswered. */
+  @Override
   public Result runBatch(long timeMillis) {
     while (workers.stream().noneMatch(SimulatedWorker::needsBatch)) {
       step("requests are unanswered, but nobody asks for a batch");
@@ -204,7 +172,7 @@ public final class BatchSimulator {
     workers.forEach(SimulatedWorker::cut);
   }
 
-  /** Brings the stores up to date, and returns all that they hold. */
+  @Override
   public Map<StateKey, byte[]> snapshot() {
     cut();
     applyCuts();
@@ -225,6 +193,11 @@ public final class BatchSimulator {
     while (!pending.isEmpty()) {
       pending.removeLast().run();
     }
+  }
+
+  @Override
+  public LongSummaryStatistics acrossWorkers(String counter) {
+    return acrossWorkers(SchedulerCounter.valueOf(counter.toUpperCase(Locale.ROOT)));
   }
 
   public LongSummaryStatistics acrossWorkers(SchedulerCounter counter) {

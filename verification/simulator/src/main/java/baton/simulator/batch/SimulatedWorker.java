@@ -12,6 +12,7 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,7 +32,7 @@ final class SimulatedWorker implements BatchScheduler.Callbacks {
   private final int number;
   private final Placement placement;
   private final Map<StateKey, byte[]> stored;
-  private final BatchSimulator.Options options;
+  private final SchedulerSimulator.Options options;
   private final Consumer<Runnable> later;
   private final ObjIntConsumer<byte[]> network;
   private final Deque<ClientRequest> queue = new ArrayDeque<>();
@@ -47,7 +48,7 @@ final class SimulatedWorker implements BatchScheduler.Callbacks {
       Placement placement,
       int number,
       Map<StateKey, byte[]> stored,
-      BatchSimulator.Options options,
+      SchedulerSimulator.Options options,
       Consumer<Runnable> later,
       ObjIntConsumer<byte[]> network) {
     this.number = number;

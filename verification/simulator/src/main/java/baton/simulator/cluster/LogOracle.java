@@ -128,9 +128,11 @@ final class LogOracle {
     return Optional.ofNullable(roster);
   }
 
-  /** That of the last manifest. */
+  /** That of the highest committed batch, which need not be settled. */
   long horizonMillis() {
-    return horizonMillis;
+    return unsettled.isEmpty()
+        ? horizonMillis
+        : unsettled.lastEntry().getValue().batch.idRules().horizonMillis();
   }
 
   long generation() {

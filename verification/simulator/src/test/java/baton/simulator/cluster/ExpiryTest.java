@@ -285,6 +285,11 @@ class ExpiryTest {
       assertThat(sentAt)
           .as("%s came back", id)
           .isLessThan(expiredAt.getOrDefault(id, Long.MAX_VALUE));
+      assertThat(oracle.isCommitted(reply.position())).isTrue();
+      oracle.onceSettled(reply.position(), () -> compareWithTheLog(id, reply));
+    }
+
+    private void compareWithTheLog(String id, SubmissionReply reply) {
       if (reply.status() == SubmissionReply.Status.UNKNOWN) {
         oracle
             .verdictOn(id)

@@ -1,6 +1,7 @@
 package baton.engine.async.common;
 
 import baton.engine.settings.SettingsTable;
+import baton.engine.settings.Tuning;
 import baton.steps.Range;
 import java.util.Map;
 
@@ -52,6 +53,9 @@ public record AsyncTuning(
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
     @Range(min = 1) int leaseMillis) {
+  /** A strike here takes one round trip, where one of the round scheduler takes a whole batch. */
+  private static final int STRIKES_FOR_ONE_IN_ROUNDS = 3;
+
   public static final AsyncTuning DEFAULT =
       new AsyncTuning(
           /* sealMicros= */ 1_000,
@@ -74,6 +78,13 @@ public record AsyncTuning(
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 16,
           /* leaseMillis= */ 500);
+
+  /** The defaults, with the settings that both schedulers have. */
+  public static AsyncTuning within(Tuning budgets) {
+    return DEFAULT
+        .with("strikesBeforeOverdue", STRIKES_FOR_ONE_IN_ROUNDS * budgets.strikesBeforeOverdue())
+        .with("maxHops", Math.min(DEFAULT.maxHops(), budgets.maxHops()));
+  }
 
   /** A copy with another value for the constant of that name. */
   public AsyncTuning with(String name, Object value) {

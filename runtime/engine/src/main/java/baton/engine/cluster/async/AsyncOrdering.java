@@ -347,6 +347,7 @@ final class AsyncOrdering implements Ordering {
 
   private final class ReplayPorts implements SerialReplay.Ports {
     private final AsyncContext actors;
+    private final long startNanos = clock.monotonicNanos();
 
     ReplayPorts(AsyncContext actors) {
       this.actors = actors;
@@ -380,6 +381,11 @@ final class AsyncOrdering implements Ordering {
     }
 
     @Override
+    public void count(String counter, long amount) {
+      context.telemetry().count(counter, amount);
+    }
+
+    @Override
     public void paused(CutPoint at) {
       reached = at;
       needsCut = true;
@@ -390,6 +396,7 @@ final class AsyncOrdering implements Ordering {
     public void ended(CutPoint at) {
       reached = at;
       replay = null;
+      count("replay_nanos", clock.monotonicNanos() - startNanos);
       manifests.replayed(at.digest());
       sequencer = new PositionSequencer(actors);
       sequencerAddress = actors.topology().sequencer();

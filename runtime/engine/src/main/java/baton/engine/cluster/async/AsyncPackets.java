@@ -17,18 +17,21 @@ final class AsyncPackets {
   static final int TO_REPLAY_OWNER = 1;
   static final int TO_REPLAY = 2;
 
-  private static final int FIRST_ENVELOPE = 3;
+  static final int BUNDLE = 3;
+  private static final int FIRST_ENVELOPE = 4;
 
   /** A worker's shard, host and slow host, and the leader's sequencer. */
   private static final int ROLE_COUNT = 4;
 
   private final MemberChannel channel;
+  private final PacketRelay relay;
   private final int workerCount;
   private long sentCount;
   private long sentBytes;
 
   AsyncPackets(MemberChannel channel) {
     this.channel = channel;
+    relay = new PacketRelay(channel, BUNDLE);
     workerCount = channel.roster().size();
   }
 
@@ -70,7 +73,11 @@ final class AsyncPackets {
       sentCount++;
       sentBytes += bytes.length;
     }
-    channel.send(worker, new Message.Packet(kind, bytes));
+    relay.send(worker, new Message.Packet(kind, bytes));
+  }
+
+  PacketRelay relay() {
+    return relay;
   }
 
   void addCountersTo(Map<String, Long> totals) {

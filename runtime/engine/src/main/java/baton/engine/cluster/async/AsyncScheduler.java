@@ -35,9 +35,6 @@ public final class AsyncScheduler implements Scheduler {
   /** How many times {@code maxUncutBytes} the changes in memory may grow to. */
   private static final int FULL_FACTOR = 4;
 
-  /** A strike here takes one round trip, where one of the round scheduler takes a whole batch. */
-  private static final int STRIKES_FOR_ONE_IN_ROUNDS = 3;
-
   private record Early(int from, Message.Packet packet) {}
 
   private final SchedulerContext context;
@@ -106,11 +103,15 @@ public final class AsyncScheduler implements Scheduler {
     if (ordering != null && !hasEnded) {
       ordering.advance();
     }
+    packets.relay().flush();
   }
 
   @Override
   public void receive(int from, Message.Packet packet) {
     if (hasEnded) {
+      return;
+    } else if (packet.kind() == AsyncPackets.BUNDLE) {
+      packets.relay().receive(packet.bytes(), this::receive);
       return;
     } else if (replayOwner == null) {
       early.add(new Early(from, packet));
@@ -203,17 +204,10 @@ public final class AsyncScheduler implements Scheduler {
     }
   }
 
-  /**
-   * Only once this worker is restored. The settings that both schedulers have apply to this one
-   * too.
-   */
+  /** Only once this worker is restored. */
   private AsyncContext contextFrom(Batch first) {
     Tuning budgets = context.settings().tuning();
-    AsyncTuning tuning =
-        AsyncTuning.DEFAULT
-            .with(
-                "strikesBeforeOverdue", STRIKES_FOR_ONE_IN_ROUNDS * budgets.strikesBeforeOverdue())
-            .with("maxHops", Math.min(AsyncTuning.DEFAULT.maxHops(), budgets.maxHops()));
+    AsyncTuning tuning = AsyncTuning.within(budgets);
     return new AsyncContext(
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
   }

@@ -43,6 +43,18 @@ public final class BroadcastTree {
         .toList();
   }
 
+  /**
+   * The addressee if it is in that worker's row or column, and otherwise a worker that shares a
+   * line with both. The last row may be short, but one of the two corners always exists.
+   */
+  public int firstHop(int from, int to) {
+    int corner = from - from % width + to % width;
+    if (corner == from) {
+      return to;
+    }
+    return corner < workerCount ? corner : to - to % width + from % width;
+  }
+
   /** The worker half-way round its column, which is likely to be on another host. */
   public int oppositeOf(int worker) {
     int column = worker % width;

@@ -20,7 +20,7 @@ public final class RoundTrips {
   private static final int SAMPLE_COUNT = 5;
 
   /** With fewer, two slow peers would make this worker look slow. */
-  private static final int ENOUGH_PEERS = 3;
+  public static final int ENOUGH_PEERS = 3;
 
   private final int minPeerCount;
   private final Map<String, ArrayDeque<Long>> samplesByPeer = new HashMap<>();

@@ -1,0 +1,202 @@
+package baton.simulator.async;
+
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.wire.Topology;
+import baton.engine.batch.Batch;
+import baton.engine.batch.ClientRequest;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.scheduling.Ordering.CutPoint;
+import baton.engine.settings.Tuning;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.simulator.cluster.EventLoop;
+import baton.simulator.cluster.SimulatedReplay;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.steps.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Lets a test drive one {@link AsyncCluster}, whose links are quick and which never crashes. */
+public final class AsyncSimulator implements SchedulerSimulator {
+  private static final long MAX_WAIT_MICROS = 60 * EventLoop.SECOND;
+
+  /** By this long after a batch has been settled, its answers have left their origins. */
+  private static final long ANSWER_MICROS = 3 * EventLoop.MILLI;
+
+  private record Sent(Submission submission) implements ClientRequest {}
+
+  private final Program program;
+  private final Placement placement;
+  private final Tuning budgets;
+  private final Map<StateKey, byte[]> stored;
+  private final Options options;
+  private final EventLoop loop;
+
+  /** Those that have not been returned yet. A refusal has no position, and comes first. */
+  private final TreeMap<Long, List<Answer>> answersByPosition = new TreeMap<>();
+
+  // Null until it serves.
+  private AsyncHistory history;
+  private AsyncCluster cluster;
+
+  private long returnedPosition;
+  private long answeredPosition;
+  private long timeMillis;
+  private int unansweredCount;
+  private int nextWorker;
+
+  /** Starts from the state in {@code stored}, and applies its snapshots there. */
+  public AsyncSimulator(
+      Program program,
+      Placement placement,
+      Tuning budgets,
+      Map<StateKey, byte[]> stored,
+      RandomGenerator random,
+      Options options) {
+    this.program = program;
+    this.placement = placement;
+    this.budgets = budgets;
+    this.stored = stored;
+    this.options = options;
+    loop = new EventLoop(random.nextLong(), options.trace);
+  }
+
+  @Override
+  public long replay(List<Logged> joined) {
+    List<LoggedBatch> batches = joined.stream().map(AsyncSimulator::inlined).toList();
+    CutPoint start = new CutPoint(joined.getFirst().batch().firstPosition(), 0, 0, 0);
+    SimulatedReplay replay =
+        new SimulatedReplay(loop, loop.random, stored, options.fingerprintKey, start);
+    var _ =
+        replay.run(
+            program,
+            batches,
+            placement,
+            budgets.budgetBytes(),
+            options.maxUnstoredBytes,
+            () -> false);
+    return replay.reached().digest();
+  }
+
+  @Override
+  public void serve(Batch first) {
+    if (cluster != null) {
+      cluster.end(false);
+    }
+    int count = placement.workerCount();
+    returnedPosition = first.firstPosition();
+    answeredPosition = first.firstPosition();
+    history = AsyncHistory.unchecked(program, stored, first);
+    AsyncCluster.Setup setup =
+        new AsyncCluster.Setup(
+            new Topology(placement, count, count),
+            AsyncTuning.within(budgets),
+            shard -> shard == count - 1 ? options.lastTuning.apply(budgets) : budgets,
+            first,
+            options.fingerprintKey,
+            () -> timeMillis,
+            /* isCalm= */ true);
+    cluster = new AsyncCluster(loop, history, setup, options.trace != null, this::answered);
+  }
+
+  @Override
+  public void allowHeavyRequests(boolean allowed) {
+    cluster.allowHeavyRequests(allowed);
+  }
+
+  @Override
+  public void submit(int worker, Submission submission) {
+    unansweredCount++;
+    cluster.submit(worker, new Sent(submission));
+  }
+
+  @Override
+  public void submitAll(List<? extends Submission> submissions) {
+    submissions.forEach(each -> submit(nextWorker++ % placement.workerCount(), each));
+  }
+
+  @Override
+  public int unansweredCount() {
+    return unansweredCount;
+  }
+
+  /** A stored reply keeps its first position, so it comes with whichever batch is returned next. */
+  @Override
+  public Result runBatch(long nowMillis) {
+    timeMillis = nowMillis;
+    if (returnedPosition == answeredPosition) {
+      await(
+          "a request is never answered",
+          () -> !answersByPosition.isEmpty() && history.settledPosition() > returnedPosition);
+      answeredPosition = history.settledPosition();
+      loop.runFor(ANSWER_MICROS);
+    }
+    Logged logged = history.settledFrom(returnedPosition).iterator().next();
+    returnedPosition = logged.endPosition();
+    List<Answer> answers = new ArrayList<>();
+    answersByPosition.headMap(returnedPosition).values().forEach(answers::addAll);
+    answersByPosition.headMap(returnedPosition).clear();
+    unansweredCount -= answers.size();
+    return new Result(logged, answers);
+  }
+
+  /** Runs for that long, in which the log commits nothing. */
+  public void runWithoutTheLog(long micros) {
+    cluster.stallLogUntil(loop.now() + micros);
+    loop.runFor(micros);
+  }
+
+  @Override
+  public Map<StateKey, byte[]> snapshot() {
+    if (cluster != null && !history.isAllInSnapshot()) {
+      cluster.cutSoon();
+      await("a snapshot never ends", history::isAllInSnapshot);
+    }
+    return stored;
+  }
+
+  @Override
+  public LongSummaryStatistics acrossWorkers(String counter) {
+    return cluster == null
+        ? LongStream.of(loop.counters.getOrDefault(counter, 0L)).summaryStatistics()
+        : IntStream.range(0, placement.workerCount())
+            .mapToLong(worker -> cluster.totalsOf(worker).get(counter))
+            .summaryStatistics();
+  }
+
+  private void answered(RequestAnswer answer) {
+    answersByPosition
+        .computeIfAbsent(
+            answer.reply() == null ? -1 : answer.reply().position(), _ -> new ArrayList<>())
+        .add(new Answer(answer.request().submission(), answer.reply()));
+  }
+
+  private void await(String otherwise, BooleanSupplier condition) {
+    for (long end = loop.now() + MAX_WAIT_MICROS;
+        !condition.getAsBoolean();
+        loop.runFor(EventLoop.MILLI / 4)) {
+      if (loop.now() > end) {
+        throw new AssertionError(otherwise);
+      }
+    }
+  }
+
+  private static LoggedBatch inlined(Logged logged) {
+    List<Payload> parts =
+        logged.parts().stream()
+            .<Payload>map(part -> new Payload.InlinePayload(part.encodeBefore(Long.MAX_VALUE)))
+            .toList();
+    return new LoggedBatch(
+        logged.batch(), logged.endPosition(), parts, LoggedBatch.UNKNOWN_DIGEST, 0);
+  }
+}

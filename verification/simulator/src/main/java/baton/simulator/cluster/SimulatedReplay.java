@@ -1,0 +1,202 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.LogOracle.require;
+
+import baton.engine.batch.ReplayInput;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.scheduling.Ordering.CutPoint;
+import baton.engine.pending.PendingIndex;
+import baton.engine.replay.ReplayOwner;
+import baton.engine.replay.SerialReplay;
+import baton.engine.state.Change;
+import baton.engine.state.Overlay;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.steps.program.Program;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Drives a {@link SerialReplay} on a map of stored forms, and delays each link at random. */
+public final class SimulatedReplay implements SerialReplay.Ports {
+  private final SplittableRandom random;
+  private final EventLoop eventLoop;
+  private final long fingerprintKey;
+  private final Map<StateKey, byte[]> stored;
+  private final List<Overlay> overlays = new ArrayList<>();
+  private final List<ReplayOwner> owners = new ArrayList<>();
+
+  /** One to each owner, one from each, and last the replay's own jobs. */
+  private final List<Queue<Runnable>> links = new ArrayList<>();
+
+  private CutPoint reached;
+  private SerialReplay replay;
+  private BooleanSupplier crashes;
+  private boolean hasEnded;
+
+  /** The map holds the state at that point, and gets each snapshot and the final state. */
+  public SimulatedReplay(
+      EventLoop eventLoop,
+      SplittableRandom random,
+      Map<StateKey, byte[]> stored,
+      long fingerprintKey,
+      CutPoint start) {
+    this.eventLoop = eventLoop;
+    this.random = random;
+    this.stored = stored;
+    this.fingerprintKey = fingerprintKey;
+    reached = start;
+  }
+
+  /** What the map holds. */
+  public CutPoint reached() {
+    return reached;
+  }
+
+  /**
+   * Goes on from what the map holds, and returns whether it has come to the end of the batches.
+   *
+   * @param batches with their parts inline
+   * @param fullBytes an owner wants a snapshot once it holds more changes than this
+   * @param crashes is asked at each snapshot whether to stop there
+   */
+  public boolean run(
+      Program program,
+      List<LoggedBatch> batches,
+      Placement placement,
+      long budgetBytes,
+      long fullBytes,
+      BooleanSupplier crashes) {
+    this.crashes = crashes;
+    hasEnded = false;
+    int ownerCount = placement.workerCount();
+    overlays.clear();
+    owners.clear();
+    links.clear();
+    for (int owner = 0; owner < ownerCount; owner++) {
+      Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)));
+      overlays.add(overlay);
+      owners.add(
+          new ReplayOwner(
+              program.entityTypes(),
+              overlay,
+              new PendingIndex(overlay),
+              () -> overlay.unstoredBytes() > fullBytes));
+    }
+    while (links.size() <= 2 * ownerCount) {
+      links.add(new ArrayDeque<>());
+    }
+    replay =
+        new SerialReplay(
+            program,
+            placement,
+            snapshotOf(reached),
+            batches.stream().filter(logged -> logged.endPosition() > reached.position()).toList(),
+            budgetBytes,
+            this);
+    replay.start();
+    deliverAll();
+    return hasEnded;
+  }
+
+  private void deliverAll() {
+    while (links.stream().anyMatch(link -> !link.isEmpty())) {
+      if (links.get(random.nextInt(links.size())).poll() instanceof Runnable event) {
+        event.run();
+      }
+    }
+    require(replay == null, "a serial replay hangs");
+  }
+
+  @Override
+  public void send(int owner, byte[] message) {
+    Queue<Runnable> back = links.get(owners.size() + owner);
+    links
+        .get(owner)
+        .add(
+            () ->
+                owners
+                    .get(owner)
+                    .answer(message)
+                    .ifPresent(answer -> back.add(() -> replay.receive(answer))));
+  }
+
+  @Override
+  public void read(Function<Log, ReplayInput> work, Consumer<ReplayInput> done) {
+    links.getLast().add(() -> done.accept(work.apply(null))); // Inline parts need no log.
+  }
+
+  @Override
+  public void run(Supplier<Runnable> work) {
+    links.getLast().add(() -> work.get().run());
+  }
+
+  @Override
+  public void count(String counter, long amount) {
+    require(
+        amount == 0 || !counter.equals("replays_over_budget"),
+        "a replay held more than its budget");
+    eventLoop.count(counter, amount);
+  }
+
+  @Override
+  public void paused(CutPoint at) {
+    eventLoop.count("serial_replay_cuts", 1);
+    cut(at);
+    if (!crashes.getAsBoolean()) {
+      links.getLast().add(replay::resume);
+    } else {
+      replay.close();
+      replay = null;
+    }
+  }
+
+  @Override
+  public void ended(CutPoint at) {
+    eventLoop.count("serial_replays", 1);
+    cut(at);
+    hasEnded = true;
+    replay = null;
+  }
+
+  private void cut(CutPoint at) {
+    require(links.stream().allMatch(Queue::isEmpty), "a replay stops with messages in flight");
+    require(at.timeMillis() >= reached.timeMillis(), "time went back in a replay");
+    reached = at;
+    for (Overlay overlay : overlays) {
+      for (Change change : overlay.cut()) {
+        stored.compute(StateKey.decode(change.key()), (_, _) -> change.value());
+      }
+      overlay.dropOldestCut();
+    }
+  }
+
+  private Snapshot snapshotOf(CutPoint at) {
+    Snapshot first = Snapshot.first(fingerprintKey, 0);
+    return new Snapshot(
+        fingerprintKey,
+        fingerprintKey,
+        0,
+        0,
+        at.position(),
+        at.timeMillis(),
+        at.horizonMillis(),
+        at.digest(),
+        List.of(),
+        first.streamOffsets(),
+        first.base(),
+        first.spare(),
+        0,
+        first.storedKinds(),
+        List.of());
+  }
+}
