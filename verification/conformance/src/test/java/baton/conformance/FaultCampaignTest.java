@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.conformance.faults.FaultCampaign;
 import baton.conformance.seeds.CampaignResults;
+import baton.conformance.seeds.SchedulerName;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 @Tag("campaign")
 class FaultCampaignTest {
+  private static final boolean IS_ASYNC = SchedulerName.byDefault() == SchedulerName.async;
   private static final String RARE_PATHS =
       """
       base_committed claim_lost cut_off_from_log deploys_confirmed deploys_refused deposed
@@ -27,6 +30,15 @@ class FaultCampaignTest {
       sub_batches_capped queues_filled bases_of_several_slices
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
       quarantined quarantined_calls_refused released
+      """;
+  private static final String RARE_PATHS_OF_ASYNC =
+      """
+      stands struck_on_the_way struck_at_deadline duplicate_requests answers_out_of_order
+      read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
+      struck_for_later_stamp struck_as_heavy overdue_attempts appends_hedged replay_slices
+      """;
+  private static final String RARE_PATHS_OF_ROUNDS =
+      """
       crashes_met_by_struck_for_miss crashes_met_by_loan_cache_revocations crashes_met_by_rehearsals
       crashes_met_by_overdue_requests crashes_met_by_duplicates_of_deferred_ids
       struck_for_miss struck_as_duplicate struck_as_blocked rehearsals overdue_requests loan_cache_revocations
@@ -55,6 +67,20 @@ class FaultCampaignTest {
   }
 
   @Test
+  void eachSchedulerReplaysWhatTheOtherHasLogged() {
+    CampaignResults<String> report = new FaultCampaign().withSwitching().run(Seeds.first(60));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(List.of("switches_with_replay", "stands", "rounds"))
+        .allMatch(name -> report.totals().get(name) > 0);
+  }
+
+  @Test
+  void entitiesMayBeSmallAtTimesAndLargeAtOthers() {
+    assertThat(new FaultCampaign().withSizes().run(Seeds.first(30)).failures()).isEmpty();
+  }
+
+  @Test
   void thePromisesHoldInAShortCampaign() {
     assertThat(new FaultCampaign().run(Seeds.first(200)).failures()).isEmpty();
   }
@@ -65,7 +91,11 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(report.totals()).containsKeys(RARE_PATHS.strip().split("\\s+"));
+    assertThat(report.totals())
+        .containsKeys(
+            (RARE_PATHS + (IS_ASYNC ? RARE_PATHS_OF_ASYNC : RARE_PATHS_OF_ROUNDS))
+                .strip()
+                .split("\\s+"));
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
@@ -103,7 +133,8 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(report.totals()).containsKey("crashes_met_by_rehearsals");
+    assertThat(report.totals())
+        .containsKey(IS_ASYNC ? "struck_as_heavy" : "crashes_met_by_rehearsals");
   }
 
   @Test

@@ -36,7 +36,8 @@ final class CompiledWorkload implements SimulatedWorkload {
     INDEXES,
     RACES,
     READS,
-    CALLBACKS
+    CALLBACKS,
+    SIZES
   }
 
   private static final String MARK_KEYS = "ab";
@@ -60,6 +61,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case RACES -> FaultApplications.RACES;
           case READS -> FaultApplications.CENSUS;
           case CALLBACKS -> FaultApplications.EXCHANGE;
+          case SIZES -> FaultApplications.ARCHIVE;
         };
     Scenario scenario =
         switch (traffic) {
@@ -70,6 +72,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case RACES -> Scenarios.races(random);
           case READS -> Scenarios.census(random);
           case CALLBACKS -> Scenarios.exchange(random);
+          case SIZES -> Scenarios.archive(random);
         };
     for (Request request : scenario.requests()) {
       if (releases.getFirst().submission(request.id(), request.call()).isRead()) {

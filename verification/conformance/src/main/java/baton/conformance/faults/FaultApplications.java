@@ -35,6 +35,9 @@ final class FaultApplications {
   static final List<PlainAndCompiled> EXCHANGE =
       of(List.of(Resources.text("schedule/Exchange.java")));
 
+  static final List<PlainAndCompiled> ARCHIVE =
+      of(List.of(Resources.text("schedule/Archive.java")));
+
   private FaultApplications() {}
 
   private static List<PlainAndCompiled> of(List<String> sources) {

@@ -77,8 +77,28 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(
+      names = "--sizes",
+      description = "Runs an application whose entities are small at times and large at others.")
+  private boolean sizes;
+
+  public FaultCampaign withSizes() {
+    sizes = true;
+    return this;
+  }
+
+  @Option(
+      names = "--switching",
+      description = "Kills all workers now and then, and starts them with the other scheduler.")
+  private boolean switching;
+
+  public FaultCampaign withSwitching() {
+    switching = true;
+    return this;
+  }
+
   @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")
-  private SchedulerName scheduler = SchedulerName.rounds;
+  private SchedulerName scheduler = SchedulerName.byDefault();
 
   public FaultCampaign withAsyncScheduler() {
     scheduler = SchedulerName.async;
@@ -92,6 +112,8 @@ public final class FaultCampaign implements Callable<Integer> {
       return Traffic.RUNS;
     } else if (indexes) {
       return Traffic.INDEXES;
+    } else if (sizes) {
+      return Traffic.SIZES;
     }
     return pending
         ? Traffic.PENDING
@@ -111,8 +133,14 @@ public final class FaultCampaign implements Callable<Integer> {
         seed -> {
           FaultSimulation simulation =
               new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer);
-          return (scheduler == SchedulerName.async ? simulation.withAsyncScheduler() : simulation)
-              .run();
+          simulation.useAsyncScheduler(scheduler == SchedulerName.async);
+          if (sizes) {
+            simulation.leaveRoomForLargeEntities();
+          }
+          if (switching) {
+            simulation.switchSchedulers();
+          }
+          return simulation.run();
         });
   }
 
@@ -124,7 +152,9 @@ public final class FaultCampaign implements Callable<Integer> {
                 + (traffic() == Traffic.USUAL
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
-                + (scheduler == SchedulerName.async ? " --scheduler async" : "")
+                + " --scheduler "
+                + scheduler
+                + (switching ? " --switching" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

@@ -16,6 +16,7 @@ public enum AsyncCampaign {
   READS(Scenarios::census),
   RACES(Scenarios::races),
   CALLBACKS(Scenarios::exchange),
+  SIZES(Scenarios::archive),
   STORM(Scenarios::storm);
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.

@@ -48,6 +48,11 @@ public final class Scenarios {
   }
 
   /** Loaded when first needed. */
+  private static final class Archives {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Archive.java");
+  }
+
+  /** Loaded when first needed. */
   private static final class Censuses {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Census.java");
   }
@@ -236,6 +241,31 @@ public final class Scenarios {
           });
     }
     return numbered("census", Censuses.FORMS, calls);
+  }
+
+  /** Entities and replies of every size up to 128 KB. No request uses a megabyte of them. */
+  public static Scenario archive(SplittableRandom random) {
+    int folders = 1 + random.nextInt(random.nextBoolean() ? 4 : 24);
+    List<Call> calls = new ArrayList<>();
+    for (int left = 10 + random.nextInt(120); left > 0; left--) {
+      int folder = random.nextInt(3) == 0 ? 0 : random.nextInt(folders);
+      int other = random.nextInt(folders);
+      calls.add(
+          switch (random.nextInt(10)) {
+            case 0 -> Call.of("Archive", "copy", other, folder);
+            case 1 -> Call.of("Archive", "print", folder);
+            case 2 -> Call.of("Archive", "follow", folder, folders);
+            case 3 -> Call.of("Archive", "compare", folder, other);
+            case 4, 5 ->
+                Call.of(
+                    "Archive",
+                    "touchAll",
+                    random.ints(1 + random.nextInt(5), 0, folders).boxed().toList());
+            default ->
+                Call.of("Archive", "resize", folder, random.nextInt(128 << 2 * random.nextInt(6)));
+          });
+    }
+    return numbered("archive", Archives.FORMS, calls);
   }
 
   /** Writers and readers of a few indexes, whose trees grow and shrink. */

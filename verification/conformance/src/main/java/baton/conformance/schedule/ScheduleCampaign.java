@@ -22,13 +22,19 @@ public final class ScheduleCampaign implements Callable<Integer> {
   @Mixin private Seeds seeds;
 
   @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")
-  private SchedulerName scheduler = SchedulerName.rounds;
+  private SchedulerName scheduler = SchedulerName.byDefault();
 
   @Option(
       names = "--storm",
       description =
           "Run requests that could starve, among others that keep coming. It implies --scheduler async.")
   private boolean isStorm;
+
+  @Option(
+      names = "--sizes",
+      description =
+          "Run an application whose entities are small at times and large at others. It implies --scheduler async.")
+  private boolean hasSizes;
 
   @Option(
       names = "--steady",
@@ -118,6 +124,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
   private AsyncCampaign asyncCampaign() {
     return Stream.of(
             Map.entry(isStorm, AsyncCampaign.STORM),
+            Map.entry(hasSizes, AsyncCampaign.SIZES),
             Map.entry(hasReads, AsyncCampaign.READS),
             Map.entry(hasCallbacks, AsyncCampaign.CALLBACKS),
             Map.entry(hasRuns, AsyncCampaign.RUNS),
@@ -138,7 +145,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
             + (hasRaces ? " --races" : isSteady ? " --steady" : "")
             + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
-    if (scheduler == SchedulerName.async || isStorm) {
+    if (scheduler == SchedulerName.async || isStorm || hasSizes) {
       AsyncCampaign campaign = asyncCampaign();
       String flag =
           campaign == AsyncCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);

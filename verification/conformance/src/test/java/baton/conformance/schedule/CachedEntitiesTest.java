@@ -1,17 +1,17 @@
 package baton.conformance.schedule;
 
-import baton.simulator.cluster.EventLoop;
-import baton.simulator.async.AsyncSimulator;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
+import baton.simulator.async.AsyncSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;

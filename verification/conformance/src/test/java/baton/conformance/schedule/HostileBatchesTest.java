@@ -1,20 +1,19 @@
 package baton.conformance.schedule;
 
-import baton.engine.cluster.settings.BatchSettings;
-import baton.simulator.cluster.EventLoop;
-import baton.simulator.async.AsyncSimulator;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
+import baton.simulator.async.AsyncSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
@@ -66,7 +65,8 @@ class HostileBatchesTest {
     run(List.of(read));
 
     assertThat(bytesAtOnce(Collections.nCopies(200, read))).isLessThan(2 * BUDGET_BYTES);
-    assertThat(bytesAtOnce(Collections.nCopies(200, call("read", null)))).isLessThan(2 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(Collections.nCopies(200, call("read", null))))
+        .isLessThan(2 * BUDGET_BYTES);
   }
 
   @Test

@@ -1,18 +1,16 @@
 package baton.conformance.schedule;
 
-import baton.engine.cluster.settings.SnapshotSettings;
-import baton.simulator.cluster.EventLoop;
-import baton.simulator.async.AsyncSimulator;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
+import baton.simulator.async.AsyncSimulator;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.testkit.Call;
@@ -304,7 +302,10 @@ class LargeEntitiesTest {
     for (int step = 0; async.total("transactions") < SHELF_COUNT; step++) {
       assertThat(step).isLessThan(1_000_000);
       async.runWithoutTheLog(20);
-      most = Math.max(most, async.total("grants") + async.total("read_copies") - async.total("hosted_requests"));
+      most =
+          Math.max(
+              most,
+              async.total("grants") + async.total("read_copies") - async.total("hosted_requests"));
     }
     return (int) most;
   }

@@ -1,16 +1,12 @@
 package baton.conformance.schedule;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import baton.simulator.cluster.EventLoop;
-import baton.simulator.async.AsyncSimulator;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.AsyncOnly;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.run.CrashMarker;
@@ -34,6 +30,8 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that are too long to run in a batch must end, and must let the others in between. */
 class LongRequestsTest {

@@ -1,26 +1,24 @@
 package baton.conformance.schedule;
 
-import baton.simulator.async.RandomAsyncTuning;
-import baton.simulator.async.AsyncHistory;
-import baton.simulator.async.AsyncCluster;
-import baton.simulator.cluster.EventLoop;
-import baton.simulator.async.AsyncSimulator;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
+import baton.simulator.async.AsyncCluster;
+import baton.simulator.async.AsyncHistory;
+import baton.simulator.async.RandomAsyncTuning;
 import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.RandomTuning;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;

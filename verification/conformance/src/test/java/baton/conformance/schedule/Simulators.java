@@ -1,7 +1,7 @@
 package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
@@ -12,6 +12,7 @@ import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.condition.DisabledIf;
@@ -50,7 +51,8 @@ final class Simulators {
   /** The async scheduler's batches are small, so only all at once do they strain a replay. */
   static void replayAndCheck(SchedulerSimulator cluster, List<SchedulerSimulator.Logged> log) {
     for (var joined : isAsync() ? List.of(log) : log.stream().map(List::of).toList()) {
-      assertThat(cluster.replay(joined)).isEqualTo(joined.stream().mapToLong(SchedulerSimulator.Logged::digest).sum());
+      assertThat(cluster.replay(joined))
+          .isEqualTo(joined.stream().mapToLong(SchedulerSimulator.Logged::digest).sum());
     }
   }
 

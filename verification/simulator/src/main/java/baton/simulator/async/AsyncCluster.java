@@ -18,7 +18,6 @@ import baton.engine.batch.IdRules;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
-import baton.engine.cluster.format.Payload;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.settings.Tuning;
@@ -400,7 +399,8 @@ public final class AsyncCluster {
   /** A report may first wait for its input to reach the log, so reports keep no order. */
   private void send(List<Envelope> envelopes, List<BatchReport> reports) {
     for (Envelope envelope : envelopes) {
-      sentBytes[indexOf(envelope.from())] += indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length;
+      sentBytes[indexOf(envelope.from())] +=
+          indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length;
       links.send(envelope.from(), envelope.to(), () -> deliver(envelope));
     }
     reports.forEach(report -> links.at(loop.now() + appendMicros(), () -> reported(report)));
@@ -423,12 +423,7 @@ public final class AsyncCluster {
   private void reported(BatchReport report) {
     history.reported(report);
     sequencer.reported(report.firstPosition());
-    commits.reported(
-        report.firstPosition(),
-        report.sources(),
-        List.of(),
-        report.digest(),
-        0);
+    commits.reported(report.firstPosition(), report.sources(), List.of(), report.digest(), 0);
     turns.getLast().soon();
   }
 

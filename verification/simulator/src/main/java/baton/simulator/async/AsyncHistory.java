@@ -5,7 +5,6 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.Manifest;
-import baton.engine.cluster.format.Payload;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.simulator.scheduler.SchedulerSimulator;
@@ -104,7 +103,10 @@ public final class AsyncHistory {
 
   void commit(Manifest manifest) {
     for (Manifest.Listed listed : manifest.batches()) {
-      List<BatchPart> parts = List.of(BatchPart.decode(Objects.requireNonNullElse(inputs.remove(listed.firstPosition()), new byte[0])));
+      List<BatchPart> parts =
+          List.of(
+              BatchPart.decode(
+                  Objects.requireNonNullElse(inputs.remove(listed.firstPosition()), new byte[0])));
       batches.put(
           listed.firstPosition(),
           new SchedulerSimulator.Logged(

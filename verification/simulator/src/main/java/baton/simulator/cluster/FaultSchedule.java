@@ -5,6 +5,7 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.port.LifecycleEvent;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides when faults happen: at random times, or just as the cluster is in the middle of a
@@ -89,7 +90,8 @@ final class FaultSchedule {
   }
 
   private static long huddlesOf(SimulatedProcess process) {
-    return process.worker.status().counters().getOrDefault("huddle_runs", 0L);
+    Map<String, Long> counters = process.worker.status().counters();
+    return counters.getOrDefault("huddle_runs", 0L) + counters.getOrDefault("hosted_requests", 0L);
   }
 
   private void strikeSoon(String counter) {

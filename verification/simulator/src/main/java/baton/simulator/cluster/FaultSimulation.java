@@ -32,6 +32,8 @@ public final class FaultSimulation {
 
   private static final int SEEDS_FOR_EACH_WITH_POISON_REQUESTS = 7;
 
+  private static final int SWITCHES_IN_A_SEED = 5;
+
   private final long seed;
   private final List<Program> releases;
   private final EventLoop eventLoop;
@@ -40,6 +42,7 @@ public final class FaultSimulation {
   private final LogOracle oracle;
   private final SimulatedClients clients;
   private List<Submission.Call> possiblePoisonRequests = List.of();
+  private int switchCount;
 
   /**
    * @param workerCount zero to leave it to the seed
@@ -101,15 +104,26 @@ public final class FaultSimulation {
     return this;
   }
 
-  /** Before {@link #run}: makes every worker use the async scheduler. */
-  public FaultSimulation withAsyncScheduler() {
-    cluster.settings = cluster.settings.with("asyncScheduler", true);
-    return this;
+  /** Before {@link #run}: chooses the scheduler of every worker. */
+  public void useAsyncScheduler(boolean isAsync) {
+    cluster.settings = cluster.settings.with("asyncScheduler", isAsync);
+  }
+
+  /** Before {@link #run}: has each scheduler replay what the other has logged, several times. */
+  public void switchSchedulers() {
+    switchCount = SWITCHES_IN_A_SEED;
+  }
+
+  /** Before {@link #run}: gives the workers a budget that a request of up to a megabyte fits. */
+  public void leaveRoomForLargeEntities() {
+    cluster.settings =
+        cluster.settings.with(
+            "budgetBytes", Math.max(1 << 20, cluster.settings.tuning().budgetBytes()));
   }
 
   /** Throws at any violation. Returns how often each rare thing happened. */
   public Map<String, Long> run() {
-    if (eventLoop.chance(0.05)) {
+    if (switchCount == 0 && eventLoop.chance(0.05)) {
       sufferHarmlessly();
     } else {
       if (!possiblePoisonRequests.isEmpty()) {
@@ -149,9 +163,23 @@ public final class FaultSimulation {
     clients.sendOver(micros);
     beneath.accept(micros);
     new FaultSchedule(cluster, injector, faults, micros).start();
+    for (int i = 0; i < switchCount; i++) {
+      eventLoop.after(eventLoop.random.nextLong(micros), this::restartWithTheOtherScheduler);
+    }
     eventLoop.runFor(micros);
     eventLoop.runFor(Math.max(0, injector.lastEnd() - eventLoop.now()));
     eventLoop.trace("fault", "no more");
+  }
+
+  private void restartWithTheOtherScheduler() {
+    eventLoop.trace("fault", "the other scheduler");
+    eventLoop.count(
+        oracle.isAllInSnapshot() ? "switches_without_replay" : "switches_with_replay", 1);
+    List<SimulatedMachine> running =
+        cluster.machines.stream().filter(machine -> machine.process().isPresent()).toList();
+    running.forEach(SimulatedMachine::stop);
+    useAsyncScheduler(!cluster.settings.batches().asyncScheduler());
+    running.forEach(SimulatedMachine::start);
   }
 
   /**
