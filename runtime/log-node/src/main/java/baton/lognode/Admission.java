@@ -10,9 +10,7 @@ import baton.server.files.DurableFiles;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
-import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
-import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.io.IOException;
@@ -33,9 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The waits of a starting node, which cannot tell whether its disk is an old one: before its
- * controller may vote ({@link RejoinCheck}), and before its broker may run ({@link ReplicaCheck}).
- * It hears every other node, or else the one that holds its {@link Pledge}. Of four or more, it can
- * do without one while the rest serve.
+ * controller may vote ({@link DiskCheck}), and before its broker may run ({@link ReplicaCheck}).
+ * Those two decide. This asks the other nodes, and changes the files.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
@@ -57,12 +54,10 @@ final class Admission {
   private volatile Map<StreamId, Replica> replicas = Map.of();
   private volatile Set<StreamId> behind = Set.of();
   private volatile long writtenMillis;
-  private volatile boolean isAboutToRun;
+  private volatile DiskCheck diskCheck;
 
   /** The latest from each node. It stays empty on a trusted disk. */
   private List<NodeStatus> nodes = List.of();
-
-  private RaftPosition mark = RaftPosition.NONE;
 
   /** The other nodes that were heard, if one was not. That one then counts as an empty disk. */
   private List<Integer> vouchers = List.of();
@@ -73,6 +68,7 @@ final class Admission {
     this.folder = folder;
     this.peers = peers;
     donors = new Donors(peers, folder);
+    diskCheck = DiskCheck.atStart(settings.self());
   }
 
   /** Cuts off what is damaged, unless it may be mended once the peers are heard. */
@@ -101,65 +97,116 @@ final class Admission {
 
   /** Returns once this node's controller can be started. It formats an empty folder. */
   void awaitVote() throws Exception {
-    hearAll();
-    RejoinCheck rejoinCheck = RejoinCheck.after(settings.self(), nodes);
-    folder.vouchForBroker();
-    for (int polls = 1; !rejoinCheck.admits(nodes) || !confirms(rejoinCheck); polls++) {
-      if (polls % POLLS_BETWEEN_REMINDERS == 0) {
-        LOG.warn("{}", whyNoVote());
+    for (int polls = 0; !(diskCheck.action() instanceof DiskCheck.Start); polls++) {
+      if (polls > 0 && !diskCheck.isAboutToRun()) {
+        Thread.sleep(POLL_MILLIS);
       }
-      if (isVouchedFor() && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
-        // The vouchers cannot elect another leader by themselves, so this node ends its own epoch.
-        folder.abstainThrough(RejoinCheck.lastEpochOfAnyVote(nodes, true));
+      List<Optional<NodeStatus>> round = peers.hearAll(diskCheck::areEnough);
+      noteVouchers(diskCheck.vouchersIn(round));
+      List<NodeStatus> answers = diskCheck.withUnheard(round);
+      DiskCheck next = diskCheck.heard(round);
+      if (isFolderInOrder(answers, next, polls % POLLS_BETWEEN_REMINDERS == 0)) {
+        diskCheck = next;
+        carryOut(next.action(), answers, polls);
+      } else {
+        diskCheck = diskCheck.skipped();
       }
-      Thread.sleep(POLL_MILLIS);
-      hearAll();
-      rejoinCheck = rejoinCheck.loweredTo(nodes);
-    }
-    mark = rejoinCheck.mark();
-    if (folder.isVoting()) {
-      folder.abstainThrough(RejoinCheck.lastEpochOfAnyVote(nodes, vouchers.size() > 1));
-    }
-    if (vouchers.size() == 1) {
-      LOG.info(
-          "Log node {} vouches for this one, so it starts without the third", vouchers.getFirst());
-      pledges.admittedBy(vouchers.getFirst(), mark);
-    } else {
-      pledges.admitted(mark);
     }
   }
 
-  /**
-   * A peer may restart on an old disk just after it has answered, and be admitted beside this node.
-   * So this one first says that it runs, and then asks once more. Of two that do so, at least one
-   * sees the other.
-   */
-  private boolean confirms(RejoinCheck rejoinCheck) throws IOException {
-    isAboutToRun = true;
-    List<Optional<NodeStatus>> again = new ArrayList<>(peers.askAll(Peers.PATIENT_MILLIS));
-    again.set(settings.self(), Optional.of(nodes.get(settings.self())));
-    IdentityCheck identities = new IdentityCheck(withUnheard(again));
-    isAboutToRun =
-        othersIn(again).equals(isVouchedFor() ? vouchers : settings.others())
-            && (!isVouchedFor() || isEnough(again, folder.isVoting()))
-            && !identities.isUndecided()
-            && rejoinCheck.admits(identities.believed());
-    return isAboutToRun;
+  private void noteVouchers(List<Integer> heard) {
+    if (heard.size() == 1 && !heard.equals(vouchers)) {
+      LOG.info(
+          "Log node {} vouches for this one, so it checks its disk without the third",
+          heard.getFirst());
+    }
+    vouchers = heard;
+  }
+
+  private void carryOut(DiskCheck.Action action, List<NodeStatus> answers, int polls)
+      throws Exception {
+    switch (action) {
+      case DiskCheck.Wait reason -> {
+        if (reason == DiskCheck.Wait.OTHER_LOG) {
+          giveUpEveryStream(answers);
+        }
+        if (polls % POLLS_BETWEEN_REMINDERS == 0) {
+          explain(reason, answers, polls > 0);
+        }
+      }
+      case DiskCheck.StartAfresh reason -> startAfresh(reason);
+      case DiskCheck.Format(String id, boolean isFounder) ->
+          new StorageFormatter(settings, folder)
+              .format(id.isEmpty() ? ClusterIds.draw(System.currentTimeMillis()) : id, isFounder);
+      case DiskCheck.NoteVote _ -> folder.markVoting();
+      case DiskCheck.Abstain(int epoch) -> folder.abstainThrough(epoch);
+      case DiskCheck.Confirm _ -> {}
+      case DiskCheck.Start start -> {
+        folder.vouchForBroker();
+        folder.abstainThrough(start.epoch());
+        if (start.vouchers().size() == 1) {
+          pledges.admittedBy(start.vouchers().getFirst(), mark());
+        } else {
+          pledges.admitted(mark());
+        }
+      }
+    }
+  }
+
+  private void startAfresh(DiskCheck.StartAfresh reason) throws IOException {
+    Path file =
+        reason == DiskCheck.StartAfresh.WRONG_LEADER
+            ? folder.electionFile()
+            : folder.identityFile();
+    if (reason == DiskCheck.StartAfresh.NO_VOTE) {
+      LOG.warn("This disk has no vote, so this node joins as a new one. It keeps its records");
+    } else {
+      LOG.error("{} is damaged, by what the others say; this node starts afresh", file);
+    }
+    folder.salvage().giveUp(file);
+  }
+
+  /** Every start waits for a moment, so only a wrong disk is reported at once. */
+  private static void explain(DiskCheck.Wait reason, List<NodeStatus> answers, boolean hasLasted) {
+    String text =
+        switch (reason) {
+          case OTHER_LOG ->
+              "This folder holds another log than most log nodes do, so this node stays out. Start it on its own disk, or on an empty folder.";
+          case LOGS_DIFFER ->
+              "The log nodes hold data of different clusters, so none starts. Start the wrong ones on their own disks, or on empty folders.";
+          case FOR_PEERS -> "Waiting for the first node in --log to begin a new log.";
+          case KNOWN_ELSEWHERE ->
+              "Another log node looks for this one at another address. Stop the node that runs there, and check the order of --log.";
+          case BEHIND ->
+              "This disk is behind, so it votes only once the other log nodes have caught up with each other. Leave them all running, each on its disk.";
+          case LOST_MAJORITY -> LostMajority.ADVICE;
+        };
+    if (reason == DiskCheck.Wait.OTHER_LOG || reason == DiskCheck.Wait.LOGS_DIFFER) {
+      LOG.error(
+          "{} In the order of --log, they hold {}",
+          text,
+          new IdentityCheck(answers).descriptions());
+    } else if (hasLasted) {
+      LOG.warn("{}", text);
+    }
   }
 
   /** From then on, the others must count this node's vote. */
   boolean isAboutToRun() {
-    return isAboutToRun;
+    return diskCheck.isAboutToRun();
+  }
+
+  RaftPosition mark() {
+    return diskCheck.mark();
   }
 
   boolean isVouchedFor() {
     return !vouchers.isEmpty();
   }
 
-  private String whyNoVote() {
-    return RejoinCheck.hasLostItsMajority(nodes)
-        ? LostMajority.ADVICE
-        : "This disk is behind; waiting until the other log nodes agree before voting. If two disks are from before their nodes last started on empty folders, they never will: those two count as lost.";
+  /** The peers that answered in the last round. */
+  List<Integer> heardPeers() {
+    return isVouchedFor() ? vouchers : settings.others();
   }
 
   /**
@@ -251,7 +298,7 @@ final class Admission {
   private boolean isBarred(MetadataImage image) {
     Map<StreamId, Leadership> streams = LeaderElector.leaderships(image);
     return !image.isEmpty()
-        && image.offset() + 1 >= mark.endOffset()
+        && image.offset() + 1 >= mark().endOffset()
         && !(image.cluster().broker(settings.self()) instanceof BrokerRegistration old
             && !old.fenced())
         && behind.stream()
@@ -259,17 +306,9 @@ final class Admission {
             .noneMatch(stream -> streams.get(stream).candidates().contains(settings.self()));
   }
 
-  /** Also mends whatever the answers show to be wrong with this folder. */
-  private void hearAll() throws Exception {
-    for (int polls = 0; !hearOnce(polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
-      Thread.sleep(POLL_MILLIS);
-    }
-    behind = check().behind(settings.self());
-  }
-
-  /** False if the nodes must be heard again. */
-  private boolean hearOnce(boolean isTimeToRemind) throws Exception {
-    List<NodeStatus> answers = answers();
+  /** Mends whatever the answers show to be wrong with the replicas. False if they are now stale. */
+  private boolean isFolderInOrder(List<NodeStatus> answers, DiskCheck next, boolean isTimeToRemind)
+      throws Exception {
     if (mendTopicIds(answers)) {
       return false;
     }
@@ -279,7 +318,8 @@ final class Admission {
         return false;
       }
       return answers.stream().noneMatch(node -> node.holdings().isMending())
-          && settle(answers, isTimeToRemind);
+          && isOwnFolder(answers, isTimeToRemind)
+          && (!next.isOfThisLog() || compareReplicas(answers));
     } catch (Donors.Unreachable failure) {
       LOG.warn("{}", failure.getMessage());
       return false;
@@ -314,46 +354,7 @@ final class Admission {
     survey();
   }
 
-  private List<NodeStatus> answers() throws IOException, InterruptedException {
-    boolean isVoting = folder.isVoting();
-    List<Optional<NodeStatus>> heard = peers.hearAll(some -> isEnough(some, isVoting));
-    vouchers = heard.contains(Optional.empty()) ? othersIn(heard) : List.of();
-    return withUnheard(heard);
-  }
-
-  private List<Integer> othersIn(List<Optional<NodeStatus>> heard) {
-    return settings.others().stream().filter(node -> heard.get(node).isPresent()).toList();
-  }
-
-  private List<NodeStatus> withUnheard(List<Optional<NodeStatus>> heard) {
-    return heard.stream().map(answer -> answer.orElseGet(this::unheard)).toList();
-  }
-
-  private boolean isEnough(List<Optional<NodeStatus>> heard, boolean isVoting) {
-    // A disk without a vote makes no majority with one voucher, so it needs the third in any case.
-    return RejoinCheck.areEnoughServingWithout(settings.self(), heard)
-        || (isVoting
-            && settings.others().stream()
-                .flatMap(node -> heard.get(node).stream())
-                .anyMatch(pledges::isVouchedForBy));
-  }
-
-  /** Unless a pledge has this node ignore it, it may be voting with an old disk. */
-  private NodeStatus unheard() {
-    boolean mayVote = vouchers.size() > 1;
-    return new NodeStatus(
-        "",
-        RaftPosition.NONE,
-        Election.NONE,
-        mayVote,
-        mayVote,
-        false,
-        LogNodeHealth.ABSENT,
-        Holdings.NONE);
-  }
-
-  /** False if the nodes must be heard again. */
-  private boolean settle(List<NodeStatus> answers, boolean isTimeToRemind) throws Exception {
+  private boolean isOwnFolder(List<NodeStatus> answers, boolean isTimeToRemind) throws IOException {
     if (!folder.mayBelongTo(settings.self())) {
       if (isTimeToRemind) {
         LOG.error(
@@ -364,44 +365,17 @@ final class Admission {
       giveUpEveryStream(answers);
       return false;
     }
-    IdentityCheck identities = new IdentityCheck(answers);
-    IdentityCheck.Verdict verdict = identities.verdictOn(settings.self());
-    if (verdict == IdentityCheck.Verdict.OTHER_LOG || identities.isUndecided()) {
-      // It goes on answering, since the others could not start without hearing from it.
-      if (isTimeToRemind) {
-        LOG.error(
-            verdict == IdentityCheck.Verdict.OTHER_LOG
-                ? "This folder holds another log than most log nodes do, so this node stays out."
-                    + " Start it on its own disk, or on an empty folder. In the order of --log, they hold {}"
-                : "The log nodes hold data of different clusters, so none starts. Start the wrong"
-                    + " ones on their own disks, or on empty folders. In the order of --log, they hold {}",
-            identities.descriptions());
-      }
-      if (verdict == IdentityCheck.Verdict.OTHER_LOG) {
-        giveUpEveryStream(answers);
-      }
-      return false;
-    }
-    if (verdict != IdentityCheck.Verdict.AGREES) {
-      boolean isId = verdict == IdentityCheck.Verdict.WRONG_CLUSTER_ID;
-      Path file = isId ? folder.identityFile() : folder.electionFile();
-      LOG.error("{} is damaged, by what the others say; this node starts afresh", file);
-      folder.salvage().giveUp(file);
-      return false;
-    }
-    nodes = identities.believed();
-    if (folder.clusterId().isEmpty()) {
-      StorageFormatter formatter = new StorageFormatter(settings, folder);
-      Optional<String> clusterId = formatter.agreedClusterId(nodes);
-      if (clusterId.isPresent()) {
-        formatter.format(clusterId.get(), RejoinCheck.after(settings.self(), nodes).isFirstStart());
-      }
-      return false;
-    }
+    return true;
+  }
+
+  /** False if it has changed a replica. */
+  private boolean compareReplicas(List<NodeStatus> answers) throws IOException {
+    nodes = new IdentityCheck(answers).believed();
     if (replaceReplicasThatLostTheirStart()) {
       survey();
       return false;
     }
+    behind = check().behind(settings.self());
     return true;
   }
 

@@ -56,8 +56,7 @@ record Donors(Peers peers, KafkaFolder folder) {
   private byte[] ask(int node, BatchRequest request) throws Unreachable {
     for (int attempt = 1; ; attempt++) {
       try {
-        return StatusServer.askForBatches(
-            peers.settings().statusServer(node), peers.tls(), request, TIMEOUT_MILLIS);
+        return StatusServer.request(peers.statusServer(node), peers.tls(), request, TIMEOUT_MILLIS);
       } catch (IOException failure) {
         if (attempt == ATTEMPTS) {
           throw new Unreachable("Log node " + node + " gives no records: " + failure, failure);

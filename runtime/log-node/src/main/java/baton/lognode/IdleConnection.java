@@ -11,15 +11,10 @@ import java.nio.channels.SocketChannel;
  * this one, and so leaves it open. It never blocks, and belongs to one thread.
  */
 final class IdleConnection {
-  private final Address address;
   private SocketChannel channel;
 
-  IdleConnection(Address address) {
-    this.address = address;
-  }
-
   /** Begins to connect, unless it is connected or connecting. */
-  void renew() throws IOException {
+  void renew(Address address) throws IOException {
     if (!isOpen() && channel == null) {
       channel = SocketChannel.open();
       try {

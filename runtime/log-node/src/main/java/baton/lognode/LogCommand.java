@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.command.Flags;
+import baton.command.HostNames;
 import baton.command.KafkaProperties;
 import baton.command.PeerFiles;
 import baton.command.UsageException;
@@ -55,6 +56,15 @@ public final class LogCommand implements Callable<Integer> {
               + " each record's three copies go to different zones.")
   String zone;
 
+  @Option(
+      names = "--ready-port",
+      paramLabel = "PORT",
+      converter = Flags.PortConverter.class,
+      description =
+          "Answer GET /readyz on this port, in plain HTTP: 200 once this node has caught up, so that"
+              + " another may be stopped, and otherwise 503.")
+  Integer readyPort;
+
   @ArgGroup(exclusive = false)
   PeerFiles peerFiles;
 
@@ -82,6 +92,7 @@ public final class LogCommand implements Callable<Integer> {
     }
     var settings =
         new LogNodeSettings(nodes, nodes.indexOf(address), folder.toAbsolutePath(), kafka);
+    HostNames.await(address);
     try {
       settings.openListener().ifPresent(this::requireConsent);
       if (peerFiles == null && settings.mayRestrictAccess()) {
@@ -93,12 +104,26 @@ public final class LogCommand implements Callable<Integer> {
       }
       Flags.requireFreePorts(address, LogNodePorts.COUNT);
       Optional<PeerTls> tls = peerFiles == null ? Optional.empty() : Optional.of(peerFiles.load());
-      new LogNode(settings, tls).run();
+      LogNode node = new LogNode(settings, tls);
+      if (readyPort != null) {
+        ReadinessServer.serve(readyAddress(), node::whyNotReady);
+      }
+      node.run();
     } catch (KafkaException failure) {
       throw new UsageException(
           "Kafka cannot run in " + folder + ": " + failure.getMessage(), failure);
     }
     return 0;
+  }
+
+  private Address readyAddress() {
+    if (readyPort >= address.port() && readyPort < address.port() + LogNodePorts.COUNT) {
+      throw new UsageException(
+          "--ready-port must not be the port of --address, or one of the next two.");
+    }
+    Address ready = new Address(address.host(), readyPort);
+    Flags.requireFreePorts(ready, 1);
+    return ready;
   }
 
   private void requireConsent(String listener) {

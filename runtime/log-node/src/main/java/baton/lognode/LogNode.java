@@ -4,6 +4,7 @@ import baton.command.Protections;
 import baton.command.StartTimes;
 import baton.command.UsageException;
 import baton.lognode.folder.CommittedOffsets;
+import baton.lognode.folder.ControllerLogReader;
 import baton.lognode.folder.DiskTrust;
 import baton.lognode.folder.ForeignFolders;
 import baton.lognode.folder.IdentityCopy;
@@ -12,12 +13,17 @@ import baton.lognode.folder.LogStartOffsets;
 import baton.lognode.folder.MetadataFileChecks;
 import baton.lognode.folder.Scrubber;
 import baton.lognode.folder.SoleVoter;
+import baton.lognode.folder.VoterAddresses;
 import baton.server.files.FolderLock;
+import baton.server.kafka.status.AddressChange;
+import baton.server.kafka.status.BatchRequest;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.PeerRequest;
 import baton.server.kafka.status.PledgeStatus;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
@@ -31,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kafka.server.KafkaConfig;
 import org.slf4j.Logger;
@@ -54,6 +61,8 @@ public final class LogNode {
   private final KafkaConfig config;
   private final KafkaFolder folder;
   private final Peers peers;
+  private final AddressChanges addressChanges;
+  private final ControllerLogReader controllerLog;
   private final RaftFilter filter = new RaftFilter();
   private final Pledges pledges;
   private final Admission admission;
@@ -62,6 +71,7 @@ public final class LogNode {
   private volatile Optional<RunningKafka> started = Optional.empty();
   private volatile boolean running;
   private volatile boolean serving;
+  private volatile boolean stopping;
 
   public LogNode(LogNodeSettings settings, Optional<PeerTls> tls) throws IOException {
     this.settings = settings;
@@ -69,6 +79,8 @@ public final class LogNode {
     ForeignFolders.refuseAnyIn(settings.folder());
     folder = new KafkaFolder(settings.folder());
     peers = new Peers(settings, tls, this::status);
+    addressChanges = new AddressChanges(peers);
+    controllerLog = new ControllerLogReader(folder);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
     admission = new Admission(settings, folder, peers, pledges);
   }
@@ -91,10 +103,11 @@ public final class LogNode {
     checkFiles(trustDisk);
     admission.survey();
     StatusServer.serve(
-        settings.statusServer(settings.self()),
-        peers.tls(),
-        this::status,
-        new Donors(peers, folder)::answer);
+        settings.statusServer(settings.self()), peers.tls(), this::status, this::answer);
+    for (int peer : settings.others()) {
+      Watches.repeated(
+          "address-" + peer, AddressChanges.POLL_MILLIS, () -> addressChanges.announceTo(peer));
+    }
     pledges.start();
     times.ended("checking the files");
     if (trustDisk) {
@@ -105,10 +118,15 @@ public final class LogNode {
       admission.awaitVote();
       times.ended("waiting for peers");
     }
+    new VoterAddresses(
+            LogNodeSettings.CONTROLLER_LISTENER,
+            admission.heardPeers().stream()
+                .collect(Collectors.toMap(node -> node, peers::controller)))
+        .writeTo(folder);
     LogStartOffsets trims = new LogStartOffsets(folder);
     trims.lowerToOurCopy();
     running = true;
-    RunningKafka kafka = new RunningKafka(config, pledges::prepareToStop);
+    RunningKafka kafka = new RunningKafka(config, this::prepareToStop);
     kafka.startController(filter);
     started = Optional.of(kafka);
     Watches.repeated("leader-elector", POLL_MILLIS, new LeaderElector(kafka, this::holdings)::poll);
@@ -134,6 +152,35 @@ public final class LogNode {
     return kafka;
   }
 
+  private byte[] answer(PeerRequest request) throws IOException {
+    return switch (request) {
+      case BatchRequest batches -> new Donors(peers, folder).answer(batches);
+      case AddressChange change -> {
+        addressChanges.consider(change);
+        yield new byte[0];
+      }
+    };
+  }
+
+  /** Empty if this node has caught up, so that the log can do without any one other. */
+  Optional<String> whyNotReady() {
+    if (stopping) {
+      return Optional.of("stopping");
+    } else if (!serving) {
+      return Optional.of("starting");
+    }
+    RunningKafka kafka = started.orElseThrow();
+    if (!kafka.hasVote() || !kafka.hearsController()) {
+      return Optional.of("no controller");
+    }
+    return kafka.isInSyncEverywhere() ? Optional.empty() : Optional.of("catching up");
+  }
+
+  private void prepareToStop() {
+    stopping = true;
+    pledges.prepareToStop();
+  }
+
   private void watch(RunningKafka kafka) {
     Watches.vital("disk-probe", () -> disk.run(folder.resolve("baton-probe")));
     Watches.repeated("self-fencer", SlowDiskPolicy.TICK_MILLIS, () -> fencer.tick(kafka));
@@ -141,6 +188,7 @@ public final class LogNode {
     Watches.repeated(
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
+    Watches.repeated("metadata-age", FIRST_SYNC_POLL_MILLIS, kafka::hearsController);
     Watches.repeated("cuts", FIRST_SYNC_POLL_MILLIS, () -> admission.watchCuts(kafka));
     // Readers ask only a stream's leader, so they reach a good copy only once this node is gone.
     Watches.vital("scrubber", () -> awaitDamage(kafka));
@@ -184,15 +232,17 @@ public final class LogNode {
   /** The way back from the loss of every other disk. A node that is down may still have its own. */
   private void voteAloneIfNoOtherCan() throws IOException {
     RaftPosition own = folder.position();
-    List<NodeStatus> others =
-        settings.others().stream()
-            .flatMap(node -> peers.ask(node, Peers.PATIENT_MILLIS).stream())
-            .toList();
+    List<NodeStatus> heard =
+        peers.askAll(Peers.PATIENT_MILLIS).stream().flatMap(Optional::stream).toList();
+    if (heard.size() < settings.nodes().size()) {
+      return;
+    }
+    List<NodeStatus> nodes = RejoinCheck.withListedVotes(heard);
+    List<NodeStatus> others = settings.others().stream().map(nodes::get).toList();
     boolean isLastVoter =
-        folder.isVoting()
-            && !own.equals(RaftPosition.NONE)
-            && others.size() == settings.others().size()
-            && others.stream().allMatch(node -> !node.voting() && own.reaches(node.position()));
+        !own.equals(RaftPosition.NONE)
+            && others.stream().noneMatch(NodeStatus::voting)
+            && heard.stream().allMatch(node -> own.reaches(node.position()));
     if (isLastVoter) {
       LOG.warn("Every other log node has lost its disk; the log goes on from this one");
       SoleVoter.appoint(
@@ -286,16 +336,19 @@ public final class LogNode {
   private NodeStatus status() throws IOException {
     Optional<PledgeStatus> pledge = pledges.status();
     Optional<RaftPosition> position = started.flatMap(RunningKafka::position);
+    ControllerLogReader.End end = controllerLog.read();
     return new NodeStatus(
         folder.clusterId(),
-        position.isPresent() ? position.get() : folder.position(),
+        position.orElse(end.position()),
         folder.election(),
         running || admission.isAboutToRun(),
         folder.isVoting() && folder.mayBelongTo(settings.self()),
         serving,
         fencer.health(),
         ownHoldings(),
-        pledge);
+        pledge,
+        new QuorumView(
+            folder.directoryId(), end.voters(), admission.mark(), List.copyOf(peers.addresses())));
   }
 
   /**

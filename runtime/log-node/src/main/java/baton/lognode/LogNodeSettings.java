@@ -139,7 +139,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("controller.quorum.election.backoff.max.ms", "200");
     kafka.put("controller.quorum.append.linger.ms", "2");
     kafka.put("controller.socket.timeout.ms", "500");
-    kafka.put("request.timeout.ms", "1000");
+    // This would limit a follower's whole fetch. LeaderConnection limits its silences instead.
+    kafka.put("request.timeout.ms", Integer.toString(Integer.MAX_VALUE));
     // By default one attempt lasts 10 to 30 s, and TCP pauses for up to half of that after a cut
     // heals.
     kafka.put("socket.connection.setup.timeout.ms", "1000");

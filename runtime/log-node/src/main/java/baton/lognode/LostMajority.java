@@ -30,7 +30,10 @@ final class LostMajority {
   /** One look is too little, since new disks take a moment to get their votes. */
   void poll() throws IOException {
     List<Optional<NodeStatus>> nodes = peers.askAll(POLL_MILLIS);
-    long lostCount = nodes.stream().flatMap(Optional::stream).filter(n -> !n.voting()).count();
+    List<NodeStatus> heard = nodes.stream().flatMap(Optional::stream).toList();
+    List<NodeStatus> counted =
+        heard.size() == nodes.size() ? RejoinCheck.withListedVotes(heard) : heard;
+    long lostCount = counted.stream().filter(n -> !n.voting()).count();
     lostPolls = 2 * lostCount >= nodes.size() ? lostPolls + 1 : 0;
     if (lostPolls % POLLS_BETWEEN_REMINDERS == 2) {
       LOG.warn(ADVICE);

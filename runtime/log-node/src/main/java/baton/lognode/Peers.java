@@ -1,40 +1,71 @@
 package baton.lognode;
 
+import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
+import baton.server.net.Address;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the log nodes for their status. Lists are in the order of their IDs, with this node's. */
-record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Source own) {
+/**
+ * Asks the log nodes for their status. Lists are in the order of their IDs, with this node's.
+ *
+ * @param addresses those of the settings, until {@link AddressChanges} replaces one
+ */
+record Peers(
+    LogNodeSettings settings,
+    Optional<PeerTls> tls,
+    StatusServer.Source own,
+    List<Address> addresses) {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
   static final int PATIENT_MILLIS = 2_000;
 
+  Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Source own) {
+    this(settings, tls, own, new CopyOnWriteArrayList<>(settings.nodes()));
+  }
+
+  Address addressOf(int node) {
+    return addresses.get(node);
+  }
+
+  Address controller(int node) {
+    return LogNodePorts.controller(addressOf(node));
+  }
+
+  Address statusServer(int node) {
+    return LogNodePorts.status(addressOf(node));
+  }
+
   /** Empty if it does not answer in time. With certificates, no stranger can answer for it. */
   Optional<NodeStatus> ask(int node, int timeoutMillis) {
+    return ask(addressOf(node), timeoutMillis);
+  }
+
+  Optional<NodeStatus> ask(Address node, int timeoutMillis) {
     return tls.isPresent()
-        ? StatusServer.askCertified(settings.statusServer(node), tls.get(), timeoutMillis)
-        : askQuickly(node, timeoutMillis);
+        ? StatusServer.askCertified(LogNodePorts.status(node), tls.get(), timeoutMillis)
+        : StatusServer.ask(LogNodePorts.status(node), timeoutMillis);
   }
 
   /** Without a handshake, for answers on which only time depends. */
   Optional<NodeStatus> askQuickly(int node, int timeoutMillis) {
-    return StatusServer.ask(settings.statusServer(node), timeoutMillis);
+    return StatusServer.ask(statusServer(node), timeoutMillis);
   }
 
   /** Likewise, but a node whose host takes the connection is only slow, and is waited for. */
   Optional<NodeStatus> askIfReachable(int node, int connectMillis) {
-    return StatusServer.ask(settings.statusServer(node), connectMillis, PATIENT_MILLIS);
+    return StatusServer.ask(statusServer(node), connectMillis, PATIENT_MILLIS);
   }
 
   List<Optional<NodeStatus>> askAll(int timeoutMillis) throws IOException {
@@ -46,7 +77,7 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   }
 
   boolean refuses(int node, int timeoutMillis) {
-    return StatusServer.refuses(settings.statusServer(node), timeoutMillis);
+    return StatusServer.refuses(statusServer(node), timeoutMillis);
   }
 
   /**
@@ -86,6 +117,6 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
     LOG.warn(
         "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
             + " it, on an empty folder if need be, or restart this one after `baton trust-disk`.",
-        settings.nodes().get(node));
+        addressOf(node));
   }
 }

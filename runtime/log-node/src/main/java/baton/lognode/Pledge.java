@@ -37,9 +37,9 @@ record Pledge(int self, long serial, int holder, Set<Integer> ignored, RaftPosit
     return NODE_COUNT - self - peer;
   }
 
-  /** Whether this starting node can do without hearing the third, given that peer's status. */
-  boolean isVouchedForBy(NodeStatus peer) {
-    return peer.pledge().filter(theirs -> theirs.receiptFor(self).held()).isPresent();
+  /** Whether that starting node can do without hearing the third, given that peer's status. */
+  static boolean isHeld(int giver, NodeStatus peer) {
+    return peer.pledge().filter(theirs -> theirs.receiptFor(giver).held()).isPresent();
   }
 
   /** The node has heard every other, and asks for any pledge back. */

@@ -84,10 +84,6 @@ final class Pledges {
     return status;
   }
 
-  synchronized boolean isVouchedForBy(NodeStatus peer) {
-    return isEnabled && pledge.isVouchedForBy(peer);
-  }
-
   synchronized void admitted(RaftPosition mark) {
     pledge = pledge.admitted(mark, serials.nextLong());
     publish();
@@ -133,14 +129,12 @@ final class Pledges {
 
   /** One thread for each peer, so that its answers are taken in order. */
   void poll(int peer) throws IOException, InterruptedException {
-    IdleConnection connection =
-        connections.computeIfAbsent(
-            peer, _ -> new IdleConnection(peers.settings().controller(peer)));
+    IdleConnection connection = connections.computeIfAbsent(peer, _ -> new IdleConnection());
     long askedNanos = System.nanoTime();
     boolean isAlive = filter.takeSignOfLife(peer);
     Optional<NodeStatus> answer = peers.askIfReachable(peer, ASK_MILLIS);
     if (answer.filter(NodeStatus::running).isPresent()) {
-      connection.renew();
+      connection.renew(peers.controller(peer));
     }
     if (answer.isPresent() && peers.tls().isPresent()) {
       if (isNothingNew(peer, answer.get())) {
@@ -238,7 +232,7 @@ final class Pledges {
           "Waiting for the log node at {}, which may vouch for this one, before working with log"
               + " node {}. Start it, on an empty folder if need be. If it has stopped for good and"
               + " this disk is current, you can restart this node after `baton trust-disk` instead.",
-          peers.settings().nodes().get(pledge.besides(peer)),
+          peers.addressOf(pledge.besides(peer)),
           peer);
     }
   }

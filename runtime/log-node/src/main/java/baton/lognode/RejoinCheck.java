@@ -3,8 +3,10 @@ package baton.lognode;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,51 @@ public record RejoinCheck(int self, RaftPosition mark) {
   public RejoinCheck loweredTo(List<NodeStatus> nodes) {
     RejoinCheck later = after(self, nodes);
     return later.mark.reaches(mark) ? this : later;
+  }
+
+  /**
+   * A running node that has a higher mark may have forgotten records that were committed after this
+   * mark was taken. So it is behind until it reaches its own.
+   */
+  RejoinCheck raisedBy(List<NodeStatus> nodes) {
+    return new RejoinCheck(
+        self,
+        nodes.stream()
+            .filter(NodeStatus::running)
+            .map(node -> node.quorum().mark())
+            .reduce(mark, (one, other) -> one.reaches(other) ? one : other));
+  }
+
+  /**
+   * The nodes, where a disk has a vote only if the furthest controller log lists it. A disk cannot
+   * know that by itself, since its node may have run on another meanwhile. One without a vote
+   * cannot be elected, so its position sets no mark.
+   */
+  static List<NodeStatus> withListedVotes(List<NodeStatus> nodes) {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(
+            id -> {
+              NodeStatus node = nodes.get(id);
+              return isUnlisted(id, nodes)
+                  ? node.withVote(false, RaftPosition.NONE)
+                  : node.withVote(node.voting() || isListed(id, nodes), node.position());
+            })
+        .toList();
+  }
+
+  /** False also if nothing tells, as for an empty disk. */
+  static boolean isUnlisted(int node, List<NodeStatus> nodes) {
+    return !isListed(node, nodes)
+        && !nodes.get(node).quorum().directory().isEmpty()
+        && !latestVoters(nodes).isEmpty();
+  }
+
+  private static boolean isListed(int node, List<NodeStatus> nodes) {
+    return nodes.get(node).quorum().directory().equals(latestVoters(nodes).get(node));
+  }
+
+  private static Map<Integer, String> latestVoters(List<NodeStatus> nodes) {
+    return Collections.max(nodes, Comparator.comparing(NodeStatus::position)).quorum().voters();
   }
 
   /** No controller can be elected, because too few of the disks that had a vote are left. */
@@ -109,8 +156,7 @@ public record RejoinCheck(int self, RaftPosition mark) {
 
   /**
    * Whether other nodes take that node for the leader of an epoch that its own disk does not show
-   * it leading. Kafka crashes on learning that, so such a node waits until the others have a new
-   * leader.
+   * it leading. Kafka crashes on learning that, so such a node starts only in a later epoch.
    */
   static boolean hasForgottenThatItLeads(int node, List<NodeStatus> nodes) {
     Election own = nodes.get(node).election();

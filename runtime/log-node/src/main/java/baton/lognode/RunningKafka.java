@@ -43,12 +43,15 @@ import scala.Option;
  */
 final class RunningKafka {
   private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
+  private static final Duration STALE_METADATA = Duration.ofSeconds(2);
 
   private final KafkaRaftServer server;
   private final BrokerServer broker;
   private final ControllerServer controller;
   private final Field readyToUnfence;
   private final int self;
+  private long metadataOffset = Long.MIN_VALUE;
+  private long metadataNanos;
 
   /**
    * Starts nothing yet.
@@ -158,6 +161,19 @@ final class RunningKafka {
         .filter(metric -> metric.getKey().name().equals("current-state"))
         .map(metric -> metric.getValue().metricValue().toString())
         .anyMatch(state -> state.equals("follower") || state.equals("leader"));
+  }
+
+  /**
+   * Whether the broker's metadata is current. Even an idle controller appends five times a second,
+   * so metadata that stands still says nothing of who is in sync now. Call it often.
+   */
+  synchronized boolean hearsController() {
+    long offset = broker.metadataCache().currentImage().offset();
+    if (offset != metadataOffset) {
+      metadataOffset = offset;
+      metadataNanos = System.nanoTime();
+    }
+    return System.nanoTime() - metadataNanos < STALE_METADATA.toNanos();
   }
 
   boolean isInSyncEverywhere() {

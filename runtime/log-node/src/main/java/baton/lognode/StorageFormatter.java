@@ -1,11 +1,8 @@
 package baton.lognode;
 
 import baton.lognode.folder.KafkaFolder;
-import baton.server.kafka.status.NodeStatus;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -20,22 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 record StorageFormatter(LogNodeSettings settings, KafkaFolder folder) {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
-
-  /**
-   * The ID of the log that the nodes hold. That of a new log is drawn by the first node. Empty
-   * until then.
-   */
-  Optional<String> agreedClusterId(List<NodeStatus> nodes) {
-    return nodes.stream()
-        .map(NodeStatus::clusterId)
-        .filter(id -> !id.isEmpty())
-        .findFirst()
-        .or(
-            () ->
-                settings.self() == 0
-                    ? Optional.of(ClusterIds.draw(System.currentTimeMillis()))
-                    : Optional.empty());
-  }
 
   void format(String clusterId, boolean isFounder) throws Exception {
     Formatter formatter =

@@ -3,16 +3,20 @@ package baton.lognode;
 import baton.lognode.folder.Salvage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import kafka.server.BrokerBlockingSender;
 import kafka.server.BrokerServer;
 import kafka.server.OffsetTruncationState;
+import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
+import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -23,8 +27,8 @@ import scala.Option;
 /**
  * Kafka's followers, but before one drops records that it knows to be committed, it keeps a copy of
  * them for the operator. That takes a leader which lacks them, as after {@code baton trust-disk} on
- * an old disk, or an unclean election by hand. They also copy no gap, and use {@link
- * FetchBackoffs}.
+ * an old disk, or an unclean election by hand. They also copy no gap, and use {@link FetchBackoffs}
+ * and a {@link LeaderConnection}.
  */
 final class TruncationGuard extends ReplicaFetcherManager {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationGuard.class);
@@ -72,16 +76,32 @@ final class TruncationGuard extends ReplicaFetcherManager {
 
   @Override
   public ReplicaFetcherThread createFetcherThread(int fetcherId, BrokerEndPoint source) {
-    // Never started. It is the one way to have Kafka set up the connection to the leader.
-    ReplicaFetcherThread plain = super.createFetcherThread(fetcherId, source);
+    String name = "ReplicaFetcherThread-%d-%d".formatted(fetcherId, source.id());
+    String clientId = "broker-%d-fetcher-%d".formatted(broker.config().nodeId(), fetcherId);
+    LogContext context = new LogContext("[" + name + "] ");
+    var connection =
+        new LeaderConnection(
+            metrics ->
+                new BrokerBlockingSender(
+                    source, broker.config(), metrics, broker.time(), fetcherId, clientId, context));
+    var leader =
+        new RemoteLeaderEndPoint(
+            context.logPrefix(),
+            connection,
+            new FetchSessionHandler(context, source.id()),
+            broker.config(),
+            replicaManager(),
+            broker.quotaManagers().follower(),
+            () -> broker.metadataCache().metadataVersion(),
+            () -> broker.lifecycleManager().brokerEpoch());
     return new ReplicaFetcherThread(
-        plain.getName(),
-        plain.leader(),
+        name,
+        leader,
         broker.config(),
         failedPartitions(),
         replicaManager(),
         broker.quotaManagers().follower(),
-        plain.logIdent()) {
+        context.logPrefix()) {
       private final FetchBackoffs backoffs = new FetchBackoffs(this);
 
       @Override

@@ -16,6 +16,7 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
@@ -447,6 +448,7 @@ class AdmissionTest {
         serving,
         LogNodeHealth.ABSENT,
         new Holdings(Map.of(), Set.of()),
-        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(2), receipts)));
+        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(2), receipts)),
+        QuorumView.UNKNOWN);
   }
 }

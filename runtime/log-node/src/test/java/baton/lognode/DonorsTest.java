@@ -73,7 +73,10 @@ class DonorsTest {
   void aNodeGivesItsRecordsThoughKafkaDoesNotRun() throws Exception {
     Donors giver = donors(1, new Properties());
     StatusServer.serve(
-        LogNodePorts.status(addresses.get(1)), Optional.empty(), () -> STATUS, giver::answer);
+        LogNodePorts.status(addresses.get(1)),
+        Optional.empty(),
+        () -> STATUS,
+        request -> giver.answer((BatchRequest) request));
     var donor = donors(0, new Properties()).of(STREAM, List.of(STATUS, STATUS)).getFirst();
     assertThat(firstBatches(donor)).isEqualTo(batch);
     assertThat(giver.answer(new BatchRequest(STREAM, 1))).isEmpty();

@@ -16,6 +16,10 @@ import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +31,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -60,12 +65,12 @@ final class LogNodes implements AutoCloseable {
 
   LogNodes(Path folder) {
     this.folder = folder;
-    int first = freePorts(3 * LogNodePorts.COUNT + 1);
+    int first = freePorts(3 * LogNodePorts.COUNT + 4);
     spare = Address.loopback(first + 3 * LogNodePorts.COUNT);
     addresses =
         IntStream.range(0, 3)
             .mapToObj(node -> Address.loopback(first + node * LogNodePorts.COUNT))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
   KafkaSettings settings(String topic, Properties overrides) {
@@ -81,9 +86,67 @@ final class LogNodes implements AutoCloseable {
       List<Object> command =
           new ArrayList<>(List.of("log", "--log", settings().bootstrapServers()));
       command.addAll(List.of("--address", addresses.get(node), "--dir", data(node)));
+      command.addAll(List.of("--ready-port", readyAddress(node).port()));
       command.addAll(flags);
       processes[node] = launch(folder.resolve(node + ".out"), command);
     }
+  }
+
+  /** Nodes that start from now on have these at new addresses. */
+  void readdress(int... nodes) {
+    for (int node : nodes) {
+      addresses.set(node, Address.loopback(freePorts(LogNodePorts.COUNT)));
+    }
+  }
+
+  /** Another process that takes that node's place in the list, with an empty folder. */
+  Process startTwinOf(int node) throws IOException {
+    List<Address> list = new ArrayList<>(addresses);
+    list.set(node, Address.loopback(freePorts(LogNodePorts.COUNT)));
+    return launch(
+        folder.resolve("twin.out"),
+        List.of(
+            "log",
+            "--log",
+            Flags.joined(list),
+            "--address",
+            list.get(node),
+            "--dir",
+            folder.resolve("twin")));
+  }
+
+  String outputOfTwin() throws IOException {
+    return Files.readString(folder.resolve("twin.out"));
+  }
+
+  private Address readyAddress(int node) {
+    return spare.plusPorts(1 + node);
+  }
+
+  /** The status and the text of its answer to a probe. */
+  String readiness(int node) throws InterruptedException {
+    var probe =
+        HttpRequest.newBuilder(URI.create("http://" + readyAddress(node) + "/readyz")).build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var answer = client.send(probe, HttpResponse.BodyHandlers.ofString());
+      return answer.statusCode() + " " + answer.body().strip();
+    } catch (IOException down) {
+      return "down";
+    }
+  }
+
+  void awaitReady(int... nodes) throws InterruptedException {
+    for (int node : nodes) {
+      while (!readiness(node).equals("200 ready")) {
+        assertThat(processes[node].isAlive()).as("log node %d runs", node).isTrue();
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  void stop(int node) throws InterruptedException {
+    processes[node].destroy();
+    processes[node].waitFor();
   }
 
   /** The node votes and serves, but looks for its leaders at a listener that they do not have. */

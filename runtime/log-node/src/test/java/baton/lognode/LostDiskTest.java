@@ -145,6 +145,76 @@ class LostDiskTest {
     writers.assertNothingLost();
   }
 
+  /** The whole disk takes the old one for the controller, and cannot elect another by itself. */
+  @Test
+  @Timeout(180)
+  void theControllerComesBackFromBeforeItsElectionBesideAnEmptyDisk() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    int first = nodes.awaitController(0, 1, 2);
+    int[] others = {(first + 1) % 3, (first + 2) % 3};
+    for (int node : others) {
+      nodes.copyDisk(node);
+    }
+    nodes.kill(first);
+    int second = nodes.awaitController(others);
+    nodes.start(first);
+    nodes.awaitReady(0, 1, 2);
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1, 2);
+    nodes.restoreDisk(second);
+    nodes.wipeDisk(first);
+    nodes.startAll();
+    writers.resume();
+    writers.assertNothingLost();
+  }
+
+  @Test
+  @Timeout(300)
+  void aDiskFromBeforeItsNodeWasEmptiedDoesNotKeepACrashedNodeOut() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    copyAndEmpty(0);
+    nodes.kill(2);
+    nodes.awaitOutput("2 is down; this node can now vouch for 0");
+    writers.awaitProgress();
+    nodes.kill(0);
+    nodes.restoreDisk(0);
+    nodes.start(0);
+    nodes.awaitOutput("vouches for this one");
+    nodes.start(2);
+    nodes.awaitReady(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
+  @Test
+  @Timeout(300)
+  void twoSuchDisksAreNamedAsLostAndTheThirdCanBeTrusted() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    copyAndEmpty(0);
+    copyAndEmpty(1);
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1);
+    nodes.restoreDisk(0);
+    nodes.restoreDisk(1);
+    nodes.start(0, 1);
+    nodes.awaitOutput("Most log nodes have lost their disks");
+    nodes.kill(2);
+    nodes.trustDisk(2);
+    nodes.start(2);
+    nodes.awaitReady(0, 1, 2);
+    writers.resume();
+    writers.assertNothingLost();
+  }
+
+  private void copyAndEmpty(int node) throws Exception {
+    nodes.copyDisk(node);
+    nodes.kill(node);
+    nodes.wipeDisk(node);
+    nodes.start(node);
+    nodes.awaitReady(0, 1, 2);
+  }
+
   /** The third never stopped, so nothing but its word tells the operator why the log waits. */
   @Test
   void theNodesNameTheWayBackFromTwoEmptyDisks() throws Exception {

@@ -8,6 +8,7 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -156,7 +157,8 @@ class PledgeTest {
             true,
             LogNodeHealth.ABSENT,
             Holdings.NONE,
-            Optional.of(new PledgeStatus(7, 1, Set.of(2), Map.of())));
+            Optional.of(new PledgeStatus(7, 1, Set.of(2), Map.of())),
+            QuorumView.UNKNOWN);
     HeldPledge early = HeldPledge.NONE.heard(1, giver, Optional.of(new RaftPosition(4, 95)));
     assertThat(early.receipt()).isEqualTo(new Receipt(7, false));
     assertThat(early.heard(1, giver, Optional.of(new RaftPosition(5, 96))).receipt())
@@ -295,7 +297,7 @@ class PledgeTest {
 
   private World vouchedFor(World world, int id, int peer) {
     Node node = world.node(id);
-    if (node.phase != Phase.STARTING || !node.pledge.isVouchedForBy(status(world, peer))) {
+    if (node.phase != Phase.STARTING || !Pledge.isHeld(id, status(world, peer))) {
       return world;
     }
     RaftPosition mark =
@@ -385,7 +387,8 @@ class PledgeTest {
         LogNodeHealth.ABSENT,
         Holdings.NONE,
         Optional.of(
-            new PledgeStatus(node.pledge.serial(), node.pledge.holder(), Set.of(), receipts)));
+            new PledgeStatus(node.pledge.serial(), node.pledge.holder(), Set.of(), receipts)),
+        QuorumView.UNKNOWN);
   }
 
   /** The least that nobody remembers is as good as a random one, and keeps the model finite. */

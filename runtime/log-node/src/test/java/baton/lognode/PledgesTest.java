@@ -8,6 +8,7 @@ import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.PledgeStatus;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
@@ -158,6 +159,7 @@ class PledgesTest {
         true,
         LogNodeHealth.ABSENT,
         Holdings.NONE,
-        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(), Map.of())));
+        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(), Map.of())),
+        QuorumView.UNKNOWN);
   }
 }

@@ -1,14 +1,15 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,10 +81,28 @@ class RejoinCheckTest {
 
   /** The first two are from before their nodes were wiped, and believe that they still vote. */
   @Test
-  void knownIssueTwoDisksWhoseVotesWereReplacedAreNotSeenToBeLost() {
-    List<NodeStatus> nodes = List.of(waiting(1, 20), running(2, 50), running(4, 90));
-    assertThatThrownBy(() -> assertThat(RejoinCheck.hasLostItsMajority(nodes)).isTrue())
-        .isInstanceOf(AssertionError.class);
+  void twoDisksWhoseVotesWereReplacedAreSeenToBeLost() {
+    Map<Integer, String> before = Map.of(0, "a", 1, "b", 2, "c");
+    List<NodeStatus> nodes =
+        List.of(
+            on("a", before, waiting(1, 20)),
+            on("b", before, running(2, 50)),
+            on("c", Map.of(0, "d", 1, "e", 2, "c"), running(4, 90)));
+    assertThat(RejoinCheck.hasLostItsMajority(RejoinCheck.withListedVotes(nodes))).isTrue();
+  }
+
+  private static NodeStatus on(String directory, Map<Integer, String> voters, NodeStatus node) {
+    return new NodeStatus(
+        "c",
+        node.position(),
+        node.election(),
+        node.running(),
+        true,
+        node.serving(),
+        node.health(),
+        node.holdings(),
+        node.pledge(),
+        new QuorumView(directory, voters, RaftPosition.NONE, List.of()));
   }
 
   @Test

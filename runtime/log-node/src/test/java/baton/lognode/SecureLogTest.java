@@ -184,14 +184,12 @@ class SecureLogTest {
         Address.loopback(port),
         tls,
         () -> status,
-        asked -> asked.stream().topicId().getBytes(UTF_8));
+        asked -> ((BatchRequest) asked).stream().topicId().getBytes(UTF_8));
     try (ServerSocket tap = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       FutureTask<String> overheard = new FutureTask<>(() -> relay(tap, port));
       Thread.ofPlatform().daemon().start(overheard);
       BatchRequest request = new BatchRequest(new StreamId("the-topic", 3), 0);
-      assertThat(
-              StatusServer.askForBatches(
-                  Address.loopback(tap.getLocalPort()), tls, request, 10_000))
+      assertThat(StatusServer.request(Address.loopback(tap.getLocalPort()), tls, request, 10_000))
           .asString(UTF_8)
           .isEqualTo("the-topic");
       assertThat(overheard.get()).doesNotContain("the-topic");
@@ -228,7 +226,7 @@ class SecureLogTest {
               .findFirst();
     }
     Address first = Address.parse(nodes.settings().bootstrapServers().split(",", -1)[0]);
-    return StatusServer.askForBatches(
+    return StatusServer.request(
         LogNodePorts.status(first), tls, new BatchRequest(stream.get(), 0), 10_000);
   }
 

@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Writers implements AutoCloseable {
   private record Acknowledged(long offset, long value) {}
 
-  private final KafkaLog log;
+  private volatile KafkaLog log;
   private final List<List<Acknowledged>> acknowledged = new ArrayList<>();
   private final AtomicLong values = new AtomicLong();
   private final AtomicLong longestGapNanos = new AtomicLong();
@@ -51,6 +51,12 @@ final class Writers implements AutoCloseable {
   /** Returns once no append is under way. */
   void pause() {
     appending.acquireUninterruptibly(Streams.COUNT);
+  }
+
+  /** Call it during a pause. */
+  void reconnect(KafkaSettings settings) {
+    log.close();
+    log = new KafkaLog(settings);
   }
 
   void resume() {

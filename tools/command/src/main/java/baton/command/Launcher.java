@@ -56,6 +56,7 @@ public final class Launcher {
     // Applications may format with the default locale and zone, so every worker has the same ones.
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+    HostNames.cacheBriefly();
     problemWithProcess(arguments)
         .ifPresent(
             problem -> {

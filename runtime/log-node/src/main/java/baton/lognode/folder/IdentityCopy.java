@@ -33,7 +33,8 @@ public record IdentityCopy(KafkaFolder folder, int node) {
    * directory. One wrong character in the two is damage, since any other disk differs in more.
    */
   private String mendedByTheVoters(String found) throws IOException {
-    Optional<String> directory = new Voters(folder).directoryOf(node);
+    Optional<String> directory =
+        Optional.ofNullable(new ControllerLogReader(folder).read().voters().get(node));
     if (directory.isEmpty()) {
       return found;
     }

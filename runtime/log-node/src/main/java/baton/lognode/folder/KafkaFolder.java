@@ -90,6 +90,13 @@ public final class KafkaFolder {
     return newestFirst(controllerLog(), ".checkpoint");
   }
 
+  /** The segments and the snapshots of the controller's log. */
+  List<Path> controllerFiles() throws IOException {
+    return Stream.concat(
+            newestFirst(controllerLog(), ".log").stream(), controllerSnapshots().stream())
+        .toList();
+  }
+
   List<Path> offsetCheckpoints() throws IOException {
     return newestFirst(folder, "-offset-checkpoint");
   }
@@ -97,6 +104,11 @@ public final class KafkaFolder {
   /** Empty if the folder is not formatted. */
   public String clusterId() throws IOException {
     return identity().getProperty("cluster.id", "");
+  }
+
+  /** Empty if the folder is not formatted. */
+  public String directoryId() throws IOException {
+    return identity().getProperty("directory.id", "");
   }
 
   /** False if it was formatted for another node, as whom alone Kafka would start on it. */

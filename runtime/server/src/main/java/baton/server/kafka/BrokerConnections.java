@@ -2,6 +2,7 @@ package baton.server.kafka;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +22,16 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData.ListPartitionReassignmentsTopics;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AlterPartitionReassignmentsRequest;
 import org.apache.kafka.common.requests.ElectLeadersRequest;
+import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
+import org.apache.kafka.common.requests.ListPartitionReassignmentsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
@@ -137,7 +143,41 @@ final class BrokerConnections implements AutoCloseable {
    * Has each stream led by the first of its new order, which Kafka does only if that one is in
    * sync. Returns false if it is worth trying again.
    */
-  boolean reorder(Map<Integer, List<Integer>> orders) throws InterruptedException {
+  boolean reorder(Map<Integer, List<Integer>> wanted) throws InterruptedException {
+    // During an operator's move, Kafka lists a stream's old and new replicas together. To submit
+    // that list would undo the move, so a stream is left alone if it moves or has just moved.
+    var streams =
+        new ListPartitionReassignmentsTopics()
+            .setName(topic)
+            .setPartitionIndexes(List.copyOf(wanted.keySet()));
+    var question =
+        new ListPartitionReassignmentsRequestData()
+            .setTopics(List.of(streams))
+            .setTimeoutMs(REQUEST_MILLIS);
+    if (!(answerTo(new ListPartitionReassignmentsRequest.Builder(question))
+        instanceof ListPartitionReassignmentsResponse moves)) {
+      return false;
+    } else if (moves.data().errorCode() != Errors.NONE.code()) {
+      return isFinal(moves);
+    }
+    if (!(answerTo(new MetadataRequest.Builder(List.of(topic), false))
+        instanceof MetadataResponse metadata)) {
+      return false;
+    }
+    Map<Integer, List<Integer>> orders = new HashMap<>();
+    for (PartitionMetadata stream : partitionsIn(metadata)) {
+      List<Integer> order = wanted.getOrDefault(stream.partition(), List.of());
+      if (Set.copyOf(order).equals(Set.copyOf(stream.replicaIds))) {
+        orders.put(stream.partition(), order);
+      }
+    }
+    moves.data().topics().stream()
+        .flatMap(moving -> moving.partitions().stream())
+        .forEach(moving -> orders.remove(moving.partitionIndex()));
+    return orders.isEmpty() || submit(orders);
+  }
+
+  private boolean submit(Map<Integer, List<Integer>> orders) throws InterruptedException {
     var reordered = new ReassignableTopic().setName(topic);
     List<TopicPartition> partitions = new ArrayList<>();
     orders.forEach(
@@ -156,8 +196,17 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   private boolean settles(AbstractRequest.Builder<?> request) throws InterruptedException {
+    return answerTo(request) instanceof AbstractResponse answer && isFinal(answer);
+  }
+
+  /** Null if the best informed broker gives none. */
+  private AbstractResponse answerTo(AbstractRequest.Builder<?> request)
+      throws InterruptedException {
+    while (bestInformed != null && client.hasInFlightRequests(bestInformed.idString())) {
+      poll(); // A connection carries one request at a time.
+    }
     if (bestInformed == null || !send(bestInformed, request)) {
-      return false;
+      return null;
     }
     Optional<ClientResponse> response = Optional.empty();
     long askAt = MonotonicTime.INSTANCE.hiResClockMs() + ASK_AGAIN_MILLIS;
@@ -169,16 +218,17 @@ final class BrokerConnections implements AutoCloseable {
       }
       response =
           poll().stream()
-              .filter(each -> each.requestHeader().apiKey() == request.apiKey())
+              .filter(each -> each.destination().equals(bestInformed.idString()))
               .findAny();
     }
-    if (!response.get().hasResponse()) {
-      return false;
-    }
-    Set<Errors> errors = new HashSet<>(response.get().responseBody().errorCounts().keySet());
+    return response.get().responseBody();
+  }
+
+  private static boolean isFinal(AbstractResponse answer) {
+    Set<Errors> errors = new HashSet<>(answer.errorCounts().keySet());
     errors.removeAll(List.of(Errors.NONE, Errors.ELECTION_NOT_NEEDED));
     if (!errors.isEmpty()) {
-      LOG.warn("Kafka answers {} with {}", request.apiKey(), errors);
+      LOG.warn("Kafka answers {} with {}", answer.apiKey(), errors);
     }
     return !errors.contains(Errors.REQUEST_TIMED_OUT) && !errors.contains(Errors.NOT_CONTROLLER);
   }

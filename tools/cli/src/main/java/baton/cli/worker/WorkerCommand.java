@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.command.HostNames;
 import baton.command.Flags;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
@@ -101,6 +102,7 @@ public final class WorkerCommand implements Callable<Integer> {
     if (drainSeconds < 0) {
       throw new UsageException("--drain-seconds must not be negative.");
     }
+    HostNames.await(address);
     HttpSettings httpSettings = http.settings();
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();

@@ -8,14 +8,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 
 /** A log node's request for some of a peer's record batches, to mend a damaged file with. */
-public record BatchRequest(StreamId stream, long offset) {
-  /** No TLS handshake begins with it. */
+public record BatchRequest(StreamId stream, long offset) implements PeerRequest {
   static final int FIRST_BYTE = 'B';
 
   /** An answer is about a megabyte, but has at least one whole batch. */
   private static final int MAX_ANSWER_BYTES = 32 << 20;
 
-  byte[] encode() throws IOException {
+  @Override
+  public byte[] encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream out = new DataOutputStream(bytes);
     out.writeByte(FIRST_BYTE);

@@ -20,7 +20,8 @@ public record NodeStatus(
     boolean serving,
     LogNodeHealth health,
     Holdings holdings,
-    Optional<PledgeStatus> pledge) {
+    Optional<PledgeStatus> pledge,
+    QuorumView quorum) {
   public NodeStatus(
       String clusterId,
       RaftPosition position,
@@ -39,7 +40,18 @@ public record NodeStatus(
         serving,
         health,
         holdings,
-        Optional.empty());
+        Optional.empty(),
+        QuorumView.UNKNOWN);
+  }
+
+  public NodeStatus withVote(boolean hasVote, RaftPosition at) {
+    return new NodeStatus(
+        clusterId, at, election, running, hasVote, serving, health, holdings, pledge, quorum);
+  }
+
+  public NodeStatus stopped() {
+    return new NodeStatus(
+        clusterId, position, election, false, voting, serving, health, holdings, pledge, quorum);
   }
 
   /** The latest that the node knows of. The leader is -1 if it knows of none. */

@@ -4,13 +4,16 @@ import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.PledgeStatus.Receipt;
+import baton.server.net.Address;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +23,13 @@ final class StatusCodec {
   private static final int MAGIC = 0x42_57_49_31;
   private static final int HOLDINGS_FOLLOW = 1;
   private static final int MAX_STREAMS = 10_000;
+
+  private static final int HAS_PLEDGE = 1;
+  private static final int HAS_QUORUM = 2;
+
+  /** 0.2.1 reads a pledge if either bit is set, so a node that has none sends this one. */
+  private static final PledgeStatus NO_PLEDGE =
+      new PledgeStatus(0, PledgeStatus.NOBODY, Set.of(), Map.of());
 
   private StatusCodec() {}
 
@@ -39,10 +49,9 @@ final class StatusCodec {
     out.writeInt(status.health().syncMillis());
     out.writeByte(HOLDINGS_FOLLOW);
     write(status.holdings(), out);
-    out.writeBoolean(status.pledge().isPresent());
-    if (status.pledge().isPresent()) {
-      write(status.pledge().get(), out);
-    }
+    out.writeByte(HAS_QUORUM | (status.pledge().isPresent() ? HAS_PLEDGE : 0));
+    write(status.pledge().orElse(NO_PLEDGE), out);
+    write(status.quorum(), out);
     return bytes.toByteArray();
   }
 
@@ -51,16 +60,64 @@ final class StatusCodec {
     if (in.readInt() != MAGIC) {
       throw new IOException("That is not a log node.");
     }
+    String clusterId = in.readUTF();
+    RaftPosition position = new RaftPosition(in.readInt(), in.readLong());
+    Election election = new Election(in.readInt(), in.readInt());
+    boolean running = in.readBoolean();
+    boolean voting = in.readBoolean();
+    boolean serving = in.readBoolean();
+    LogNodeHealth health = new LogNodeHealth(in.readBoolean(), in.readInt());
+    Holdings holdings = readHoldings(in);
+    int parts = in.readByte();
+    PledgeStatus pledge = parts == 0 ? NO_PLEDGE : readPledge(in);
     return new NodeStatus(
-        in.readUTF(),
-        new RaftPosition(in.readInt(), in.readLong()),
-        new Election(in.readInt(), in.readInt()),
-        in.readBoolean(),
-        in.readBoolean(),
-        in.readBoolean(),
-        new LogNodeHealth(in.readBoolean(), in.readInt()),
-        readHoldings(in),
-        in.readBoolean() ? Optional.of(readPledge(in)) : Optional.empty());
+        clusterId,
+        position,
+        election,
+        running,
+        voting,
+        serving,
+        health,
+        holdings,
+        (parts & HAS_PLEDGE) == 0 ? Optional.empty() : Optional.of(pledge),
+        (parts & HAS_QUORUM) == 0 ? QuorumView.UNKNOWN : readQuorum(in));
+  }
+
+  private static void write(QuorumView quorum, DataOutputStream out) throws IOException {
+    out.writeUTF(quorum.directory());
+    out.writeInt(quorum.voters().size());
+    for (Map.Entry<Integer, String> voter : quorum.voters().entrySet()) {
+      out.writeInt(voter.getKey());
+      out.writeUTF(voter.getValue());
+    }
+    out.writeInt(quorum.mark().epoch());
+    out.writeLong(quorum.mark().endOffset());
+    out.writeInt(quorum.addresses().size());
+    for (Address address : quorum.addresses()) {
+      out.writeUTF(address.toString());
+    }
+  }
+
+  private static QuorumView readQuorum(DataInputStream in) throws IOException {
+    String directory = in.readUTF();
+    Map<Integer, String> voters = new HashMap<>();
+    for (int left = readCount(in); left > 0; left--) {
+      voters.put(in.readInt(), in.readUTF());
+    }
+    RaftPosition mark = new RaftPosition(in.readInt(), in.readLong());
+    List<Address> addresses = new ArrayList<>();
+    for (int left = readCount(in); left > 0; left--) {
+      addresses.add(readAddress(in));
+    }
+    return new QuorumView(directory, voters, mark, addresses);
+  }
+
+  static Address readAddress(DataInputStream in) throws IOException {
+    try {
+      return Address.parse(in.readUTF());
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(malformed);
+    }
   }
 
   private static void write(PledgeStatus pledge, DataOutputStream out) throws IOException {

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * <p>With the peers' certificates, a caller may then begin a TLS handshake, and gets the status a
  * second time. That one comes from a log node, and not from whoever has taken its port.
  *
- * <p>A caller that sends a {@link BatchRequest} as it connects gets records after the first status,
- * and with certificates both go only over TLS. A batch does not name its stream, so whoever could
- * change the request could have another stream's records put into a file.
+ * <p>A caller that sends a {@link PeerRequest} as it connects gets its answer after the first
+ * status, and with certificates both go only over TLS. A batch does not name its stream, so whoever
+ * could change the request could have another stream's records put into a file.
  *
  * <p>A caller that sends {@code TIME_REQUEST} as it connects gets the node's time of day after the
  * status.
@@ -50,11 +50,11 @@ public final class StatusServer {
     NodeStatus status() throws IOException;
   }
 
-  public interface Batches {
-    Batches NONE = _ -> new byte[0];
+  public interface Requests {
+    Requests NONE = _ -> new byte[0];
 
-    /** Empty if this node does not have them, or does not give them. */
-    byte[] answer(BatchRequest request);
+    /** Empty if this node has nothing to give. */
+    byte[] answer(PeerRequest request) throws IOException;
   }
 
   private StatusServer() {}
@@ -62,10 +62,10 @@ public final class StatusServer {
   /** Serves until the process ends. */
   public static void serve(Address address, Optional<PeerTls> tls, Source source)
       throws IOException {
-    serve(address, tls, source, Batches.NONE);
+    serve(address, tls, source, Requests.NONE);
   }
 
-  public static void serve(Address address, Optional<PeerTls> tls, Source source, Batches batches)
+  public static void serve(Address address, Optional<PeerTls> tls, Source source, Requests requests)
       throws IOException {
     ServerSocket server = new ServerSocket();
     server.setReuseAddress(true);
@@ -73,7 +73,7 @@ public final class StatusServer {
     Thread.ofPlatform()
         .name("status-server")
         .daemon()
-        .start(() -> answerAll(server, tls, source, batches));
+        .start(() -> answerAll(server, tls, source, requests));
   }
 
   /** Whether the log node that workers know by this address is ready for them. */
@@ -150,8 +150,8 @@ public final class StatusServer {
    * Try again if it fails: without certificates the server hangs up on a caller whose request has
    * not arrived by the time the status is sent.
    */
-  public static byte[] askForBatches(
-      Address address, Optional<PeerTls> tls, BatchRequest request, int timeoutMillis)
+  public static byte[] request(
+      Address address, Optional<PeerTls> tls, PeerRequest request, int timeoutMillis)
       throws IOException {
     byte[] encoded = request.encode();
     try (Socket socket = new Socket()) {
@@ -173,7 +173,7 @@ public final class StatusServer {
   }
 
   private static void answerAll(
-      ServerSocket server, Optional<PeerTls> tls, Source source, Batches batches) {
+      ServerSocket server, Optional<PeerTls> tls, Source source, Requests requests) {
     // The oldest makes way, so that strangers who only hold connections keep no peer out.
     Deque<Socket> handshakes = new ArrayDeque<>();
     while (!server.isClosed()) {
@@ -184,7 +184,7 @@ public final class StatusServer {
           socket.close();
           continue;
         }
-        Thread.ofVirtual().start(() -> goOn(socket, tls, status.get(), batches));
+        Thread.ofVirtual().start(() -> goOn(socket, tls, status.get(), requests));
         handshakes.removeIf(Socket::isClosed);
         handshakes.add(socket);
         if (handshakes.size() > MAX_HANDSHAKES) {
@@ -207,15 +207,18 @@ public final class StatusServer {
     }
   }
 
-  private static void goOn(Socket socket, Optional<PeerTls> tls, byte[] status, Batches batches) {
+  private static void goOn(Socket socket, Optional<PeerTls> tls, byte[] status, Requests requests) {
     try (socket) {
       socket.setSoTimeout(HANDSHAKE_MILLIS);
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
-      if (first == BatchRequest.FIRST_BYTE) {
+      if (first == BatchRequest.FIRST_BYTE || first == AddressChange.FIRST_BYTE) {
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
-          BatchRequest request = BatchRequest.read(peer.getInputStream());
-          BatchRequest.writeAnswer(batches.answer(request), peer.getOutputStream());
+          PeerRequest request =
+              first == BatchRequest.FIRST_BYTE
+                  ? BatchRequest.read(peer.getInputStream())
+                  : AddressChange.read(peer.getInputStream());
+          BatchRequest.writeAnswer(requests.answer(request), peer.getOutputStream());
         }
       } else if (first == TIME_REQUEST) {
         new DataOutputStream(socket.getOutputStream()).writeLong(System.currentTimeMillis());
