@@ -229,11 +229,11 @@ class AdmissionTest {
   }
 
   /**
-   * In docs/known-issues.md. The peer has not yet taken the silent node for down, so it holds no
+   * In docs/guarantees.md. The peer has not yet taken the silent node for down, so it holds no
    * pledge.
    */
   @Test
-  void knownIssueANodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
+  void aNodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
     AtomicInteger questions = new AtomicInteger();
     StatusServer.serve(
         settings.statusServer(1),
@@ -243,7 +243,7 @@ class AdmissionTest {
           return status(true, false);
         });
     boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 5);
-    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(isAdmitted).isFalse();
   }
 
   private boolean isAdmittedBefore(BooleanSupplier isOver) throws Exception {
@@ -360,11 +360,11 @@ class AdmissionTest {
   }
 
   /**
-   * In docs/known-issues.md. The others were put back and have run since, so their controllers
-   * wrote other records at the same offsets in the same epoch. No status tells of that.
+   * In docs/guarantees.md. The others were put back and have run since, so their controllers wrote
+   * other records at the same offsets in the same epoch. No status tells of that.
    */
   @Test
-  void knownIssueALaterFolderIsAdmittedBesideCopiesThatWerePutBackAndHaveRun(@TempDir Path copy)
+  void aLaterFolderIsAdmittedBesideCopiesThatWerePutBackAndHaveRun(@TempDir Path copy)
       throws Exception {
     own = withControllerRecord(root, "before the copies were put back");
     NodeStatus other = withControllerRecord(copy, "afterwards");
@@ -379,7 +379,7 @@ class AdmissionTest {
           });
     }
     boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 10);
-    assertThatThrownBy(() -> assertThat(isAdmitted).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(isAdmitted).isTrue();
   }
 
   private static NodeStatus withControllerRecord(Path path, String text) throws IOException {

@@ -63,10 +63,14 @@ class LeaderConnectionTest {
 
   private LeaderConnection connectTo(int port) {
     List<Address> nodes = List.of(Address.loopback(1), Address.loopback(4), Address.loopback(7));
-    var config = KafkaConfig.fromProps(new LogNodeSettings(nodes, 0, folder, new Properties()).forKafka(), false);
+    var config =
+        KafkaConfig.fromProps(
+            new LogNodeSettings(nodes, 0, folder, new Properties()).forKafka(), false);
     var leader = new BrokerEndPoint(1, "127.0.0.1", port);
     return new LeaderConnection(
-        metrics -> new BrokerBlockingSender(leader, config, metrics, Time.SYSTEM, 0, "follower", new LogContext()));
+        metrics ->
+            new BrokerBlockingSender(
+                leader, config, metrics, Time.SYSTEM, 0, "follower", new LogContext()));
   }
 
   private static void answerByteByByte(Socket socket) throws IOException, InterruptedException {
@@ -75,7 +79,12 @@ class LeaderConnectionTest {
     RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
     ResponseHeader header = request.toResponseHeader();
     byte[] answer =
-        Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), new ApiVersionsResponseData(), request.apiVersion()));
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.data(),
+                header.headerVersion(),
+                new ApiVersionsResponseData(),
+                request.apiVersion()));
     socket.setTcpNoDelay(true);
     out.writeInt(answer.length);
     for (byte each : answer) {

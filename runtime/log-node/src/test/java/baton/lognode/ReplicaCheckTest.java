@@ -90,14 +90,14 @@ class ReplicaCheckTest {
   }
 
   /**
-   * In docs/known-issues.md. A power loss left garbage after record 90 on two disks, which looks
-   * the same as an acknowledged record that is damaged on both.
+   * In docs/guarantees.md. A power loss left garbage after record 90 on two disks, which looks the
+   * same as an acknowledged record that is damaged on both.
    */
   @Test
-  void knownIssueNobodyLeadsIfTwoCopiesEndInGarbage() {
+  void nobodyLeadsIfTwoCopiesEndInGarbage() {
     Replica torn = whole(3, 90).with(new Cut(80, 3, 91));
     List<Integer> leaders = check(torn, torn, whole(3, 90)).longest(STREAM);
-    assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(leaders).isEmpty();
   }
 
   /**

@@ -80,6 +80,10 @@ class TopicOnKafkaTest {
       assertThatThrownBy(() -> nodes.configure("baton", parts[0], parts[1]))
           .hasCauseInstanceOf(PolicyViolationException.class);
     }
+    NewTopic compacted =
+        new NewTopic("mine", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
+    assertThatThrownBy(() -> admin.createTopics(List.of(compacted)).all().get())
+        .hasCauseInstanceOf(PolicyViolationException.class);
     assertThat(LogClock.read(nodes.settings()).millis().orElseThrow())
         .isCloseTo(System.currentTimeMillis(), within(5_000L));
     assertThat(admin.listTopics().names().get()).containsExactly("baton");

@@ -4,7 +4,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 
-/** A host and a port, written {@code host:port}. The name is looked up each time it is used. */
+/** A host and a port, written {@code host:port}. Each use looks up the name, in a brief cache. */
 public record Address(String host, int port) {
   public static final int LAST_PORT = 65_535;
 
