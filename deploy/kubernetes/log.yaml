@@ -19,7 +19,6 @@ spec:
   serviceName: baton-log
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 60 # Time to catch up before a rolling update takes the next one down.
   selector:
     matchLabels: {app: baton, role: log}
   template:
@@ -54,8 +53,10 @@ spec:
             - --peer-cert=/peers/tls.crt
             - --peer-key=/peers/tls.key
             - --peer-ca=/peers/ca.crt
-          readinessProbe:
-            tcpSocket: {port: 9092}
+            - --ready-port=9095
+          readinessProbe: # Ready means caught up, so an update or a drain may stop the next.
+            httpGet: {path: /readyz, port: 9095}
+            periodSeconds: 2
           resources:
             requests: {cpu: "2", memory: 4Gi}
           volumeMounts:

@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,7 +80,7 @@ final class BrokerProber implements AutoCloseable {
     Map<Integer, String> reachable = new TreeMap<>();
     for (Node broker : view.brokers()) {
       if (!reassignment.isSilent(broker.id())) {
-        reachable.put(broker.id(), broker.host() + ":" + broker.port());
+        reachable.put(broker.id(), Utils.formatAddress(broker.host(), broker.port()));
       }
     }
     if (failoverDetector.isNew(view.epochSum(), view.streams(), reachable.keySet())) {

@@ -293,6 +293,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private synchronized void reconnect(Set<String> reachable) {
     if (!closed) {
       LOG.info("Kafka has replaced a log node; reconnecting to {}", reachable);
+      settings.liveBrokers().set(reachable);
       replaceClients(settings.preferring(reachable));
     }
   }

@@ -5,15 +5,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Where the log is, and how Kafka's clients are set up for it.
  *
  * @param overrides the operator's client settings, such as those for TLS and SASL
+ * @param liveBrokers those that Kafka last named. New clients start at these too, since the listed
+ *     servers may all have been replaced.
  */
-public record KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
+public record KafkaSettings(
+    String bootstrapServers,
+    String topic,
+    Properties overrides,
+    AtomicReference<Set<String>> liveBrokers) {
   static final int FETCH_BYTES = 256 << 10;
+
+  public KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
+    this(bootstrapServers, topic, overrides, new AtomicReference<>(Set.of()));
+  }
 
   /**
    * Starts new clients at those of the listed servers that are reachable. One alone could be the
@@ -24,7 +36,7 @@ public record KafkaSettings(String bootstrapServers, String topic, Properties ov
         Stream.of(bootstrapServers.split(",")).filter(reachable::contains).toList();
     return servers.size() < 2
         ? this
-        : new KafkaSettings(String.join(",", servers), topic, overrides);
+        : new KafkaSettings(String.join(",", servers), topic, overrides, liveBrokers);
   }
 
   Map<String, Object> forAdmin() {
@@ -83,7 +95,11 @@ public record KafkaSettings(String bootstrapServers, String topic, Properties ov
 
   private Map<String, Object> with(Map<String, Object> particular) {
     Map<String, Object> settings = new HashMap<>(particular);
-    settings.put("bootstrap.servers", bootstrapServers);
+    settings.put(
+        "bootstrap.servers",
+        Stream.concat(Stream.of(bootstrapServers.split(",")), liveBrokers.get().stream())
+            .distinct()
+            .collect(Collectors.joining(",")));
     settings.put("retry.backoff.ms", 20);
     settings.put("retry.backoff.max.ms", 100);
     settings.put("reconnect.backoff.ms", 20);

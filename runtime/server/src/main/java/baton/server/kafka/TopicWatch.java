@@ -4,14 +4,17 @@ import baton.engine.cluster.port.LogUnavailable;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the topic's settings again and again, since they can be changed under a running worker.
- * While they could lose a write, nothing is appended, and so nothing is acknowledged.
+ * While they could lose a write, nothing is appended, and so nothing is acknowledged. It also keeps
+ * {@link KafkaSettings#liveBrokers} up to date.
  */
 final class TopicWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWatch.class);
@@ -43,6 +46,7 @@ final class TopicWatch implements AutoCloseable {
       for (; ; Thread.sleep(POLL_MILLIS)) {
         if (appending) {
           check();
+          findBrokers();
         }
       }
     } catch (InterruptedException closed) {
@@ -65,6 +69,19 @@ final class TopicWatch implements AutoCloseable {
       }
     } catch (ExecutionException | KafkaException | LogUnavailable failure) {
       LOG.debug("Cannot read the topic's settings: {}", failure.getMessage());
+    }
+  }
+
+  private void findBrokers() throws InterruptedException {
+    try {
+      settings
+          .liveBrokers()
+          .set(
+              admin.get().describeCluster().nodes().get().stream()
+                  .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                  .collect(Collectors.toSet()));
+    } catch (ExecutionException | KafkaException | LogUnavailable failure) {
+      LOG.debug("Cannot list the brokers: {}", failure.getMessage());
     }
   }
 

@@ -1,7 +1,7 @@
 package baton.cli.worker;
 
-import baton.command.HostNames;
 import baton.command.Flags;
+import baton.command.HostNames;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
