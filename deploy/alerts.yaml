@@ -65,6 +65,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Workers keep leaving or being replaced.
+      - alert: BatonEffectsFailing
+        expr: >
+          sum by (job, effect) (baton_effects_failing) > 0
+          and max by (job, effect) (baton_effects_age_millis) > 300000
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} effects of {{ $labels.effect }} keep failing. `baton pending` says why."
+      - alert: BatonEffectsLate
+        expr: max by (job, effect) (baton_effects_age_millis) > 3600000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: An effect of {{ $labels.effect }} has had no answer for over an hour.
       - alert: BatonRequestInQuarantine
         expr: max by (job) (baton_quarantined_requests) > 0
         labels: {severity: ticket}

@@ -219,6 +219,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 60 | [Where the time of an outage goes](60-outages.md) (partly superseded) |
 | 61 | [Zones](61-zones.md) |
 | 63 | [Timers, effects and deletion](63-timers-and-effects.md) |
+| 175 | [Effects' own keys, and answers that say too much](175-keys-and-answers-of-effects.md) |
+| 176 | [A rate for the whole cluster](176-pacing-effects.md) |
 | 66 | [Legal calls that are dear together](66-hostile-batches.md) |
 | 67 | [A request that kills its worker](67-quarantine.md) |
 | 68 | [Showing that the scheduler's rare events meet crashes](68-rare-events-and-crashes.md) |

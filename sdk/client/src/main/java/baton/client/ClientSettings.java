@@ -112,7 +112,10 @@ public final class ClientSettings {
   private static URI parse(String url) {
     URI worker = url.matches("https?://\\S+") ? URI.create(url.replaceFirst("/+$", "")) : null;
     if (worker == null || worker.getHost() == null || worker.getPort() > 65_535) {
-      throw new IllegalArgumentException(url + " is not a URL like http://127.0.0.1:8080");
+      throw new IllegalArgumentException(
+          url
+              + " is not a URL like http://127.0.0.1:8080"
+              + (url.contains("_") ? "; Java's HTTP client takes no underscore in a host" : ""));
     }
     return worker;
   }

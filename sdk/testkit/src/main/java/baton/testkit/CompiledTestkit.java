@@ -9,6 +9,7 @@ import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
+import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
@@ -104,6 +105,15 @@ public final class CompiledTestkit extends Testkit {
                 HiddenState.effectsOf(cluster.worker(0).decode(name, cluster.stored().get(name)))
                     .stream())
         .toList();
+  }
+
+  @Override
+  String answerJsonIn(String entity, PendingEffect effect, int status, String body) {
+    try {
+      return program.catalogue().answerJsonIn(entity.split("/", 2)[0], effect, status, body);
+    } catch (BadCall notJson) {
+      return body; // It is refused when it runs, like any answer that does not fit.
+    }
   }
 
   @Override

@@ -114,6 +114,14 @@ public final class PlainApplication {
     refusing(() -> calls.checkAnswer(effect, json));
   }
 
+  String answerJsonIn(Class<?> effect, int status, String body) {
+    try {
+      return calls.answerJsonIn(effect, status, body);
+    } catch (BadCall notJson) {
+      return body; // The check of the answer refuses it.
+    }
+  }
+
   private static void refusing(Runnable check) {
     try {
       check.run();

@@ -126,6 +126,20 @@ final class PlainTestkit extends Testkit {
   }
 
   @Override
+  String answerJsonIn(String entity, PendingEffect effect, int status, String body) {
+    World.Sent sent = sentBy(find(entity).orElseThrow(), effect.id());
+    return application.answerJsonIn(sent.effect().getClass(), status, body);
+  }
+
+  /** Null unless it is pending. */
+  private World.Sent sentBy(Entity entity, String effectId) {
+    return world.sentBy(entity).stream()
+        .filter(each -> each.id().equals(effectId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
   public Optional<Instant> dueTime(String entity) {
     return WorkerDefaults.during(() -> find(entity).flatMap(world::dueTime));
   }
@@ -222,11 +236,7 @@ final class PlainTestkit extends Testkit {
     if (!(call instanceof InternalCall.Answer answer)) {
       return outcomeOf(() -> world.wakeIfDue(entity) ? COMMITTED : Reply.GAP);
     }
-    World.Sent sent =
-        world.sentBy(entity).stream()
-            .filter(each -> each.id().equals(answer.effectId()))
-            .findFirst()
-            .orElse(null);
+    World.Sent sent = sentBy(entity, answer.effectId());
     if (sent == null) {
       return Reply.GAP;
     }

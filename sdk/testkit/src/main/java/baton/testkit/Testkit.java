@@ -112,18 +112,35 @@ public abstract class Testkit {
         World.internalRequestId(facts.position()), facts, new InternalCall.Wake(name[0], name[1]));
   }
 
-  /** Answers an effect if it is pending, and otherwise gives {@link Reply#GAP}. */
+  /**
+   * Answers an effect as a response with the status 200 and that body would. It gives {@link
+   * Reply#GAP} unless the effect is pending.
+   */
   public final Reply answer(String entity, String effectId, String json, Facts facts) {
+    return answer(entity, effectId, 200, json, facts);
+  }
+
+  /** The same for any status that counts as an answer, at the next position. */
+  public final Reply answer(String entity, String effectId, int status, String body) {
+    return answer(entity, effectId, status, body, nextFacts(time));
+  }
+
+  private Reply answer(String entity, String effectId, int status, String body, Facts facts) {
     String[] name = entity.split("/", 2);
-    return pendingEffects(entity).stream()
-        .filter(effect -> effect.id().equals(effectId))
-        .findFirst()
-        .map(
-            effect ->
-                new InternalCall.Answer(
-                    name[0], name[1], effect.name(), effectId, json.isBlank() ? "null" : json))
-        .map(call -> run(World.internalRequestId(facts.position()), facts, call))
-        .orElse(Reply.GAP);
+    for (PendingEffect effect : pendingEffects(entity)) {
+      if (effect.id().equals(effectId)) {
+        String json = answerJsonIn(entity, effect, status, body);
+        InternalCall call =
+            new InternalCall.Answer(name[0], name[1], effect.name(), effectId, json);
+        return run(World.internalRequestId(facts.position()), facts, call);
+      }
+    }
+    return Reply.GAP;
+  }
+
+  /** What a worker would log of that response. A testkit that knows no types keeps all of it. */
+  String answerJsonIn(String entity, PendingEffect effect, int status, String body) {
+    return body.isBlank() ? "null" : body;
   }
 
   /** Wakes an entity at the next position and that time. */

@@ -31,6 +31,13 @@ class PendingTest {
       record Pay(String name) implements Effect<Void> {
         public String idempotencyKey() { return name.equals("far") ? "lines-" + Job.diary().read().size() : name; }
       }
+      sealed interface Means {}
+      record Card(String brand) implements Means {}
+      record Bill(int httpStatus, Optional<Word> note, Map<String, Word> parts, Means means, double cents) {}
+      record Verdict(int httpStatus, Bill bill) {}
+      record Charge(Job of) implements Effect<Verdict> {
+        public void onAnswer(Verdict verdict) { Job.diary().write(verdict.toString()); }
+      }
       class Diary extends Entity {
         final List<Object> lines = new ArrayList<>();
         Diary(String key) { super(key); }
@@ -51,6 +58,7 @@ class PendingTest {
         @Workflow public void fail(boolean on) { fails = on; }
         @Workflow public void ask() { send(new Ask(this, 1)); send(new Ask(this, 2)); }
         @Workflow public void pay(String name) { send(new Pay(name)); }
+        @Workflow public void charge() { send(new Charge(this)); }
         @Workflow public void note() {
           List<String> lines = new ArrayList<>(List.of("sent"));
           send(new Note(lines));
@@ -157,6 +165,28 @@ class PendingTest {
 
   @ParameterizedTest
   @MethodSource("all")
+  void anAnswerTakesFromAResponseOnlyWhatItHasAPlaceFor(Testkit testkit) {
+    String body =
+        """
+        {"new": [{"bill": 1}], "bill": {"httpStatus": 7, "note": {"text": "a", "new": 1},
+         "parts": {"new": {"new": {}, "text": "b"}}, "cents": -0.0,
+         "means": {"new": {"@type": "Other"}, "brand": "c", "@type": "Card"}}}
+        """;
+    respond(testkit, Call.on("Job", "j", "charge"), 201, body);
+    respond(testkit, Call.on("Job", "j", "charge"), 402, "Payment Required");
+    respond(testkit, Call.on("Job", "j", "pay", "p"), 200, "OK");
+    assertThat(testkit.pendingEffects("Job/j")).isEmpty();
+    respond(testkit, Call.on("Job", "j", "ask"), 200, "[{\"text\":\"yes\",\"new\":null}]");
+    assertThat(diary(testkit))
+        .containsExactly(
+            "Verdict[httpStatus=201, bill=Bill[httpStatus=7, note=Optional[Word[text=a]],"
+                + " parts={new=Word[text=b]}, means=Card[brand=c], cents=-0.0]]",
+            "Verdict[httpStatus=402, bill=null]",
+            "yes in §9");
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
   void anAbortUndoesTimersEffectsAndDeletions(Testkit testkit) {
     Map<String, String> before = testkit.state();
     assertThat(before.get("Job/j")).endsWith("wakes at 10");
@@ -186,6 +216,11 @@ class PendingTest {
       assertThat(testkit.run(Call.of("Job", "store", depth)).errorMessage())
           .contains("reference to the Deletable Job/j");
     }
+  }
+
+  private static void respond(Testkit testkit, Call sending, int status, String body) {
+    testkit.run(sending).result();
+    testkit.answer("Job/j", testkit.pendingEffects("Job/j").getLast().id(), status, body).result();
   }
 
   private static List<String> diary(Testkit testkit) {

@@ -68,6 +68,23 @@ class RecipesTest {
 
   @ParameterizedTest
   @MethodSource("both")
+  void aPurchaseIsDeclinedByAStatusOrRefundedUnderItsChargesId(Testkit testkit) {
+    testkit.run(Call.of("Purchase", "buy", "a", "bad")).result();
+    respond(testkit, "Purchase/a", 402, "{\"error\":{\"code\":\"card_declined\"}}");
+    assertThat(testkit.status("Purchase/a").json()).contains("declined");
+
+    testkit.run(Call.of("Purchase", "buy", "b", "good")).result();
+    testkit.run(Call.on("Purchase", "b", "giveBack")).result();
+    respond(testkit, "Purchase/b", 200, "{\"id\":\"ch_1\",\"fee\":30}");
+    assertThat(testkit.pendingEffects("Purchase/b"))
+        .map(PendingEffect::idempotencyKey)
+        .containsExactly("repay-ch_1");
+    respond(testkit, "Purchase/b", 200, "OK");
+    assertThat(testkit.status("Purchase/b").json()).contains("refunded");
+  }
+
+  @ParameterizedTest
+  @MethodSource("both")
   void anEmailIsSentOnlyIfJoiningCommits(Testkit testkit) {
     testkit.run(Call.of("Member", "join", "m", "a@example.org")).result();
     assertThat(testkit.run(Call.of("Member", "join", "m", "b@example.org")).committed()).isFalse();
@@ -101,6 +118,11 @@ class RecipesTest {
     testkit.run(Call.of("Profile", "register", "p", "a@example.org")).result();
     testkit.run(Call.on("Profile", "p", "erase")).result();
     assertThat(testkit.state()).isEmpty();
+  }
+
+  private static void respond(Testkit testkit, String run, int status, String body) {
+    testkit.answer(run, testkit.pendingEffects(run).getFirst().id(), status, body).result();
+    testkit.wake(run, minute(0)).result();
   }
 
   private static Instant minute(int number) {

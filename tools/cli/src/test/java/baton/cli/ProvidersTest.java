@@ -7,8 +7,10 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,13 +36,23 @@ class ProvidersTest {
         public record Refund(String payment) implements Effect<Void> {
           public String idempotencyKey() { return "refund-" + payment; }
         }
+        public record Payment(int httpStatus, String code) {}
+        public record Charge(Order of) implements Effect<Payment> {
+          public void onAnswer(Payment payment) { of.payment = payment; }
+        }
+
+        Payment payment;
 
         Order(String key) { super(key); }
 
         @Workflow public static void open(String key) { new Order(key); }
+        @Workflow public static void charge(Order order) { order.send(new Charge(order)); }
+        @Workflow public static Payment payment(Order order) { return order.payment; }
         @Workflow public static void refund(Order order) { order.send(new Refund(order.key())); }
       }
       """;
+
+  private static final String API_KEY = "sk_test_51Hq7c0FFEE";
 
   private record Received(Headers headers, String body) {}
 
@@ -67,7 +79,7 @@ class ProvidersTest {
 
   @Test
   void aRefundThatARestoredClusterSendsAnewHasTheSameKey() throws Exception {
-    provider.createContext("/refund", exchange -> respond(exchange, 200, ""));
+    provider.createContext("/refund", exchange -> respond(exchange, 200, "OK"));
     start("data", "--effect=Refund=" + urlOf("/refund"));
     command("call", "Order.open", "a");
     run("backup", "--log", folder.resolve("data"), "-o", folder.resolve("backup"));
@@ -84,6 +96,67 @@ class ProvidersTest {
     for (String header : List.of("Idempotency-Key", "webhook-id")) {
       assertThat(received).map(each -> each.headers.getFirst(header)).containsOnly("refund-a");
     }
+  }
+
+  @Test
+  void aDeclineIsAnAnswerAndALaterStartKeepsHowToAsk() throws Exception {
+    provider.createContext(
+        "/charge", exchange -> respond(exchange, 402, "{\"code\":\"declined\",\"fee\":0}"));
+    String url = "--effect=Charge=" + urlOf("/charge");
+    start(
+        "data",
+        url,
+        headersFor("Charge"),
+        "--effect-body=Charge=json",
+        "--effect-answers=Charge=402",
+        "--effect-rate=Charge=50",
+        "--effect-in-flight=Charge=1");
+    dev.destroyForcibly().waitFor();
+    Files.delete(folder.resolve("data.out"));
+    start("data", url);
+    command("call", "Order.open", "a");
+    command("call", "Order.charge", "a");
+
+    Await.until(() -> command("call", "Order.payment", "a").contains("declined"));
+    assertThat(command("call", "Order.payment", "a")).contains("402");
+    assertThat(received).map(Received::body).containsExactly("{\"of\":\"a\"}");
+    Headers headers = received.getFirst().headers;
+    assertThat(headers.get("Content-Type")).containsExactly("application/json");
+    assertThat(headers.get("Authorization")).containsExactly("Bearer " + API_KEY);
+    assertThat(headers.get("Request-Id")).isEqualTo(headers.get("Idempotency-Key"));
+  }
+
+  @Test
+  void aBacklogShowsWithItsErrorButNeverWithASecret() throws Exception {
+    provider.createContext(
+        "/refund", exchange -> respond(exchange, 401, "\u001B[2Jno such\nkey " + API_KEY));
+    start("data", "--effect=Refund=" + urlOf("/refund"), headersFor("Refund"));
+    command("call", "Order.open", "\"a\\u0007\"");
+    command("call", "Order.refund", "\"a\\u0007\"");
+
+    Await.until(() -> command("status").contains("Effects of Refund are failing."));
+    String row = "Refund +1 +1 +\\d+ s  status 401 \\[2Jno such key \\[secret]";
+    assertThat(command("status")).containsPattern(row).doesNotContain("No problem");
+    assertThat(Commands.run("pending", "--url", "http://127.0.0.1:" + port).errors())
+        .containsPattern(row);
+    assertThat(received.getFirst().body).contains("\"subject\":\"Order/a%07\"");
+    try (InputStream in =
+        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+      assertThat(new String(in.readAllBytes(), UTF_8))
+          .contains("baton_effects_pending{effect=\"Refund\"} 1.0")
+          .contains("baton_effects_last_error_status{effect=\"Refund\"} 401.0")
+          .doesNotContain(API_KEY);
+    }
+    assertThat(command("pending") + Files.readString(folder.resolve("data.out")))
+        .doesNotContain(API_KEY);
+  }
+
+  private String headersFor(String effect) throws IOException {
+    String text = "Authorization: Bearer " + API_KEY + "\nRequest-Id: {idempotencyKey}\n";
+    return "--effect-headers-file="
+        + effect
+        + "="
+        + Files.writeString(folder.resolve("headers"), text);
   }
 
   private void respond(HttpExchange exchange, int status, String body) throws IOException {

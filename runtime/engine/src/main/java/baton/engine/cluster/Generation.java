@@ -185,6 +185,7 @@ final class Generation implements MemberChannel {
       pingEnoughPeers();
     }
     links.tick();
+    memberRole.effectPermits().tick(isServing());
     memberRole.tick(failover);
     monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0);
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));

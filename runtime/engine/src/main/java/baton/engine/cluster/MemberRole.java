@@ -3,6 +3,8 @@ package baton.engine.cluster;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.pending.EffectBacklog;
+import baton.engine.cluster.pending.EffectPermits;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.pending.PendingDispatcher;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -46,6 +48,7 @@ final class MemberRole {
   private final BaseWriter baseWriter;
   private final QuarantineView quarantine;
   private final LeaderClock leaderClock;
+  private final EffectPermits effectPermits;
   private ProgramCache.Loaded code;
   private Optional<PendingDispatcher> dispatcher = Optional.empty();
   private Snapshot latestSnapshot;
@@ -74,6 +77,7 @@ final class MemberRole {
             services.crashes(),
             call -> code.program().workflowOf(call));
     leaderClock = new LeaderClock(clock);
+    effectPermits = new EffectPermits(clock, channel, settings.membership().silenceMillis());
     reports =
         new ReportAggregator(
             settings.membership(), clock, channel, () -> code.program().storedKinds());
@@ -113,6 +117,14 @@ final class MemberRole {
 
   List<OverdueWork> overdue(int limit) {
     return dispatcher.map(running -> running.oldest(limit)).orElse(List.of());
+  }
+
+  List<EffectBacklog> effectBacklogs() {
+    return dispatcher.map(PendingDispatcher::backlogs).orElse(List.of());
+  }
+
+  EffectPermits effectPermits() {
+    return effectPermits;
   }
 
   Snapshot latestSnapshot() {
@@ -179,6 +191,9 @@ final class MemberRole {
       case Message.Crashed crashed -> channel.sendUp(crashed);
       case Message.Release release -> channel.sendUp(release);
       case Message.Quarantined quarantined -> quarantine.changed(quarantined.holds());
+      case Message.PermitUse use -> effectPermits.receive(from, use);
+      case Message.Permits(String effectName, int count) ->
+          dispatcher.ifPresent(running -> running.granted(effectName, count));
       case Message.StartBatches() -> go();
       case Message.SnapshotCommitted(Snapshot snapshot) -> {
         latestSnapshot = snapshot;
@@ -240,6 +255,7 @@ final class MemberRole {
             services.ports().platform(),
             services.admission(),
             leaderClock,
+            effectPermits,
             scheduler,
             firstSnapshot.fingerprintKey(),
             code.program(),

@@ -66,6 +66,7 @@ final class StatusBuilder {
           counters,
           gauges,
           List.of(),
+          List.of(),
           Map.copyOf(earlierDeferrals),
           List.of());
     }
@@ -93,6 +94,7 @@ final class StatusBuilder {
         counters,
         gauges,
         metrics.hottestKeys(),
+        generation.memberRole().effectBacklogs(),
         addAll(metrics.deferralsByWorkflow(), new HashMap<>(earlierDeferrals)),
         generation.memberRole().quarantine().requests());
   }

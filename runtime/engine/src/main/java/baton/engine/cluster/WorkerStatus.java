@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.batch.HotKey;
+import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import java.util.List;
@@ -29,6 +30,7 @@ public record WorkerStatus(
     Map<String, Long> counters,
     Map<String, Long> gauges,
     List<HotKey> hottestKeys,
+    List<EffectBacklog> effectBacklogs,
     Map<String, Long> deferralsByWorkflow,
     List<Crash.Suspect> quarantined) {
   /** The gauge of the latest batch's time. */

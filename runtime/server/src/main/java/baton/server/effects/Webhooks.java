@@ -8,7 +8,7 @@ import baton.steps.PendingEffect;
 import baton.steps.calls.JsonWriter;
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookSigningException;
-import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -26,14 +28,23 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
-/** Posts each effect as a CloudEvent, signed as Standard Webhooks prescribes. */
+/** Posts each effect as a CloudEvent or as plain JSON, signed as Standard Webhooks prescribes. */
 public final class Webhooks {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_ANSWER_BYTES = 256 << 10;
 
-  private final Map<String, URI> urls;
+  /** Standard Webhooks asks for this much, since a shorter secret could be guessed. */
+  private static final int MIN_SECRET_BYTES = 24;
+
+  /** What CloudEvents forbids in an attribute. */
+  private static final Pattern UNPRINTABLE =
+      Pattern.compile("[\\p{Cc}\\p{Cs}\\p{IsNoncharacter_Code_Point}]");
+
+  private final Map<String, Destination> destinations;
+  private final Redactor redactor;
   private final List<Webhook> signers;
   private final Duration timeout;
 
@@ -44,18 +55,19 @@ public final class Webhooks {
   private final HttpClient http;
 
   /**
-   * @param urls by the simple name of the effect's class
+   * @param destinations by the simple name of the effect's class
    * @param secrets in Base64, perhaps after {@code whsec_}. Each gives a signature, so that one can
    *     replace another without a pause.
    * @param timeout for a whole exchange, the body of the answer included
-   * @throws IllegalArgumentException if a secret is not in that form
+   * @throws IllegalArgumentException if a secret is not in that form, or is too short
    */
-  public Webhooks(Map<String, URI> urls, List<String> secrets, Duration timeout) {
-    this.urls = Map.copyOf(urls);
+  public Webhooks(Map<String, Destination> destinations, List<String> secrets, Duration timeout) {
+    this.destinations = Map.copyOf(destinations);
+    redactor = new Redactor(destinations.values());
     this.timeout = timeout;
     signers = secrets.stream().map(Webhooks::signerOf).toList();
     http =
-        urls.isEmpty()
+        destinations.isEmpty()
             ? null
             : HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -64,31 +76,56 @@ public final class Webhooks {
   }
 
   public boolean hasReceivers() {
-    return !urls.isEmpty();
+    return !destinations.isEmpty();
   }
 
   /** A worker's view of these receivers. The executor runs callbacks on that worker's thread. */
   public EffectReceivers answeringOn(Executor worker, Spans spans) {
     return new EffectReceivers() {
+      private final Map<String, Integer> callsInFlight = new HashMap<>();
+
       @Override
       public boolean has(String effectName) {
-        return urls.containsKey(effectName);
+        return destinations.containsKey(effectName);
+      }
+
+      @Override
+      public Allowance allowanceOf(String effectName) {
+        return has(effectName) ? destinations.get(effectName).allowance() : Allowance.UNLIMITED;
+      }
+
+      @Override
+      public Map<String, Integer> callsInFlight() {
+        return callsInFlight;
+      }
+
+      @Override
+      public String redact(String text) {
+        return redactor.redact(text);
       }
 
       @Override
       public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
+        callsInFlight.merge(effect.name(), 1, Integer::sum);
         threads.execute(
             () -> {
               Spans.Delivery delivery = spans.delivering(effect);
               Response response = exchange(sender, effect, delivery.headers());
               delivery.end(response instanceof Accepted);
-              worker.execute(() -> callback.accept(response));
+              worker.execute(
+                  () -> {
+                    callsInFlight.merge(effect.name(), -1, Integer::sum);
+                    callback.accept(response);
+                  });
             });
       }
     };
   }
 
   private static Webhook signerOf(String secret) {
+    if (Base64.getDecoder().decode(secret.replaceFirst("^whsec_", "")).length < MIN_SECRET_BYTES) {
+      throw new IllegalArgumentException("a secret of under " + MIN_SECRET_BYTES + " bytes");
+    }
     try {
       return new Webhook(secret);
     } catch (Exception e) {
@@ -106,10 +143,11 @@ public final class Webhooks {
               BodyHandlers.limiting(
                   BodyHandlers.ofString(StandardCharsets.UTF_8), MAX_ANSWER_BYTES));
       HttpResponse<String> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-      return response.statusCode() / 100 == 2
-          ? new EffectReceivers.Accepted(response.body())
-          : new EffectReceivers.Failed(
-              ("status " + response.statusCode() + " " + response.body()).strip());
+      return ReceiverResponses.read(
+          destinations.get(effect.name()),
+          response.statusCode(),
+          response.headers()::firstValue,
+          response.body());
     } catch (TimeoutException | InterruptedException e) {
       exchange.cancel(true);
       return new EffectReceivers.Failed("no answer within " + timeout.toMillis() + " ms");
@@ -123,16 +161,26 @@ public final class Webhooks {
   private HttpRequest requestFor(
       StateKey sender, PendingEffect effect, Map<String, String> traceHeaders)
       throws WebhookSigningException {
-    String body = cloudEvent(sender, effect);
+    Destination destination = destinations.get(effect.name());
+    String body = destination.isPlainJson() ? effect.json() : cloudEvent(sender, effect);
     long seconds = Instant.now().getEpochSecond();
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(urls.get(effect.name()))
-            .header("Content-Type", "application/cloudevents+json")
+        HttpRequest.newBuilder(destination.url())
+            .header(
+                "Content-Type",
+                destination.isPlainJson() ? "application/json" : "application/cloudevents+json")
             .header("Idempotency-Key", effect.idempotencyKey())
             .header("webhook-id", effect.idempotencyKey())
             .header("webhook-timestamp", Long.toString(seconds))
             .POST(HttpRequest.BodyPublishers.ofString(body));
     traceHeaders.forEach(request::header);
+    destination
+        .headers()
+        .forEach(
+            (name, value) ->
+                request.setHeader(
+                    name,
+                    value.equals(Destination.KEY_PLACEHOLDER) ? effect.idempotencyKey() : value));
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
       signatures.add(signer.sign(effect.idempotencyKey(), seconds, body));
@@ -143,10 +191,16 @@ public final class Webhooks {
         .build();
   }
 
+  private static String subjectOf(StateKey sender) {
+    return UNPRINTABLE
+        .matcher(sender.toString())
+        .replaceAll(found -> URLEncoder.encode(found.group(), StandardCharsets.UTF_8));
+  }
+
   private static String cloudEvent(StateKey sender, PendingEffect effect) {
     JsonWriter out = new JsonWriter().ascii("{\"specversion\":\"1.0\",\"id\":").string(effect.id());
     out.ascii(",\"source\":\"/baton\",\"type\":").string(effect.name());
-    out.ascii(",\"subject\":").string(sender.toString());
+    out.ascii(",\"subject\":").string(subjectOf(sender));
     out.ascii(",\"time\":")
         .string(Instant.ofEpochMilli(EffectIds.timeMillisOf(effect.id())).toString());
     if (effect.hasOwnKey()) {

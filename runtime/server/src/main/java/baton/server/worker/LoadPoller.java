@@ -3,6 +3,7 @@ package baton.server.worker;
 import baton.engine.batch.HotKey;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.format.ProtoCodec;
+import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -47,6 +48,7 @@ final class LoadPoller {
       double visitsPerSecond,
       List<HotKey> hottest,
       Map<String, Long> deferrals,
+      List<EffectBacklog> effectBacklogs,
       Long standbySnapshotsBehind) {}
 
   private record Count(@Tag(1) String name, @Tag(2) long count) {}
@@ -55,7 +57,8 @@ final class LoadPoller {
       @Tag(1) long visits,
       @Tag(2) Optional<Long> standbySnapshotsBehind,
       @Tag(3) List<Count> deferrals,
-      @Tag(4) List<Count> hottest) {}
+      @Tag(4) List<Count> hottest,
+      @Tag(5) List<EffectBacklog> effectBacklogs) {}
 
   private record ReceivedReport(long nanos, long visits, Report report) {}
 
@@ -123,7 +126,8 @@ final class LoadPoller {
                 .toList(),
             now.hottestKeys().stream()
                 .map(key -> new Count(key.name(), key.transactionCount()))
-                .toList());
+                .toList(),
+            now.effectBacklogs());
     return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
@@ -142,7 +146,11 @@ final class LoadPoller {
       List<HotKey> current = visits == before.visits ? List.of() : hottest;
       report =
           new Report(
-              (visits - before.visits) * 1e9 / (now - before.nanos), current, deferrals, behind);
+              (visits - before.visits) * 1e9 / (now - before.nanos),
+              current,
+              deferrals,
+              answer.effectBacklogs(),
+              behind);
     }
     receivedByAddress.put(address, new ReceivedReport(now, visits, report));
   }

@@ -1,6 +1,7 @@
 package baton.server.worker;
 
 import baton.engine.cluster.format.ProtoCodec;
+import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.ClusterMember;
 import baton.server.http.backend.Admin;
@@ -47,18 +48,21 @@ final class PendingCollector {
     }
   }
 
-  private static final PeerQuery.Format<Question, Item> FORMAT =
+  /** One worker's whole answer. */
+  private record Share(@Tag(1) List<Item> oldest, @Tag(2) List<EffectBacklog> effectBacklogs) {}
+
+  private static final PeerQuery.Format<Question, Share> FORMAT =
       new PeerQuery.Format<>(
           0x3F64_6E65_7000_00FFL,
           0x2164_6E65_7000_00FFL,
           ProtoCodec.of(Question.class),
-          ProtoCodec.of(Item.class));
+          ProtoCodec.of(Share.class));
 
-  private final PeerQuery<Question, Item> query;
+  private final PeerQuery<Question, Share> query;
 
   /** Any thread may use the sender. */
   PendingCollector(EngineThread engine, ClusterMember self, BiConsumer<String, byte[]> sender) {
-    PeerQuery.Responder<Question, Item> responder =
+    PeerQuery.Responder<Question, Share> responder =
         (question, answer) -> {
           int limit = Math.clamp(question.limit(), 1, Admin.Pending.MAX);
           engine.post(
@@ -66,6 +70,7 @@ final class PendingCollector {
                   worker
                       .overdue(limit)
                       .map(all -> all.stream().map(Item::of).toList())
+                      .map(items -> List.of(new Share(items, worker.status().effectBacklogs())))
                       .ifPresent(answer));
         };
     query = new PeerQuery<>(FORMAT, responder, self, sender);
@@ -74,7 +79,13 @@ final class PendingCollector {
   CompletableFuture<Admin.Pending> ask(List<ClusterMember> members, int limit) {
     return query
         .ask(members, new Question(limit))
-        .thenApply(all -> new Admin.Pending(oldest(all.items(), limit), all.silentWorkers()));
+        .thenApply(
+            all ->
+                new Admin.Pending(
+                    oldest(all.items(), limit),
+                    EffectBacklog.sum(
+                        all.items().stream().flatMap(share -> share.effectBacklogs.stream())),
+                    all.silentWorkers()));
   }
 
   /** Returns false if the frame is neither such a query nor its answer. */
@@ -82,8 +93,9 @@ final class PendingCollector {
     return query.receive(fromAddress, frame);
   }
 
-  private static List<OverdueWork> oldest(List<Item> all, int limit) {
+  private static List<OverdueWork> oldest(List<Share> all, int limit) {
     return all.stream()
+        .flatMap(share -> share.oldest.stream())
         .map(Item::toWork)
         .sorted(Comparator.comparingLong(OverdueWork::sinceMillis))
         .limit(limit)

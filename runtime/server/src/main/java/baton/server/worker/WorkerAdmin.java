@@ -4,6 +4,7 @@ import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.membership.VersionRaiser;
+import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.quarantine.ReleaseResult;
@@ -16,6 +17,7 @@ import baton.server.kafka.LogNodeMonitor;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -82,17 +84,27 @@ final class WorkerAdmin implements Admin {
       return Map.of();
     }
     loadPoller.ask(status.members());
-    return Map.of(
-        "name", self.name(),
-        "phase", status.phase().name().toLowerCase(Locale.ROOT),
-        "generation", status.generation(),
-        "codeHash", status.codeHash(),
-        "members", members(status),
-        "hasLogNodes", hasLogNodes,
-        "logNodes", logNodes.get(),
-        "counters", status.counters(),
-        "gauges", status.gauges(),
-        "events", events.list());
+    List<MemberView> members = members(status);
+    Map<String, Object> fields =
+        new HashMap<>(
+            Map.of(
+                "name", self.name(),
+                "phase", status.phase().name().toLowerCase(Locale.ROOT),
+                "generation", status.generation(),
+                "codeHash", status.codeHash(),
+                "members", members,
+                "hasLogNodes", hasLogNodes,
+                "logNodes", logNodes.get(),
+                "counters", status.counters(),
+                "gauges", status.gauges(),
+                "events", events.list()));
+    fields.put(
+        "effectBacklogs",
+        EffectBacklog.sum(
+            members.stream()
+                .filter(member -> member.report() != null)
+                .flatMap(member -> member.report().effectBacklogs().stream())));
+    return fields;
   }
 
   private List<MemberView> members(WorkerStatus status) {

@@ -32,6 +32,7 @@ final class WorkerMetrics {
   private final Set<String> registered = new HashSet<>();
   private final Supplier<List<LogNode>> logNodes;
   private MultiGauge hottest;
+  private BacklogGauges backlogs;
 
   WorkerMetrics(EngineThread engine, ClusterMember self, Supplier<List<LogNode>> logNodes) {
     this.logNodes = logNodes;
@@ -79,6 +80,7 @@ final class WorkerMetrics {
         logNodeGauge("streams_led", node.id(), LogNode::streamsLed, registry);
       }
     }
+    backlogs.refresh(status.effectBacklogs());
     hottest.register(
         status.hottestKeys().stream()
             .filter(key -> key.name().length() <= MAX_LABEL_CHARS)
@@ -93,6 +95,7 @@ final class WorkerMetrics {
         MultiGauge.builder("baton.hot_key_transactions")
             .description("Recent transactions on each of this worker's hottest objects")
             .register(registry);
+    backlogs = new BacklogGauges(registry);
     gauge("ready", now -> now.ready() ? 1 : 0, registry);
     gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);
     gauge("workers", now -> now.members().size(), registry);

@@ -50,7 +50,7 @@ class TagsTest {
           hidden("net.Hello$Signed"),
           hidden("spans.TraceContexts$Shared"),
           hidden("worker.LoadPoller$Answer"),
-          hidden("worker.PendingCollector$Item"),
+          hidden("worker.PendingCollector$Share"),
           hidden("worker.PendingCollector$Question"));
 
   private final SortedSet<String> lines = new TreeSet<>();

@@ -253,7 +253,7 @@ class EchoBackend implements Backend, Admin, Program {
 
   @Override
   public CompletableFuture<Pending> pending(int limit) {
-    return CompletableFuture.completedFuture(new Pending(List.of(), List.of()));
+    return CompletableFuture.completedFuture(new Pending(List.of(), List.of(), List.of()));
   }
 
   @Override

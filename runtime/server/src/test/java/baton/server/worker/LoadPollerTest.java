@@ -26,6 +26,7 @@ class LoadPollerTest {
             Map.of(),
             Map.of("standby_snapshots_behind", 51L),
             List.of(),
+            List.of(),
             deferrals,
             List.of());
     List<byte[]> questions = new ArrayList<>();

@@ -142,7 +142,27 @@ public final class Catalogue {
   }
 
   /**
-   * The answer that a body gives to an effect. It runs none of the application's code.
+   * The answer in a receiver's response, which may say more than the effect wants to know.
+   *
+   * @throws BadCall if the rest does not fit the effect's type of answer
+   */
+  public InternalCall.Answer answerIn(
+      String typeName, String key, PendingEffect effect, int status, String body) {
+    return answer(typeName, key, effect, answerJsonIn(typeName, effect, status, body));
+  }
+
+  /** Only the JSON of that answer, which is not checked against its type. */
+  public String answerJsonIn(String typeName, PendingEffect effect, int status, String body) {
+    Member[] parameters =
+        endpointOf(new InternalCall.Answer(typeName, "", effect.className(), effect.id(), body))
+            .parameters;
+    return parameters.length == 1
+        ? "null"
+        : ResponseReader.answerIn(parameters[1].shape(), status, body);
+  }
+
+  /**
+   * The answer that is exactly this body. It runs none of the application's code.
    *
    * @throws BadCall if the body does not fit the effect's type of answer
    */

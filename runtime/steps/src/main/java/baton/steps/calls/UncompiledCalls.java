@@ -41,6 +41,12 @@ public final class UncompiledCalls {
             List.of(new Endpoint(0, owner, workflow, shapes)), key, json, 0, json.length);
   }
 
+  /** What a worker would take from that response to an effect of that class. */
+  public String answerJsonIn(Class<?> effect, int status, String body) {
+    Shape answer = shapes.argument(shapes.of(effect), Effect.class, 0);
+    return answer.raw == Void.class ? "null" : ResponseReader.answerIn(answer, status, body);
+  }
+
   /**
    * @throws BadCall if a worker would refuse that answer to an effect of that class
    */

@@ -1,5 +1,6 @@
 package baton.cli.cluster;
 
+import baton.cli.effects.EffectOptions;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.engine.cluster.settings.Settings;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The keys under which {@link KeptSettings} has each flag. A worker's flag is its own key. One that
@@ -52,7 +55,9 @@ final class KeptFlags {
   static final String OPEN = "--open";
 
   private static final String SET = "--set";
-  private static final Set<String> REPEATED = Set.of(SET, EFFECT);
+  private static final Set<String> REPEATED =
+      Stream.concat(Stream.of(SET, EFFECT), EffectOptions.SETTINGS.stream())
+          .collect(Collectors.toUnmodifiableSet());
   private static final Set<String> TEXT_FLAGS =
       Set.of(TOPIC, OPEN, "--listen", "--zone", "--effect-timeout", "--otlp-url");
   private static final Set<String> OTHER_FILE_FLAGS =
@@ -109,7 +114,10 @@ final class KeptFlags {
   }
 
   static boolean isFile(String key) {
-    return VARIABLES.containsKey(key) || PEER_FLAGS.contains(key) || OTHER_FILE_FLAGS.contains(key);
+    return VARIABLES.containsKey(key)
+        || PEER_FLAGS.contains(key)
+        || OTHER_FILE_FLAGS.contains(key)
+        || key.startsWith(EffectOptions.HEADERS_FILE + " ");
   }
 
   private static boolean isSingle(String flag) {

@@ -7,6 +7,7 @@ import static baton.cli.cluster.KeptFlags.UP;
 import static baton.cli.cluster.KeptFlags.VARIABLES;
 import static baton.cli.cluster.KeptFlags.isFile;
 
+import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.TokenFiles;
 import baton.command.TopicOptions;
@@ -238,6 +239,7 @@ final class KeptSettings {
       }
     }
     values.putAll(given);
+    checkEffects();
     if (log != null) {
       values.put(LOG, log);
     }
@@ -247,6 +249,14 @@ final class KeptSettings {
       others.add(KeptFlags.HAD_NO_TOKEN);
     }
     return others;
+  }
+
+  /** A worker would refuse a wrong flag too, but only after the running one had been stopped. */
+  private void checkEffects() {
+    Set<String> keys = keys();
+    keys.removeIf(key -> !key.startsWith(KeptFlags.EFFECT) || !key.contains(" "));
+    String[] words = flags(keys).toArray(String[]::new);
+    var _ = CommandLine.populateCommand(new EffectOptions(), words).destinations();
   }
 
   /** A copy or a restore may be for staging, and must not charge real cards unasked. */

@@ -74,7 +74,11 @@ final class ClusterStatus {
       json.path("logNodes").forEach(node -> lines.add(logNodeRow(node)));
       lines.add("");
     }
-    List<String> problems = problems();
+    BacklogTable backlogs = new BacklogTable(json);
+    lines.addAll(backlogs.lines());
+    // A receiver's trouble is no reason to hold up a restart, so it does not fail the command.
+    List<String> problems = new ArrayList<>(problems());
+    problems.addAll(backlogs.warnings());
     lines.addAll(problems.isEmpty() ? List.of("No problem found.") : problems);
     return lines;
   }

@@ -14,7 +14,8 @@ import picocli.CommandLine.Spec;
 /** {@code baton pending}. */
 @Command(
     name = "pending",
-    description = "Prints the oldest late timers and unanswered effects, with their last errors.")
+    description =
+        "Prints the oldest late timers and unanswered effects, with their last errors, and each class's backlog.")
 public final class PendingCommand implements Callable<Integer> {
   @Option(
       names = "--limit",
@@ -32,6 +33,8 @@ public final class PendingCommand implements Callable<Integer> {
         new ObjectMapper()
             .readTree(new AdminClient(connection).get("/v1/admin/pending?limit=" + limit));
     answer.path("pending").forEach(spec.commandLine().getOut()::println);
+    // The totals stay out of standard output, each line of which is one timer or effect.
+    new BacklogTable(answer).lines().forEach(spec.commandLine().getErr()::println);
     if (!answer.path("silentWorkers").isEmpty()) {
       throw new UsageException(
           "The list lacks the entities of "

@@ -1,7 +1,9 @@
 package baton.cli.worker;
 
 import baton.cli.cluster.ClusterFolder;
+import baton.cli.cluster.KeptEffectSettings;
 import baton.cli.compile.CompiledApplication;
+import baton.cli.effects.EffectOptions;
 import baton.cli.remote.ConsentOptions;
 import baton.cli.worker.Reloader.Reload;
 import baton.command.Flags;
@@ -67,6 +69,8 @@ public final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     HttpSettings httpSettings = http.settings();
+    KeptEffectSettings keptEffects = new KeptEffectSettings(folder);
+    keptEffects.mergeWith(effects);
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
     Settings settings = tuning.applyTo(MemoryBounds.settings(), 1);
@@ -78,6 +82,7 @@ public final class DevCommand implements Callable<Integer> {
       WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
+      keptEffects.save();
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);

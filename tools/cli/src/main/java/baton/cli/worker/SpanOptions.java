@@ -18,7 +18,8 @@ final class SpanOptions {
     if (url != null
         && (url.getHost() == null
             || !("http".equals(url.getScheme()) || "https".equals(url.getScheme())))) {
-      throw new UsageException("--otlp-url must begin with http:// or https://, and name a host.");
+      throw new UsageException(
+          "--otlp-url must begin with http:// or https://, and name a host, with no underscore.");
     }
     return url;
   }

@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
 import baton.command.StartTimes;

@@ -60,6 +60,30 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aClassOfEffectKeepsItsSettingsAndAWrongOneChangesNothing(@TempDir Path elsewhere)
+      throws IOException {
+    String headers = "Refund=" + Files.writeString(elsewhere.resolve("headers"), "Key: tulip");
+    up(
+        null,
+        Map.of(),
+        "--effect=Refund=http://a/",
+        "--effect-rate=Refund=9",
+        "--effect-headers-file",
+        headers);
+    assertThatThrownBy(() -> up(null, Map.of(), "--effect-rate=Refund=fast"))
+        .hasMessageContaining("a whole number");
+
+    assertThat(up(null, Map.of()).workerFlags())
+        .containsExactly(
+            "--effect",
+            "Refund=http://a/",
+            "--effect-headers-file",
+            headers,
+            "--effect-rate",
+            "Refund=9");
+  }
+
+  @Test
   void anotherHistoryOrACopySendsNoEffectUnlessItIsToldAgain() throws IOException {
     up(null, Map.of(), "--effect=Charge=http://a/");
     assertThatThrownBy(() -> up(null, Map.of(), "--topic=staging"))

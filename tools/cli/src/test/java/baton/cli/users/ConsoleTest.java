@@ -8,7 +8,12 @@ import baton.client.BatonClient;
 import baton.client.Call;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,6 +162,43 @@ class ConsoleTest {
     browser.findElement(By.name("className")).sendKeys("Visit");
     type("key", "ada");
     await("#state", "\\$run.*\"at\": \"<b>door\".*\"letters\": 3");
+  }
+
+  @Test
+  void showsABacklogWithItsProvidersErrorAsText() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Till.java"),
+        """
+        public class Till extends baton.Entity implements baton.Sender {
+          record Refund() implements baton.Effect<Void> {}
+          Till(String key) { super(key); send(new Refund()); send(new Refund()); }
+          @baton.Workflow public static void open() { new Till("t"); }
+        }
+        """);
+    browser = newBrowser();
+    HttpServer provider =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            HttpHandlers.of(500, Headers.of(), HOSTILE_KEY));
+    provider.start();
+    try {
+      bank =
+          new GuardedBank(
+              folder,
+              List.of("--effect=Refund=http://127.0.0.1:" + provider.getAddress().getPort()));
+      bank.openAccounts();
+      client = new BatonClient(bank.asCaller());
+      client.call(call("open", HOSTILE_KEY, 1));
+      client.call(Call.named("Till", null, "open", JSON.createArrayNode()));
+      signIn();
+
+      await("#effect-backlogs", "Refund 2 2 \\d+ s status 500 <img src=x onerror");
+      assertThat(browser.findElements(By.cssSelector("#effects img"))).isEmpty();
+    } finally {
+      provider.stop(0);
+    }
   }
 
   private void callAgain() throws InterruptedException {

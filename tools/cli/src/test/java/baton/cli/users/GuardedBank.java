@@ -23,6 +23,10 @@ final class GuardedBank implements AutoCloseable {
 
   /** The variables, each NAME=VALUE, are for the worker alone. */
   GuardedBank(Path folder, String... variables) throws IOException {
+    this(folder, List.of(), variables);
+  }
+
+  GuardedBank(Path folder, List<String> flags, String... variables) throws IOException {
     for (Tutorial.Source source : sources()) {
       source.writeUnder(folder);
     }
@@ -36,6 +40,8 @@ final class GuardedBank implements AutoCloseable {
         String.join(" ", variables)
             + " baton dev src --dir data --listen 127.0.0.1 --port "
             + port
+            + " "
+            + String.join(" ", flags)
             + " >dev.log 2>&1 &");
   }
 

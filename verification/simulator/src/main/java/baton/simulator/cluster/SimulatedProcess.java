@@ -202,6 +202,11 @@ final class SimulatedProcess implements Platform {
       }
 
       @Override
+      public Allowance allowanceOf(String effectName) {
+        return cluster.receiver.allowanceOf(effectName);
+      }
+
+      @Override
       public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
         cluster.receiver.receive(
             sender, effect, response -> SimulatedProcess.this.post(_ -> callback.accept(response)));

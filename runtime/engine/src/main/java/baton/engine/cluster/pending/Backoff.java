@@ -15,6 +15,17 @@ final class Backoff {
     return Math.min(LONGEST_MILLIS, FIRST_MILLIS << Math.min(failures - 1, 16));
   }
 
+  /**
+   * Spreads out the retries of those that failed together. It takes up to a quarter off the usual
+   * wait, and adds up to a quarter to the wait that a receiver asked for.
+   *
+   * @param random from 0 to 1
+   */
+  static long withJitter(int failures, long askedMillis, double random) {
+    return (long)
+        Math.max(millisAfter(failures) * (1 - random / 4), askedMillis * (1 + random / 4));
+  }
+
   /** Why a wake or an answer did not commit. The reply may be null. */
   static String errorOf(SubmissionReply reply) {
     if (reply == null) {

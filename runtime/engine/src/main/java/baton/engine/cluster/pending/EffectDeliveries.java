@@ -3,12 +3,16 @@ package baton.engine.cluster.pending;
 import baton.EffectIds;
 import baton.abi.EntityType;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.pending.EffectLane.Delivery;
 import baton.engine.cluster.port.EffectReceivers;
+import baton.engine.cluster.port.EffectReceivers.Accepted;
+import baton.engine.cluster.port.EffectReceivers.Failed;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
-import baton.engine.pending.TimeIndex;
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
@@ -18,81 +22,50 @@ import baton.steps.calls.BadCall;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
  * Delivers effects, which are the HTTP requests that transactions ask for, like a transactional
  * outbox. It posts each once its transaction is committed, retries until it gets a response, and
- * submits that as a call. Each class of effect has its own bounds (a lane), so a receiver that
- * hangs holds up no other.
+ * submits that as a call. Each class of effect has its own queue (a lane) and its own throttle, so
+ * a receiver that hangs holds up no other.
  *
  * <p>New effects are noted when their batches have run. Those from before this generation, and
  * those for which there was no room on the heap, are found by a sweep of the index.
  */
 final class EffectDeliveries {
   private static final int MAX_NOTED_SENDERS = 1 << 17;
-  private static final long MAX_BYTES_IN_A_LANE = 32 << 20;
-  private static final int OVERHEAD_BYTES = 400;
 
   /** Bounds the entities and effects that one tick decodes. */
   private static final int MAX_WORK_IN_A_TICK = 1 << 13;
 
+  private static final int CHARS_IN_A_UNIT_OF_WORK = 1_000;
+
   private static final long MIN_MILLIS_BETWEEN_SWEEPS = 1_000;
+
+  /** A sweep that only counts waits this many times as long as the last one took. */
+  private static final int RECOUNT_FACTOR = 10;
+
+  private static final long MILLIS_BETWEEN_REREADINGS = 1_000;
+  private static final int FAILURES_BEFORE_EVICTION = 4;
 
   private record Sender(StateKey name, long position) {}
 
-  private static final class Delivery {
-    final StateKey sender;
-    final PendingEffect effect;
-    int failures;
-    long retryAt;
-    String lastError;
-
-    /** The latest of its sender's readings in which the effect was pending. */
-    long pendingInReading;
-
-    Delivery(StateKey sender, PendingEffect effect) {
-      this.sender = sender;
-      this.effect = effect;
-    }
-
-    long sizeBytes() {
-      return OVERHEAD_BYTES + (long) effect.json().length();
-    }
-  }
-
-  /** An entity for which deliveries are held. */
-  private static final class HeldSender {
-    int deliveryCount;
-    long readingCount;
-    boolean isChanged;
-  }
-
-  /** The deliveries of one class of effect. */
-  private static final class Lane {
-    final ArrayDeque<Delivery> fresh = new ArrayDeque<>();
-    final PriorityQueue<Delivery> retries =
-        new PriorityQueue<>(Comparator.comparingLong(delivery -> delivery.retryAt));
-    int postedCount;
-    int answeringCount;
-    long answeringBytes;
-    long heldBytes;
-    boolean hasOverflowed;
-    boolean isTurnOfRetries;
-  }
+  private record EffectClass(EffectLane lane, EffectThrottle throttle, boolean hasReceiver) {}
 
   private final int maxEffectsInFlight;
   private final WorkerClock clock;
   private final Telemetry telemetry;
-  private final Platform platform;
   private final PendingIndex index;
   private final InternalCallSubmitter submitter;
+  private final EffectPermits permits;
   private final EffectReceivers receivers;
   private final Program program;
   private final Runner decoder;
@@ -100,20 +73,33 @@ final class EffectDeliveries {
   private final int[] owned;
   private final int mostAnswering;
   private final LongSupplier leaderClock;
+  private final SplittableRandom random;
+  private final Periodic rereading;
 
   private final ArrayDeque<Sender> senders = new ArrayDeque<>();
-  private final Map<String, Delivery> deliveriesById = new HashMap<>();
-  private final Map<StateKey, HeldSender> heldSenders = new HashMap<>();
-  private final Map<String, Lane> lanes = new TreeMap<>();
+  private final Map<String, EffectClass> classes = new TreeMap<>();
+
+  /** What the lanes hold, by sender and ID. */
+  private final Map<StateKey, Map<String, Delivery>> held = new HashMap<>();
+
+  /** An operator may have answered what is held for these. */
+  private final SequencedSet<StateKey> changedSenders = new LinkedHashSet<>();
+
+  private boolean lanesHaveReleased;
   private long durablePosition;
   private int workLeft;
   private boolean isClosed;
 
-  // The sweep.
+  /** Null between sweeps. */
+  private SenderSweep sweep;
+
   private long sweepAt;
-  private int partitionsLeft;
-  private int sweptPlace;
-  private long sweptRank;
+  private long sweepBeganMillis;
+  private long sweepBeganPosition;
+  private long recountMillis = MIN_MILLIS_BETWEEN_SWEEPS;
+
+  /** Whether an effect was left in the store. A lane's count cannot tell, being an estimate. */
+  private boolean hasLeftAny;
 
   EffectDeliveries(
       int maxEffectsInFlight,
@@ -122,6 +108,7 @@ final class EffectDeliveries {
       Platform platform,
       PendingIndex index,
       InternalCallSubmitter submitter,
+      EffectPermits permits,
       Program program,
       int[] owned,
       int mostAnswering,
@@ -130,15 +117,20 @@ final class EffectDeliveries {
     this.maxEffectsInFlight = maxEffectsInFlight;
     this.clock = clock;
     this.telemetry = telemetry;
-    this.platform = platform;
     this.index = index;
     this.submitter = submitter;
+    this.permits = permits;
     this.program = program;
     this.owned = owned;
     this.leaderClock = leaderClock;
     receivers = platform.receivers();
+    random = new SplittableRandom(platform.secretRandom());
+    rereading = new Periodic(clock);
     decoder = program.newRunner(null);
     program.entityTypes().forEach(type -> types.put(type.name(), type));
+    // The leader must hear of calls from before, even if their senders have moved.
+    receivers.callsInFlight().keySet().forEach(this::classNamed);
+    telemetry.count("effects_failed", 0);
   }
 
   void sent(StateKey name, long position) {
@@ -150,8 +142,8 @@ final class EffectDeliveries {
   }
 
   void changed(StateKey name) {
-    if (heldSenders.get(name) instanceof HeldSender sender) {
-      sender.isChanged = true;
+    if (held.containsKey(name)) {
+      changedSenders.add(name);
     }
   }
 
@@ -160,14 +152,46 @@ final class EffectDeliveries {
     durablePosition = durable;
     workLeft = MAX_WORK_IN_A_TICK;
     while (workLeft > 0 && !senders.isEmpty() && senders.getFirst().position < durablePosition) {
-      examine(senders.remove().name);
+      examineNoted(senders.remove());
+    }
+    // The rest takes a small share of each tick, since it may pass many that cannot be posted.
+    workLeft /= 4;
+    if (rereading.isDue(MILLIS_BETWEEN_REREADINGS)) {
+      releaseAnswered();
     }
     sweep();
-    lanes.values().forEach(this::postWhatFits);
+    for (EffectClass each : classes.values()) {
+      each.lane.tick(clock.now());
+      each.throttle.tick();
+      postWhatFits(each);
+      if (sweep == null && each.hasReceiver && each.lane.wantsRefill()) {
+        sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
+      }
+    }
+  }
+
+  void flush() {
+    classes.values().forEach(each -> each.throttle.report(each.lane.readyCount()));
+  }
+
+  void granted(String effectName, int count) {
+    EffectClass granted = classNamed(effectName);
+    granted.throttle.granted(count, () -> postWhatFits(granted));
   }
 
   void close() {
     isClosed = true;
+  }
+
+  List<EffectBacklog> backlogs() {
+    return classes.keySet().stream().map(this::backlogOf).toList();
+  }
+
+  private EffectBacklog backlogOf(String name) {
+    EffectBacklog all = classNamed(name).lane.backlog(name, leaderClock.getAsLong());
+    return receivers.has(name)
+        ? all
+        : new EffectBacklog(name, all.count(), all.count(), all.ageMillis(), errorOf(name), 0);
   }
 
   List<OverdueWork> describe(StateKey sender) {
@@ -182,13 +206,8 @@ final class EffectDeliveries {
   }
 
   private OverdueWork describe(StateKey sender, PendingEffect effect) {
-    Delivery delivery = deliveriesById.get(effect.id());
-    String error =
-        delivery != null
-            ? delivery.lastError
-            : receivers.has(effect.name())
-                ? null
-                : "its owner was started without --effect " + effect.name() + "=URL";
+    Delivery delivery = heldOf(sender).get(effect.id());
+    String error = delivery != null ? delivery.lastError : errorOf(effect.name());
     return new OverdueWork(
         sender.toString(),
         effect.name(),
@@ -198,57 +217,93 @@ final class EffectDeliveries {
         error);
   }
 
+  /** Why an effect that is not held has to wait, or null if nothing is wrong. */
+  private String errorOf(String effectName) {
+    if (!receivers.has(effectName)) {
+      return "its owner was started without --effect " + effectName + "=URL";
+    }
+    String error = classNamed(effectName).lane.lastError();
+    return error.isEmpty() ? null : "it waits behind others, which fail: " + error;
+  }
+
+  private EffectClass classNamed(String effectName) {
+    return classes.computeIfAbsent(
+        effectName,
+        name ->
+            new EffectClass(
+                new EffectLane(),
+                new EffectThrottle(
+                    name, clock, receivers, permits, maxEffectsInFlight, mostAnswering),
+                receivers.has(name)));
+  }
+
   private void sweepWithin(long millis) {
     sweepAt = Math.min(sweepAt, clock.now() + millis);
   }
 
   private void sweep() {
-    if (partitionsLeft == 0 && clock.now() >= sweepAt && owned.length > 0) {
+    if (sweep == null && clock.now() >= sweepAt && owned.length > 0) {
+      sweep = new SenderSweep(index.senders(), owned, leaderClock.getAsLong(), random.nextLong());
       sweepAt = WorkerClock.NEVER;
-      partitionsLeft = owned.length;
-      // If it always began at one place, a lane might always be full by the time it reached
-      // another.
-      sweptPlace = Math.floorMod(platform.secretRandom(), owned.length);
+      sweepBeganMillis = clock.realMillis();
+      sweepBeganPosition = durablePosition;
+      classes.values().forEach(each -> each.lane.sweepBegan());
     }
-    // It takes a small share of each tick, since it may pass many that cannot be posted.
-    workLeft /= 4;
-    while (partitionsLeft > 0 && workLeft > 0) {
-      sweptRank =
-          index
-              .senders()
-              .scan(owned[sweptPlace], sweptRank, TimeIndex.END, (name, _) -> swept(name));
-      if (sweptRank == TimeIndex.END) {
-        sweptRank = 0;
-        sweptPlace = (sweptPlace + 1) % owned.length;
-        partitionsLeft--;
+    while (sweep != null && workLeft > 0) {
+      sweep.step(this::examineSwept);
+      if (sweep.isDone()) {
+        sweep = null;
+        classes.values().forEach(each -> each.lane.sweepEnded());
+        recountMillis =
+            Math.clamp(
+                RECOUNT_FACTOR * (clock.realMillis() - sweepBeganMillis),
+                MIN_MILLIS_BETWEEN_SWEEPS,
+                Backoff.LONGEST_MILLIS);
+      }
+    }
+    if (sweep == null && hasLeftAny) {
+      hasLeftAny = false;
+      sweepWithin(recountMillis);
+    }
+  }
+
+  private void examineNoted(Sender sender) {
+    for (PendingEffect effect : unheldEffectsOf(sender.name)) {
+      boolean isNew = EffectIds.positionOf(effect.id()) == sender.position;
+      if (!hold(sender.name, effect, isNew) && isNew) {
+        classNamed(effect.name()).lane.overflowed(effect);
       }
     }
   }
 
-  private void swept(StateKey sender) {
+  private void examineSwept(StateKey sender) {
     long lastSendPosition = PendingSummary.in(index.read(sender)).lastSendPosition();
     if (lastSendPosition >= durablePosition) {
       sent(sender, lastSendPosition);
     }
-    examine(sender);
-  }
-
-  private void examine(StateKey sender) {
-    workLeft--;
-    for (PendingEffect effect : readableEffectsOf(sender)) {
-      workLeft--;
-      if (EffectIds.positionOf(effect.id()) < durablePosition
-          && receivers.has(effect.name())
-          && !deliveriesById.containsKey(effect.id())) {
-        hold(new Delivery(sender, effect));
+    for (PendingEffect effect : unheldEffectsOf(sender)) {
+      // One that was sent since the sweep began is counted when it is noted.
+      if (!hold(sender, effect, false) && EffectIds.positionOf(effect.id()) < sweepBeganPosition) {
+        classNamed(effect.name()).lane.sweepPassed(effect);
       }
     }
   }
 
+  private List<PendingEffect> unheldEffectsOf(StateKey sender) {
+    Map<String, Delivery> deliveries = heldOf(sender);
+    return readableEffectsOf(sender).stream()
+        .filter(effect -> EffectIds.positionOf(effect.id()) < durablePosition)
+        .filter(effect -> !deliveries.containsKey(effect.id()))
+        .toList();
+  }
+
   /** The effects of an entity that cannot be decoded stay pending, and hold up no others. */
   private List<PendingEffect> readableEffectsOf(StateKey sender) {
+    workLeft--;
     try {
-      return effectsOf(sender);
+      List<PendingEffect> effects = effectsOf(sender);
+      effects.forEach(effect -> workLeft -= 1 + effect.json().length() / CHARS_IN_A_UNIT_OF_WORK);
+      return effects;
     } catch (UnreadableState problem) {
       telemetry.count("effects_failed", 1);
       return List.of();
@@ -262,125 +317,135 @@ final class EffectDeliveries {
         : decoder.pendingEffects(types.get(sender.typeName()), sender.key(), stored);
   }
 
-  private void hold(Delivery delivery) {
-    Lane lane = lanes.computeIfAbsent(delivery.effect.name(), _ -> new Lane());
-    if (lane.heldBytes >= MAX_BYTES_IN_A_LANE) {
-      lane.hasOverflowed = true;
-    } else {
-      lane.heldBytes += delivery.sizeBytes();
-      lane.fresh.add(delivery);
-      deliveriesById.put(delivery.effect.id(), delivery);
-      HeldSender sender = heldSenders.computeIfAbsent(delivery.sender, _ -> new HeldSender());
-      sender.deliveryCount++;
-      delivery.pendingInReading = sender.readingCount;
+  private Map<String, Delivery> heldOf(StateKey sender) {
+    return held.getOrDefault(sender, Map.of());
+  }
+
+  /** Returns false if the effect is left to a later sweep. */
+  private boolean hold(StateKey sender, PendingEffect effect, boolean isNew) {
+    EffectClass its = classNamed(effect.name());
+    if (!its.hasReceiver || its.lane.isFull()) {
+      hasLeftAny = true;
+      return false;
+    }
+    Delivery delivery = new Delivery(sender, effect);
+    its.lane.hold(delivery, isNew);
+    held.computeIfAbsent(sender, _ -> HashMap.newHashMap(1)).put(effect.id(), delivery);
+    return true;
+  }
+
+  private void release(Delivery delivery) {
+    if (delivery.isReleased) {
+      return;
+    }
+    classNamed(delivery.effect.name()).lane.release(delivery);
+    Map<String, Delivery> deliveries = held.get(delivery.sender);
+    deliveries.remove(delivery.effect.id());
+    if (deliveries.isEmpty()) {
+      held.remove(delivery.sender);
+      changedSenders.remove(delivery.sender);
     }
   }
 
-  private void release(Lane lane, Delivery delivery) {
-    lane.heldBytes -= delivery.sizeBytes();
-    deliveriesById.remove(delivery.effect.id());
-    if (--heldSenders.get(delivery.sender).deliveryCount == 0) {
-      heldSenders.remove(delivery.sender);
+  /** Keeps what an operator has answered from counting as backlog until its next try. */
+  private void releaseAnswered() {
+    while (workLeft > 0 && !changedSenders.isEmpty()) {
+      rereadIfChanged(changedSenders.getFirst());
     }
-    if (lane.hasOverflowed && lane.heldBytes < MAX_BYTES_IN_A_LANE * 3 / 4) {
-      lane.hasOverflowed = false;
-      sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
-    }
-  }
-
-  private void postWhatFits(Lane lane) {
-    while (lane.postedCount < maxEffectsInFlight
-        && lane.answeringCount < mostAnswering
-        && lane.answeringBytes < MAX_BYTES_IN_A_LANE / 2
-        && next(lane) instanceof Delivery delivery) {
-      if (delivery.failures > 0 && !isStillPending(delivery)) {
-        release(lane, delivery);
-      } else {
-        lane.postedCount++;
-        telemetry.count("effects_posted", 1);
-        receivers.post(
-            delivery.sender, delivery.effect, response -> responded(lane, delivery, response));
-      }
+    if (lanesHaveReleased) {
+      lanesHaveReleased = false;
+      classes.values().forEach(each -> each.lane.dropReleased());
     }
   }
 
   /**
-   * An operator may have answered it since it last failed. The sender is decoded once after each
-   * change, and not for each retry, since it may have tens of thousands of effects.
+   * A sender is decoded once after each change, and not for each delivery, since it may have tens
+   * of thousands of effects.
    */
-  private boolean isStillPending(Delivery delivery) {
-    HeldSender sender = heldSenders.get(delivery.sender);
-    if (sender.isChanged) {
-      sender.isChanged = false;
-      sender.readingCount++;
-      for (PendingEffect effect : readableEffectsOf(delivery.sender)) {
-        if (deliveriesById.get(effect.id()) instanceof Delivery held) {
-          held.pendingInReading = sender.readingCount;
-        }
+  private void rereadIfChanged(StateKey sender) {
+    if (changedSenders.remove(sender)) {
+      Map<String, Delivery> answered = new HashMap<>(heldOf(sender));
+      readableEffectsOf(sender).forEach(effect -> answered.remove(effect.id()));
+      answered.values().forEach(this::release);
+      lanesHaveReleased |= !answered.isEmpty();
+    }
+  }
+
+  private void postWhatFits(EffectClass its) {
+    while (its.throttle.mayPost() && its.lane.next() instanceof Delivery delivery) {
+      rereadIfChanged(delivery.sender);
+      if (delivery.isReleased) {
+        continue;
+      }
+      if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.lane.isClogged()) {
+        // It has served its wait, so a sweep may bring it back at any time.
+        release(delivery);
+        its.lane.overflowed(delivery.effect);
+        hasLeftAny = true;
+      } else {
+        telemetry.count("effects_posted", 1);
+        its.throttle.post(
+            delivery.sender, delivery.effect, response -> responded(its, delivery, response));
       }
     }
-    return delivery.pendingInReading == sender.readingCount;
   }
 
-  /** Fresh ones and retries take turns. Null if nothing is ready. */
-  private Delivery next(Lane lane) {
-    boolean isRetryDue = !lane.retries.isEmpty() && lane.retries.peek().retryAt <= clock.now();
-    lane.isTurnOfRetries = !lane.isTurnOfRetries;
-    return isRetryDue && (lane.isTurnOfRetries || lane.fresh.isEmpty())
-        ? lane.retries.remove()
-        : lane.fresh.poll();
-  }
-
-  private void responded(Lane lane, Delivery delivery, EffectReceivers.Response response) {
+  private void responded(EffectClass its, Delivery delivery, EffectReceivers.Response response) {
     if (isClosed) {
       return;
     }
-    lane.postedCount--;
     switch (response) {
-      case EffectReceivers.Failed(String reason) -> failed(lane, delivery, Backoff.shorten(reason));
-      case EffectReceivers.Accepted(String body) -> {
-        try {
-          InternalCall answer =
-              program
-                  .catalogue()
-                  .answer(delivery.sender.typeName(), delivery.sender.key(), delivery.effect, body);
-          lane.answeringCount++;
-          lane.answeringBytes += body.length();
-          submitter.submit(
-              answer,
-              leaderClock.getAsLong(),
-              reply -> answered(lane, delivery, body.length(), reply));
-          postWhatFits(lane);
-        } catch (BadCall mismatch) {
-          failed(
-              lane, delivery, Backoff.shorten("the answer does not fit: " + mismatch.getMessage()));
-        }
-      }
+      case Failed failure -> failed(its, delivery, failure);
+      case Accepted accepted -> submitAnswer(its, delivery, accepted);
     }
   }
 
-  private void answered(Lane lane, Delivery delivery, int answerBytes, SubmissionReply reply) {
-    lane.answeringCount--;
-    lane.answeringBytes -= answerBytes;
+  private void submitAnswer(EffectClass its, Delivery delivery, Accepted response) {
+    StateKey sender = delivery.sender;
+    int status = response.status();
+    try {
+      InternalCall.Answer answer =
+          program
+              .catalogue()
+              .answerIn(sender.typeName(), sender.key(), delivery.effect, status, response.body());
+      int bytes = answer.json().length();
+      its.throttle.answerSubmitted(bytes);
+      submitter.submit(
+          answer,
+          leaderClock.getAsLong(),
+          reply -> {
+            its.throttle.answerEnded(bytes);
+            answered(its, delivery, status, reply);
+          });
+      postWhatFits(its);
+    } catch (BadCall mismatch) {
+      String reason = "the answer does not fit: " + mismatch.getMessage();
+      failed(its, delivery, new Failed(reason, status, 0, false));
+    }
+  }
+
+  private void answered(EffectClass its, Delivery delivery, int status, SubmissionReply reply) {
     if (reply != null && (reply.isGap() || reply.status() == SubmissionReply.Status.COMMITTED)) {
       telemetry.count(reply.isGap() ? "answers_repeated" : "answers_committed", 1);
-      release(lane, delivery);
-      postWhatFits(lane);
+      release(delivery);
+      postWhatFits(its);
     } else {
-      failed(lane, delivery, Backoff.errorOf(reply));
+      failed(its, delivery, new Failed(Backoff.errorOf(reply), status, 0, false));
     }
   }
 
-  private void failed(Lane lane, Delivery delivery, String error) {
+  private void failed(EffectClass its, Delivery delivery, Failed failure) {
     telemetry.count("effects_failed", 1);
-    if (lane.heldBytes > MAX_BYTES_IN_A_LANE / 2) {
-      // Those that keep failing must leave room for the rest.
-      release(lane, delivery);
-      sweepWithin(Backoff.LONGEST_MILLIS);
-    } else {
-      delivery.lastError = error;
-      delivery.retryAt = clock.now() + Backoff.millisAfter(++delivery.failures);
-      lane.retries.add(delivery);
+    // The clock stands at the last tick, so a wait that is counted from it could end too early.
+    long askedMillis = failure.retryAfterMillis() + Settings.TICK_MILLIS;
+    // Only a first failure pauses the class, or one effect that always fails would stop the rest.
+    if (failure.isOverloaded() && delivery.failures == 0) {
+      its.throttle.pauseFor(Math.min(askedMillis, Backoff.LONGEST_MILLIS));
+    }
+    if (!delivery.isReleased) {
+      long waitMillis = Backoff.withJitter(delivery.failures + 1, askedMillis, random.nextDouble());
+      String error = Backoff.shorten(receivers.redact(failure.reason()));
+      its.lane.failed(delivery, error, failure.status(), clock.now() + waitMillis);
     }
   }
 }

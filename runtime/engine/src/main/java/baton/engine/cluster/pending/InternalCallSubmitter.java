@@ -28,13 +28,13 @@ final class InternalCallSubmitter {
   private static final long STABLE_BITS = (1L << (4 * InternalCall.STABLE_ID_CHARS)) - 1;
 
   private record Group(
-      String typeName, List<Submission> calls, List<Consumer<SubmissionReply>> callbacks) {}
+      String kind, List<Submission> calls, List<Consumer<SubmissionReply>> callbacks) {}
 
   private final DeferredEvents deferred;
   private final AdmissionQueue admission;
   private final long secretKey;
 
-  /** By the entity's class, so that one whose calls are all slow delays no other. */
+  /** By the classes of entity and effect, so that one whose calls are all slow delays no other. */
   private final SequencedMap<String, Group> gathering = new LinkedHashMap<>();
 
   private boolean isClosed;
@@ -55,13 +55,16 @@ final class InternalCallSubmitter {
     long high = random.nextLong();
     long low = (random.nextLong() >>> 2 | Long.MIN_VALUE) & ~STABLE_BITS;
     String id = DatedIds.of(nowMillis, new UUID(high, low | (hashOfSubject(call) & STABLE_BITS)));
+    String kind =
+        call instanceof InternalCall.Answer answer
+            ? call.typeName() + "/" + answer.effectName()
+            : call.typeName();
     Group group =
-        gathering.computeIfAbsent(
-            call.typeName(), typeName -> new Group(typeName, new ArrayList<>(), new ArrayList<>()));
+        gathering.computeIfAbsent(kind, _ -> new Group(kind, new ArrayList<>(), new ArrayList<>()));
     group.calls.add(new Submission.Call(id, call.toBytes()));
     group.callbacks.add(callback);
     if (group.calls.size() == MAX_TOGETHER) {
-      admit(gathering.remove(call.typeName()));
+      admit(gathering.remove(kind));
     }
   }
 
@@ -78,7 +81,7 @@ final class InternalCallSubmitter {
 
   private void admit(Group group) {
     admission.admit(
-        AdmissionQueue.internalClient(group.typeName),
+        AdmissionQueue.internalClient(group.kind),
         group.calls,
         replies -> deferred.add(() -> answer(group.callbacks, replies)));
   }

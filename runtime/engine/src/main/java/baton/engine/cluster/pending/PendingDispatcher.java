@@ -48,6 +48,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       Platform platform,
       AdmissionQueue admission,
       LeaderClock leaderClock,
+      EffectPermits permits,
       Scheduler scheduler,
       long fingerprintKey,
       Program program,
@@ -69,6 +70,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             platform,
             pending,
             submitter,
+            permits,
             program,
             owned,
             maxAtOnce,
@@ -84,6 +86,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       Platform platform,
       AdmissionQueue admission,
       LeaderClock leaderClock,
+      EffectPermits permits,
       Scheduler scheduler,
       long fingerprintKey,
       Program program,
@@ -101,6 +104,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             platform,
             admission,
             leaderClock,
+            permits,
             scheduler,
             fingerprintKey,
             program,
@@ -136,6 +140,16 @@ public final class PendingDispatcher implements PendingIndex.Observer {
   /** Queues what has been gathered since the last call. */
   public void flush() {
     submitter.flush();
+    deliveries.flush();
+  }
+
+  public void granted(String effectName, int count) {
+    deliveries.granted(effectName, count);
+  }
+
+  /** One for each class of effect that this worker has met in this generation. */
+  public List<EffectBacklog> backlogs() {
+    return deliveries.backlogs();
   }
 
   public void close() {

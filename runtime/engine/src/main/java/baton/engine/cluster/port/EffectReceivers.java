@@ -2,6 +2,8 @@ package baton.engine.cluster.port;
 
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
+import baton.steps.bytes.Tag;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Those in the outside world to whom effects are posted. Called on the worker's thread. */
@@ -19,15 +21,54 @@ public interface EffectReceivers {
         }
       };
 
+  /**
+   * What the whole cluster may ask of one class's receiver.
+   *
+   * @param maxCalls in any stretch of {@code periodMillis}
+   */
+  record Allowance(@Tag(1) int maxCalls, @Tag(2) int periodMillis, @Tag(3) int maxInFlight) {
+    public static final int ANY = Integer.MAX_VALUE;
+    public static final Allowance UNLIMITED = new Allowance(ANY, 1_000, ANY);
+
+    public double callsPerMilli() {
+      return (double) maxCalls / periodMillis;
+    }
+  }
+
   sealed interface Response {}
 
-  /** The receiver reported success. Nobody has checked that the body fits the effect. */
-  record Accepted(String body) implements Response {}
+  /** The status counts as an answer. Nobody has checked that the body fits the effect. */
+  record Accepted(int status, String body) implements Response {}
 
-  record Failed(String reason) implements Response {}
+  /**
+   * @param status zero if there was no response
+   * @param retryAfterMillis how long the receiver wants this effect to wait, or zero
+   * @param isOverloaded whether it wants the others of the class to wait too
+   */
+  record Failed(String reason, int status, long retryAfterMillis, boolean isOverloaded)
+      implements Response {
+    public Failed(String reason) {
+      this(reason, 0, 0, false);
+    }
+  }
 
   /** It gives the same answer for as long as the process runs. */
   boolean has(String effectName);
+
+  /** It gives the same answer for as long as the process runs. */
+  default Allowance allowanceOf(String effectName) {
+    return Allowance.UNLIMITED;
+  }
+
+  /** This process's calls that have no response yet, by class. They outlive a generation. */
+  default Map<String, Integer> callsInFlight() {
+    return Map.of();
+  }
+
+  /** The text without the secrets that a receiver may have echoed in it. */
+  default String redact(String text) {
+    return text;
+  }
 
   /** Does not block. It calls back once on the worker's thread, later but within a bounded time. */
   void post(StateKey sender, PendingEffect effect, Consumer<Response> callback);

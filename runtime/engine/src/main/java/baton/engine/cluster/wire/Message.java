@@ -4,6 +4,7 @@ import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.steps.bytes.Tag;
@@ -85,6 +86,29 @@ public sealed interface Message {
   /** That worker has asked to leave, so its absence from the next roster is no sign of a crash. */
   @Tag(12)
   record Leaving(@Tag(1) int worker) implements Broadcast {}
+
+  /**
+   * Tells the leader how a member stands with one limited class of effect. A permit is good for one
+   * call, and the totals are of this generation.
+   *
+   * @param wanted how many more it could use now
+   * @param spentTotal those whose calls have reached the receiver, or never will
+   * @param spentAgoMillis how long ago the latest of those got there, at the least
+   */
+  @Tag(13)
+  record PermitUse(
+      @Tag(1) String effectName,
+      @Tag(2) EffectReceivers.Allowance allowance,
+      @Tag(3) int wanted,
+      @Tag(4) long receivedTotal,
+      @Tag(5) long spentTotal,
+      @Tag(6) int inFlight,
+      @Tag(7) int spentAgoMillis)
+      implements Message {}
+
+  /** The leader lets a member make that many calls, at once or not at all. */
+  @Tag(14)
+  record Permits(@Tag(1) String effectName, @Tag(2) int count) implements Message {}
 
   enum Task {
     @Tag(1)

@@ -35,6 +35,7 @@ class EffectDeliveriesTest implements EffectReceivers {
   private final Queue<Consumer<Response>> unanswered = new ArrayDeque<>();
   private WorkerClock clock;
   private EffectDeliveries deliveries;
+  private Failed failure = new Failed("refused");
   private long nanos;
   private int decodings;
 
@@ -62,6 +63,7 @@ class EffectDeliveriesTest implements EffectReceivers {
             new Telemetry(platform, Long.MAX_VALUE),
             platform,
             new PendingIndex(overlay),
+            null,
             null,
             fake(Program.class, name -> name.equals("newRunner") ? decoder : List.of()),
             new int[0],
@@ -92,6 +94,55 @@ class EffectDeliveriesTest implements EffectReceivers {
     assertThat(decodings).isOne();
   }
 
+  @Test
+  void theBacklogDropsWhatAnOperatorHasAnsweredLongBeforeItsRetry() {
+    failure = new Failed("busy", 500, 60_000, false);
+    failEverythingFor(1_500);
+    pending.subList(0, 100).clear();
+    deliveries.changed(MAILER);
+    failEverythingFor(1_500);
+
+    assertThat(deliveries.backlogs())
+        .containsExactly(new EffectBacklog("Mail", MAILS - 100, MAILS - 100, 0, "busy", 500));
+  }
+
+  @Test
+  void retriesWaitAsLongAsTheyAreAskedToAndThenSpreadOut() {
+    failure = new Failed("busy", 429, 60_000, true);
+    failEverythingFor(60_000);
+    assertThat(posted).hasSize(MAILS);
+    failEverythingFor(8_000);
+    assertThat(posted).hasSizeBetween(MAILS + MAILS / 4, 2 * MAILS - MAILS / 4);
+    failEverythingFor(9_000);
+    assertThat(posted).hasSize(2 * MAILS);
+  }
+
+  @Test
+  void anOverloadedReceiverPausesOnlyItsOwnClass() {
+    failure = new Failed("busy", 429, 60_000, true);
+    send("Mail", 1, "{}");
+    failEverythingFor(100);
+    posted.clear();
+    send("Mail", 1, "{}");
+    send("Charge", 1, "{}");
+    failEverythingFor(59_000);
+
+    assertThat(posted).map(PendingEffect::name).containsExactly("Charge");
+  }
+
+  @Test
+  void aBacklogBeyondTheHeapsBoundIsExplainedAndDelaysNoOtherClass() {
+    send("Mail", 100, "x".repeat(1 << 20));
+    failEverythingFor(100);
+    assertThat(posted).hasSizeBetween(1, 33);
+    assertThat(deliveries.backlogs()).map(EffectBacklog::count).containsExactly(MAILS + 100L);
+    assertThat(deliveries.describe(MAILER)).allMatch(each -> each.lastError().endsWith("refused"));
+
+    send("Charge", 1, "{}");
+    failEverythingFor(Settings.TICK_MILLIS);
+    assertThat(posted).map(PendingEffect::name).contains("Charge");
+  }
+
   @Override
   public boolean has(String effectName) {
     return true;
@@ -103,11 +154,18 @@ class EffectDeliveriesTest implements EffectReceivers {
     unanswered.add(callback);
   }
 
+  private void send(String name, int count, String json) {
+    for (int i = 0; i < count; i++) {
+      pending.add(new PendingEffect(EffectIds.of(1, 1, pending.size(), "Mailer/m"), name, json));
+    }
+    deliveries.sent(MAILER, 1);
+  }
+
   private void failEverythingFor(long millis) {
     for (long end = clock.now() + millis; clock.now() < end; clock.tick()) {
       deliveries.tick(2);
       while (!unanswered.isEmpty()) {
-        unanswered.remove().accept(new Failed("refused"));
+        unanswered.remove().accept(failure);
       }
       nanos += Settings.TICK_MILLIS * 1_000_000L;
     }

@@ -2,6 +2,7 @@ package baton.engine.cluster.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
@@ -29,7 +30,8 @@ class UnreadableSenderTest {
     overlay.write(SENDER, pending.appendTo(new byte[1]));
     PendingIndex index = new PendingIndex(overlay);
     index.update(SENDER, PendingSummary.NOTHING, pending);
-    Platform platform = fake(Platform.class, method -> method.isDefault() ? null : 0L);
+    Platform platform =
+        fake(Platform.class, method -> method.isDefault() ? EffectReceivers.NONE : 0L);
     Runner decoder =
         fake(
             Runner.class,
@@ -47,6 +49,7 @@ class UnreadableSenderTest {
             telemetry,
             platform,
             index,
+            null,
             null,
             program,
             owned,

@@ -138,6 +138,8 @@ public final class PendingRoutes {
         Map.of(
             "pending",
             pending.oldest().stream().map(PendingRoutes::describe).toList(),
+            "effectBacklogs",
+            pending.effectBacklogs(),
             "silentWorkers",
             pending.silentWorkers()));
   }

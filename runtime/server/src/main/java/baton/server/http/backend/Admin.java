@@ -1,6 +1,7 @@
 package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.quarantine.ReleaseResult;
@@ -31,7 +32,8 @@ public interface Admin {
    *
    * @param silentWorkers those whose entities are missing from it, since they did not answer
    */
-  record Pending(List<OverdueWork> oldest, List<String> silentWorkers) {
+  record Pending(
+      List<OverdueWork> oldest, List<EffectBacklog> effectBacklogs, List<String> silentWorkers) {
     public static final int MAX = 1_000;
   }
 

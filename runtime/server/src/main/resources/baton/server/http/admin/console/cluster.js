@@ -15,6 +15,19 @@ export function showCluster(status) {
   showHottest(status.members);
   showDeferrals(status.members);
   showEvents(status.events);
+  showEffectBacklogs(status.effectBacklogs);
+}
+
+function showEffectBacklogs(backlogs) {
+  const head = html('tr', {}, html('th', {}, 'class'),
+    ...['pending', 'failing', 'oldest'].map(title => html('th', {class: 'number'}, title)), html('th', {}, 'last error'));
+  const rows = backlogs.map(backlog => html('tr', {},
+    html('td', {}, backlog.type),
+    html('td', {class: 'number'}, formatCount(backlog.count)),
+    html('td', {class: 'number'}, formatCount(backlog.failing)),
+    html('td', {class: 'number'}, `${formatCount(Math.floor(backlog.ageMillis / 1000))} s`),
+    html('td', {class: 'bad'}, backlog.lastError)));
+  replaceRows('effect-backlogs', rows.length > 0 ? [head, ...rows] : [], 'No effect is waiting for an answer.');
 }
 
 function showWorkers({members, name}) {

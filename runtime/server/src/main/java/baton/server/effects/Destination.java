@@ -1,0 +1,30 @@
+package baton.server.effects;
+
+import baton.engine.cluster.port.EffectReceivers.Allowance;
+import java.net.URI;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Where and how one class of effect is posted.
+ *
+ * @param headers their values are secrets
+ * @param isPlainJson whether the body is the record's JSON, with no CloudEvent around it
+ * @param answerStatuses those that are answers, besides every 2xx
+ */
+public record Destination(
+    URI url,
+    Map<String, String> headers,
+    boolean isPlainJson,
+    Set<Integer> answerStatuses,
+    Allowance allowance) {
+
+  /** A header with this value gets each effect's idempotency key. */
+  public static final String KEY_PLACEHOLDER = "{idempotencyKey}";
+
+  /** It leaves out whatever may be a secret. */
+  @Override
+  public String toString() {
+    return url.getScheme() + "://" + url.getHost();
+  }
+}
