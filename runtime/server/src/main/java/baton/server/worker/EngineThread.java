@@ -10,6 +10,7 @@ import baton.server.net.Sockets;
 import baton.server.timing.BusyPoll;
 import baton.server.timing.DelayReporter;
 import baton.server.timing.ThreadTimeMeter;
+import baton.server.timing.TurnPacer;
 import baton.server.timing.Watchdog;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -46,6 +48,7 @@ final class EngineThread {
   private final Watchdog watchdog;
   private final DelayReporter delays;
   private final BusyPoll busyPoll;
+  private final TurnPacer pacer = new TurnPacer(System.nanoTime());
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
   private volatile WorkerStatus status;
 
@@ -73,6 +76,11 @@ final class EngineThread {
     if (!sockets.inEventLoop()) {
       sockets.wakeup();
     }
+  }
+
+  /** Only on the engine thread. */
+  void sentFrame() {
+    pacer.sentFrame();
   }
 
   DelayReporter delays() {
@@ -138,6 +146,16 @@ final class EngineThread {
       }
       worker.flush();
       watchdog.backAtSockets();
+      rest(worker, pacer.restNanos(polledNanos, System.nanoTime()));
+    }
+  }
+
+  /** A round waits for every worker, so under the round scheduler none may rest. */
+  private void rest(Worker worker, long nanos) {
+    if (nanos > 0 && worker.settings().batches().asyncScheduler()) {
+      long fromNanos = System.nanoTime();
+      LockSupport.parkNanos(nanos);
+      timeMeter.waited(nanos, System.nanoTime() - fromNanos);
     }
   }
 

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
 import baton.engine.batch.RequestAnswer;
+import baton.engine.cluster.port.CodecLane;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.EffectReceivers;
@@ -43,8 +44,8 @@ final class JvmPlatform implements Platform {
   private final HelperThreads spareThreads =
       new HelperThreads(Runtime.getRuntime().availableProcessors());
   private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
-  private final Executor replays =
-      Executors.newSingleThreadExecutor(task -> newRunnerThread("replay", task));
+  private final Map<CodecLane, Executor> codecLanes = new EnumMap<>(CodecLane.class);
+  private final Executor replays = newLane("replay");
   private final CrashMarkers markers;
   private final EffectReceivers receivers;
   private final Spans spans;
@@ -70,6 +71,12 @@ final class JvmPlatform implements Platform {
                 .daemon()
                 .uncaughtExceptionHandler((_, problem) -> engine.fail(problem))
                 .factory());
+    for (RehearsalLane lane : RehearsalLane.values()) {
+      lanes.put(lane, newLane("rehearsal"));
+    }
+    for (CodecLane lane : CodecLane.values()) {
+      codecLanes.put(lane, newLane(lane.name().toLowerCase(Locale.ROOT)));
+    }
   }
 
   RecentEvents events() {
@@ -78,6 +85,7 @@ final class JvmPlatform implements Platform {
 
   @Override
   public void send(String address, byte[] frame) {
+    engine.sentFrame();
     sender.accept(address, frame);
   }
 
@@ -86,19 +94,27 @@ final class JvmPlatform implements Platform {
     run(job, jobs);
   }
 
-  /** A lane has one job at a time, and one more for each generation that has ended meanwhile. */
+  /**
+   * A lane has a few jobs at a time, and as many more for each generation that has ended meanwhile.
+   */
   @Override
   public void rehearse(RehearsalLane lane, Job job) {
-    run(
-        job,
-        lanes.computeIfAbsent(
-            lane,
-            _ -> Executors.newSingleThreadExecutor(task -> newRunnerThread("rehearsal", task))));
+    run(job, lanes.get(lane));
+  }
+
+  @Override
+  public void convert(CodecLane lane, Job job) {
+    run(job, codecLanes.get(lane));
   }
 
   @Override
   public void replay(Job job) {
     run(job, replays);
+  }
+
+  /** Its thread starts with its first job. */
+  private Executor newLane(String name) {
+    return Executors.newSingleThreadExecutor(task -> newRunnerThread(name, task));
   }
 
   private Thread newRunnerThread(String name, Runnable task) {

@@ -5,6 +5,7 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.CodecLane;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.Job;
@@ -49,6 +50,7 @@ final class SimulatedProcess implements Platform {
   private long runningMicros;
   private long heldUpMicros;
   private final Map<RehearsalLane, Queue<Job>> lanes = new EnumMap<>(RehearsalLane.class);
+  private final Map<CodecLane, Queue<Job>> codecLanes = new EnumMap<>(CodecLane.class);
   private final Queue<Job> replays = new ArrayDeque<>();
   private boolean tickPending;
   private boolean timedOut;
@@ -140,6 +142,11 @@ final class SimulatedProcess implements Platform {
     if (!cluster.areRehearsalsStuck) {
       startInTurn(job, lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
     }
+  }
+
+  @Override
+  public void convert(CodecLane lane, Job job) {
+    startInTurn(job, codecLanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
   }
 
   @Override

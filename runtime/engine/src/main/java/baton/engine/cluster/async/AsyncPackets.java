@@ -5,8 +5,11 @@ import baton.engine.async.wire.Topology;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Sends the async scheduler's packets. An envelope's kind says which of two workers' actors it is
@@ -26,7 +29,10 @@ final class AsyncPackets {
   private final MemberChannel channel;
   private final PacketRelay relay;
   private final int workerCount;
-  private long sentCount;
+
+  /** What this worker's actors have for each other. */
+  private final Queue<Message.Packet> own = new ArrayDeque<>();
+
   private long sentBytes;
 
   AsyncPackets(MemberChannel channel) {
@@ -44,7 +50,7 @@ final class AsyncPackets {
     for (Envelope envelope : envelopes) {
       int kind =
           FIRST_ENVELOPE + envelope.from() / workerCount * ROLE_COUNT + envelope.to() / workerCount;
-      send(envelope.to() % workerCount, kind, envelope.bytes());
+      sendFromActor(envelope.to() % workerCount, kind, envelope.bytes());
     }
   }
 
@@ -57,7 +63,7 @@ final class AsyncPackets {
   }
 
   void sendToLeader(AsyncControl control) {
-    send(BroadcastTree.LEADER, CONTROL, AsyncControl.CODEC.encode(control));
+    sendFromActor(BroadcastTree.LEADER, CONTROL, AsyncControl.CODEC.encode(control));
   }
 
   /** It goes straight to each, so that it keeps its place among the sender's other packets. */
@@ -70,10 +76,21 @@ final class AsyncPackets {
 
   void send(int worker, int kind, byte[] bytes) {
     if (worker != channel.self()) {
-      sentCount++;
+
       sentBytes += bytes.length;
     }
     relay.send(worker, new Message.Packet(kind, bytes));
+  }
+
+  /**
+   * Hands over what this worker's actors have for each other, and returns whether there was any.
+   */
+  boolean deliverOwn(Consumer<Message.Packet> each) {
+    boolean hasAny = !own.isEmpty();
+    while (own.poll() instanceof Message.Packet packet) {
+      each.accept(packet);
+    }
+    return hasAny;
   }
 
   PacketRelay relay() {
@@ -81,7 +98,15 @@ final class AsyncPackets {
   }
 
   void addCountersTo(Map<String, Long> totals) {
-    totals.put("packets_sent", sentCount);
+    totals.put("packets_sent", relay.sentCount());
     totals.put("packet_bytes_sent", sentBytes);
+  }
+
+  private void sendFromActor(int worker, int kind, byte[] bytes) {
+    if (worker == channel.self()) {
+      own.add(new Message.Packet(kind, bytes));
+    } else {
+      send(worker, kind, bytes);
+    }
   }
 }

@@ -90,18 +90,13 @@ public final class AsyncScheduler implements Scheduler {
   @Override
   public void submit() {
     if (actors != null && !hasEnded) {
-      actors.advance(allowsHeavy);
-      if (overlay.uncutBytes() > maxUncutBytes && wantedCutNumber <= cutNumber) {
-        wantedCutNumber = cutNumber + 1;
-        packets.sendToLeader(new AsyncControl.CutWanted(wantedCutNumber));
-      }
-      if (isFullOfChanges() != wasFullOfChanges) {
-        wasFullOfChanges = !wasFullOfChanges;
-        packets.sendToLeader(new AsyncControl.FullOfChanges(wasFullOfChanges));
-      }
+      actors.admit();
     }
-    if (ordering != null && !hasEnded) {
-      ordering.advance();
+    do {
+      advance();
+    } while (packets.deliverOwn(packet -> receive(context.channel().self(), packet)));
+    if (actors != null && !hasEnded) {
+      actors.startHosts(allowsHeavy);
     }
     packets.relay().flush();
   }
@@ -210,6 +205,27 @@ public final class AsyncScheduler implements Scheduler {
     AsyncTuning tuning = AsyncTuning.within(budgets);
     return new AsyncContext(
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
+  }
+
+  private void advance() {
+    if (actors != null && !hasEnded) {
+      actors.advanceShard();
+      reportChanges();
+    }
+    if (ordering != null && !hasEnded) {
+      ordering.advance();
+    }
+  }
+
+  private void reportChanges() {
+    if (overlay.uncutBytes() > maxUncutBytes && wantedCutNumber <= cutNumber) {
+      wantedCutNumber = cutNumber + 1;
+      packets.sendToLeader(new AsyncControl.CutWanted(wantedCutNumber));
+    }
+    if (isFullOfChanges() != wasFullOfChanges) {
+      wasFullOfChanges = !wasFullOfChanges;
+      packets.sendToLeader(new AsyncControl.FullOfChanges(wasFullOfChanges));
+    }
   }
 
   private void handle(AsyncControl control) {

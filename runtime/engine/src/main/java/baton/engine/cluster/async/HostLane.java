@@ -7,20 +7,28 @@ import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostDecoder;
 import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.Envelope;
+import baton.engine.cluster.port.CodecLane;
+import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
 import baton.engine.run.VisitFailure;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Runs a {@link BatchHost} on a lane's thread. The worker's thread gathers its envelopes, and hands
- * them over as one job whenever none is under way, so only one thread touches the host at a time.
+ * them over in jobs. A small job is decoded, run and encoded on the lane, which takes one wake-up.
+ * Large ones go through a pipeline of three threads, since the busiest host bounds the whole
+ * cluster. The two kinds are never under way together, so each part has one thread at a time.
  */
 final class HostLane {
   /** A job's results wait for its end, so it runs only a few batches. */
   private static final int MAX_TURNS_IN_A_JOB = 4;
+
+  private static final int MAX_PIPELINED_JOBS = 6;
 
   /** Is told on the worker's thread what a job has produced. */
   interface Results {
@@ -31,14 +39,26 @@ final class HostLane {
 
   private final Platform platform;
   private final RehearsalLane lane;
+  private final long minPipelinedBytes;
   private final Results results;
   private final HostDecoder decoder;
   private final BatchHost host;
   private final HostEncoder encoder;
   private List<Envelope> inbox = new ArrayList<>();
   private long wakeAtNanos = AsyncContext.NEVER;
-  private boolean isRunning;
+  private long inboxBytes;
+  private int jobCount;
+  private boolean isPipelined;
   private boolean isClosed;
+
+  /** By number, the events that have come back ahead of an earlier one. */
+  private final Long2ObjectOpenHashMap<Runnable> earlyEvents = new Long2ObjectOpenHashMap<>();
+
+  private long nextEventNumber;
+
+  // Only the lane's thread uses these.
+  private long eventCount;
+  private boolean hasFailed;
 
   HostLane(
       AsyncContext context,
@@ -46,7 +66,9 @@ final class HostLane {
       Platform platform,
       RehearsalLane lane,
       CrashMarker marker,
+      long minPipelinedBytes,
       Results results) {
+    this.minPipelinedBytes = minPipelinedBytes;
     this.platform = platform;
     this.lane = lane;
     this.results = results;
@@ -57,17 +79,25 @@ final class HostLane {
 
   void receive(Envelope envelope) {
     inbox.add(envelope);
+    inboxBytes += envelope.bytes().length;
   }
 
   /** Starts a job if one is due, and returns when to be called again at the latest. */
   long advance(long nowNanos, boolean allowsHeavy) {
-    if (!isRunning && (!inbox.isEmpty() || wakeAtNanos <= nowNanos)) {
+    boolean isDue = !inbox.isEmpty() || (jobCount == 0 && wakeAtNanos <= nowNanos);
+    if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
       List<Envelope> envelopes = inbox;
+      isPipelined = jobCount > 0 || inboxBytes >= minPipelinedBytes;
       inbox = new ArrayList<>();
-      isRunning = true;
-      platform.rehearse(lane, () -> unlessClosed(work(envelopes, nowNanos, allowsHeavy)));
+      inboxBytes = 0;
+      jobCount++;
+      if (isPipelined) {
+        startInPipeline(envelopes, nowNanos, allowsHeavy);
+      } else {
+        startOnLane(envelopes, nowNanos, allowsHeavy);
+      }
     }
-    return isRunning ? AsyncContext.NEVER : wakeAtNanos;
+    return jobCount > 0 ? AsyncContext.NEVER : wakeAtNanos;
   }
 
   /** While a job is under way, they may lag a little. */
@@ -83,26 +113,86 @@ final class HostLane {
     isClosed = true;
   }
 
-  /** Runs on the lane's thread. */
-  private Runnable work(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
+  private void startOnLane(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
+    platform.rehearse(
+        lane,
+        () -> {
+          List<Runnable> events = new ArrayList<>();
+          Runnable end =
+              run(decode(envelopes), nowNanos, allowsHeavy, job -> events.add(job.run()));
+          events.add(end);
+          return () -> events.forEach(Runnable::run);
+        });
+  }
+
+  private void startInPipeline(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
+    Consumer<Job> encoding = job -> platform.convert(CodecLane.ENCODER, job);
+    platform.convert(
+        CodecLane.DECODER,
+        () -> {
+          List<BatchHost.Input> inputs = decode(envelopes);
+          platform.rehearse(lane, () -> run(inputs, nowNanos, allowsHeavy, encoding));
+          return () -> {};
+        });
+  }
+
+  private List<BatchHost.Input> decode(List<Envelope> envelopes) {
+    List<BatchHost.Input> inputs = new ArrayList<>(envelopes.size());
+    envelopes.forEach(envelope -> inputs.add(decoder.decode(envelope)));
+    return inputs;
+  }
+
+  /**
+   * Runs on the lane's thread. It gives {@code encoding} jobs to run in order, the last of which
+   * ends this one, and returns an event that reports any failure.
+   */
+  private Runnable run(
+      List<BatchHost.Input> inputs, long nowNanos, boolean allowsHeavy, Consumer<Job> encoding) {
+    if (hasFailed) {
+      return () -> {};
+    }
     try {
       host.allowHeavyRequests(allowsHeavy);
-      envelopes.forEach(envelope -> host.receive(decoder.decode(envelope)));
-      List<HostEncoder.Output> outputs = new ArrayList<>();
-      BatchHost.Output output;
-      do {
-        output = host.advance(nowNanos);
-        outputs.add(encoder.encode(output));
-      } while (output.wakeAtNanos() <= nowNanos && outputs.size() < MAX_TURNS_IN_A_JOB);
-      long nextNanos = output.wakeAtNanos();
-      return () -> {
-        isRunning = false;
-        wakeAtNanos = nextNanos;
-        outputs.forEach(results::encoded);
-      };
+      inputs.forEach(host::receive);
+      long nextNanos = nowNanos;
+      for (int turn = 0; nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
+        BatchHost.Output output = host.advance(nowNanos);
+        encoding.accept(inTurn(() -> encode(output)));
+        nextNanos = output.wakeAtNanos();
+      }
+      encoding.accept(inTurn(() -> () -> jobCount--));
+      return () -> {};
     } catch (VisitFailure failure) {
-      return () -> results.failed(failure);
+      hasFailed = true;
+      return unlessClosed(() -> results.failed(failure));
     }
+  }
+
+  /**
+   * A platform may run the events of jobs in any order, but a host's envelopes must keep theirs.
+   */
+  private Job inTurn(Job job) {
+    long number = eventCount++;
+    return () -> {
+      Runnable event = job.run();
+      return () -> {
+        earlyEvents.put(number, event);
+        while (earlyEvents.remove(nextEventNumber) instanceof Runnable next) {
+          nextEventNumber++;
+          next.run();
+        }
+      };
+    };
+  }
+
+  private Runnable encode(BatchHost.Output output) {
+    HostEncoder.Output encoded = encoder.encode(output);
+    long nextNanos = output.wakeAtNanos();
+    return unlessClosed(
+        () -> {
+          wakeAtNanos = nextNanos;
+          results.encoded(encoded);
+        });
   }
 
   private Runnable unlessClosed(Runnable event) {

@@ -34,6 +34,7 @@ final class MemberActors implements HostLane.Results {
   private final Intake intake;
   private final HostLane host;
   private final HostLane slowHost;
+  private long shardNanos = AsyncContext.NEVER;
   private long timerNanos = AsyncContext.NEVER;
 
   /** {@code cut} is given this worker's part of each snapshot. */
@@ -73,11 +74,13 @@ final class MemberActors implements HostLane.Results {
     }
   }
 
-  /** Ends a run of events. */
-  void advance(boolean allowsHeavy) {
-    long nowNanos = context.clock().monotonicNanos();
-    intake.admit(nowNanos);
-    Shard.Output output = shard.advance(nowNanos);
+  void admit() {
+    intake.admit(context.clock().monotonicNanos());
+  }
+
+  void advanceShard() {
+    Shard.Output output = shard.advance(context.clock().monotonicNanos());
+    shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
     output.reports().forEach(appender::add);
     if (output.part() != null) {
@@ -87,12 +90,17 @@ final class MemberActors implements HostLane.Results {
       platform.ran(output.answers());
       context.ready().accept(new Ready.Answered(output.answers(), output.logs()));
     }
+  }
+
+  /** Ends a run of events. It comes last, since waking a host's thread is dear. */
+  void startHosts(boolean allowsHeavy) {
+    long nowNanos = context.clock().monotonicNanos();
     if (intake.isDue(nowNanos)) {
       wakeAt(nowNanos, nowNanos);
     }
     long hostsNanos =
         Math.min(host.advance(nowNanos, allowsHeavy), slowHost.advance(nowNanos, allowsHeavy));
-    wakeAt(Math.min(output.wakeAtNanos(), hostsNanos), nowNanos);
+    wakeAt(Math.min(shardNanos, hostsNanos), nowNanos);
   }
 
   void tick() {
@@ -141,7 +149,15 @@ final class MemberActors implements HostLane.Results {
 
   private HostLane newLane(AsyncContext actors, int address, RehearsalLane lane) {
     return new HostLane(
-        actors, address, platform, lane, markerOf(CrashMarkers.threadOf(lane)), this);
+        actors,
+        address,
+        platform,
+        lane,
+        markerOf(CrashMarkers.threadOf(lane)),
+        topology.isSlowHost(address)
+            ? Long.MAX_VALUE
+            : context.settings().batches().minPipelinedBytes(),
+        this);
   }
 
   private CrashMarker markerOf(int thread) {

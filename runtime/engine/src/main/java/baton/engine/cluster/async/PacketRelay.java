@@ -8,9 +8,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Keeps a large cluster's connections near the square root of its size. A packet for a worker in
- * another row and another column goes through one that shares a line with both, in a bundle with
- * all others that go that way. Each pair of workers has one route, so its packets stay in order.
+ * Sends each neighbour one bundle for a whole run of events, since a frame costs more than a
+ * request.
+ *
+ * <p>It also keeps a large cluster's connections near the square root of its size. A packet for a
+ * worker in another row and another column goes through one that shares a line with both, in a
+ * bundle with all others that go that way. Each pair of workers has one route, so its packets stay
+ * in order.
  */
 final class PacketRelay {
   /** Is given each packet for this worker, with the worker that first sent it. */
@@ -26,15 +30,16 @@ final class PacketRelay {
   private final MemberChannel channel;
   private final int bundleKind;
   private final Map<Integer, ByteWriter> bundlesByNeighbour = new TreeMap<>();
+  private long sentCount;
 
   PacketRelay(MemberChannel channel, int bundleKind) {
     this.channel = channel;
     this.bundleKind = bundleKind;
   }
 
-  /** A packet that needs a relay waits for {@link #flush}. */
+  /** A packet for another worker waits for {@link #flush}. */
   void send(int worker, Message.Packet packet) {
-    if (channel.tree().firstHop(channel.self(), worker) == worker) {
+    if (worker == channel.self()) {
       channel.send(worker, packet);
     } else {
       bundle(channel.self(), worker, packet);
@@ -56,7 +61,11 @@ final class PacketRelay {
 
   void flush() {
     bundlesByNeighbour.forEach(this::sendBundle);
-    bundlesByNeighbour.clear();
+    bundlesByNeighbour.values().removeIf(out -> out.array().length > FULL_BUNDLE_BYTES);
+  }
+
+  long sentCount() {
+    return sentCount;
   }
 
   private void bundle(int from, int to, Message.Packet packet) {
@@ -72,6 +81,10 @@ final class PacketRelay {
   }
 
   private void sendBundle(int neighbour, ByteWriter bundle) {
-    channel.send(neighbour, new Message.Packet(bundleKind, bundle.toByteArray()));
+    if (bundle.size() > 0) {
+      sentCount++;
+      channel.send(neighbour, new Message.Packet(bundleKind, bundle.toByteArray()));
+      bundle.clear();
+    }
   }
 }

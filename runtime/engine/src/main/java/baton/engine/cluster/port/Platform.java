@@ -22,8 +22,14 @@ public interface Platform extends SpareThreads {
   /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
   void start(Job job);
 
-  /** Runs the job on that lane's own thread, after those before it. It runs application code. */
+  /**
+   * Runs the job on that lane's own thread, after those before it. It runs application code. A job
+   * may call this too.
+   */
   void rehearse(RehearsalLane lane, Job job);
+
+  /** Likewise for a job that decodes or encodes entities. */
+  void convert(CodecLane lane, Job job);
 
   /**
    * Likewise on a thread for replays alone. A rehearsal of an earlier generation may hold its lane

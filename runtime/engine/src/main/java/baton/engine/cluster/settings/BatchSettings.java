@@ -16,6 +16,8 @@ import baton.steps.Range;
  * @param maxUnsnapshotted no batch opens while this many submissions are in no committed snapshot.
  * @param maxInlineBytes a batch of at most this size is logged in its manifest, with one append
  *     instead of two.
+ * @param minPipelinedBytes when this much comes for a host at once, other threads decode and encode
+ *     it.
  * @param hedgeMillis a sub-batch that the log has not taken after this long, and far longer than
  *     usual, is sent twice.
  * @param asyncScheduler whether to use the scheduler without rounds, with which one slow worker
@@ -29,6 +31,7 @@ public record BatchSettings(
     @Range(min = 0, max = 1_000) int batchGapMillis,
     @Range(min = 1) int maxUnsnapshotted,
     @Agreed @Range(min = 0, max = Log.MAX_RECORD_BYTES) int maxInlineBytes,
+    @Range(min = 0) int minPipelinedBytes,
     @Range(min = 1) int hedgeMillis,
     @Help(
             "A request whose ID is a UUIDv7 expires when its date is at least this old. Zero "
@@ -48,6 +51,7 @@ public record BatchSettings(
           /* batchGapMillis= */ 12,
           /* maxUnsnapshotted= */ 2_000_000,
           /* maxInlineBytes= */ 32 << 10,
+          /* minPipelinedBytes= */ 32 << 10,
           /* hedgeMillis= */ 75,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false,
@@ -60,6 +64,7 @@ public record BatchSettings(
         batchGapMillis,
         maxUnsnapshotted,
         maxInlineBytes,
+        minPipelinedBytes,
         hedgeMillis,
         keepRepliesSeconds,
         datedIdsOnly,
