@@ -1,5 +1,6 @@
 package baton;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -9,7 +10,9 @@ import java.util.regex.Pattern;
 /** Names each effect that is sent, in the same way whether or not the code is compiled. */
 public final class EffectIds {
   private static final int HASH_BYTES = 8;
-  private static final Pattern HEADER_SAFE_KEY = Pattern.compile("[!-~]{1,255}");
+
+  /** It has no full stop, which separates the key from the rest of what a signature covers. */
+  private static final Pattern HEADER_SAFE_KEY = Pattern.compile("[!-~&&[^.]]{1,255}");
 
   private EffectIds() {}
 
@@ -24,7 +27,7 @@ public final class EffectIds {
         + "-"
         + count
         + "-"
-        + HexFormat.of().formatHex(sha256(entity), 0, HASH_BYTES);
+        + HexFormat.of().formatHex(sha256(entity.getBytes(StandardCharsets.UTF_8)), 0, HASH_BYTES);
   }
 
   /**
@@ -40,12 +43,22 @@ public final class EffectIds {
     if (key.isBlank()) {
       throw new IllegalArgumentException("an effect's idempotency key is blank");
     }
-    return HexFormat.of().formatHex(sha256(key));
+    return HexFormat.of().formatHex(sha256(distinctBytesOf(key)));
   }
 
-  private static byte[] sha256(String text) {
+  /** UTF-8 loses a lone surrogate, so such a key gives its chars after a byte that UTF-8 lacks. */
+  private static byte[] distinctBytesOf(String key) {
+    if (StandardCharsets.UTF_8.newEncoder().canEncode(key)) {
+      return key.getBytes(StandardCharsets.UTF_8);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(1 + Character.BYTES * key.length());
+    bytes.put((byte) 0xFF).asCharBuffer().put(key);
+    return bytes.array();
+  }
+
+  private static byte[] sha256(byte[] bytes) {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
