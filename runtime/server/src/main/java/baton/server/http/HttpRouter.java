@@ -22,6 +22,7 @@ import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
+import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -88,7 +89,8 @@ final class HttpRouter {
           find(HttpMethod.POST, path) != null
               ? "; use POST"
               : find(HttpMethod.GET, path) != null ? "; use GET" : "";
-      throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route" + hint);
+      String name = BadCall.quote(method + " /" + String.join("/", path));
+      throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route as " + name + hint);
     }
     if (!tokens.authenticate(route.accessLevel(), headers.get(HttpHeaderNames.AUTHORIZATION))) {
       tokenless.check(route.accessLevel(), headers, client);

@@ -8,7 +8,6 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
@@ -264,20 +263,17 @@ public final class Catalogue {
   }
 
   static byte[] encode(List<Endpoint> overloads, String key, byte[] json, int offset, int length) {
-    try {
-      Endpoint endpoint =
-          overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);
-      try (JsonParser parser = JSON.createParser(json, offset, length)) {
-        parser.nextToken();
-        byte[] call = ArgumentEncoder.encode(endpoint, key, parser);
-        if (parser.nextToken() != null) {
-          throw BadCall.malformed("there is more text after the arguments");
-        }
-        return call;
-      }
-    } catch (IOException e) {
-      throw notJson(e);
-    }
+    Endpoint endpoint =
+        overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);
+    return JsonInput.read(
+        json,
+        offset,
+        length,
+        "the arguments",
+        parser -> {
+          parser.nextToken();
+          return ArgumentEncoder.encode(endpoint, key, parser);
+        });
   }
 
   /**
@@ -300,13 +296,6 @@ public final class Catalogue {
     Endpoint endpoint = open(call).endpoint();
     return other.bySignature.get(endpoint.signature) instanceof Endpoint counterpart
         && counterpart.form().equals(endpoint.form());
-  }
-
-  /** The refusal for text that a parser could not read. */
-  public static BadCall notJson(IOException error) {
-    String reason =
-        error instanceof JsonProcessingException json ? json.getOriginalMessage() : "unreadable";
-    return BadCall.malformed("the body is not JSON: " + reason.split(" \\(|\\[Source|\n", 2)[0]);
   }
 
   /**
@@ -348,21 +337,23 @@ public final class Catalogue {
   }
 
   /** The compiler refuses overloads, but a class may inherit them from two unrelated types. */
-  private static Endpoint byArity(List<Endpoint> overloads, byte[] json, int offset, int length)
-      throws IOException {
-    int arity = 0;
-    try (JsonParser parser = JSON.createParser(json, offset, length)) {
-      parser.nextToken();
-      for (JsonToken token; (token = parser.nextToken()) != null && !token.isStructEnd(); ) {
-        arity += token == JsonToken.FIELD_NAME ? 0 : 1;
-        parser.skipChildren();
-      }
-    }
+  private static Endpoint byArity(List<Endpoint> overloads, byte[] json, int offset, int length) {
+    int arity = JsonInput.read(json, offset, length, "the arguments", Catalogue::countArguments);
     for (Endpoint endpoint : overloads) {
       if (endpoint.parameters.length == arity) {
         return endpoint;
       }
     }
     throw BadCall.malformed(arity + " arguments fit none of " + overloads);
+  }
+
+  private static int countArguments(JsonParser parser) throws IOException {
+    int count = 0;
+    parser.nextToken();
+    for (JsonToken token; (token = parser.nextToken()) != null && !token.isStructEnd(); ) {
+      count += token == JsonToken.FIELD_NAME ? 0 : 1;
+      parser.skipChildren();
+    }
+    return count;
   }
 }

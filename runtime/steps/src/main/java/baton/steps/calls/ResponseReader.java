@@ -40,18 +40,17 @@ final class ResponseReader {
       return "null";
     }
     char[] text = json.toCharArray();
-    StringWriter answer = new StringWriter();
-    try (JsonParser in = Catalogue.JSON.createParser(text);
-        JsonGenerator out = Catalogue.JSON.createGenerator(answer)) {
-      in.nextToken();
-      new ResponseReader(text, in, out).copy(shape, status);
-      if (in.nextToken() != null) {
-        throw BadCall.malformed("there is more text after the answer");
-      }
-    } catch (IOException e) {
-      throw Catalogue.notJson(e);
-    }
-    return answer.toString();
+    return JsonInput.read(
+        text,
+        "the answer",
+        in -> {
+          StringWriter answer = new StringWriter();
+          try (JsonGenerator out = Catalogue.JSON.createGenerator(answer)) {
+            in.nextToken();
+            new ResponseReader(text, in, out).copy(shape, status);
+          }
+          return answer.toString();
+        });
   }
 
   /** A null shape takes everything, so that the later check can say what does not fit. */

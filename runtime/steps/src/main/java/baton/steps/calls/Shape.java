@@ -82,6 +82,11 @@ public final class Shape {
     return raw;
   }
 
+  /** Its type arguments, or the element of an array. */
+  public List<Shape> arguments() {
+    return arguments;
+  }
+
   public JsonKind form() {
     return form;
   }

@@ -3,8 +3,6 @@ package baton.steps.calls;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.EntityType;
-import com.fasterxml.jackson.core.JsonParser;
-import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -51,13 +49,12 @@ public final class UncompiledCalls {
    * @throws BadCall if a worker would refuse that answer to an effect of that class
    */
   public void checkAnswer(Class<?> effect, String json) {
-    try (JsonParser parser = Catalogue.JSON.createParser(json)) {
-      ArgumentEncoder.check(shapes.argument(shapes.of(effect), Effect.class, 0), parser);
-      if (parser.nextToken() != null) {
-        throw BadCall.malformed("there is more text after the answer");
-      }
-    } catch (IOException e) {
-      throw Catalogue.notJson(e);
-    }
+    JsonInput.read(
+        json.toCharArray(),
+        "the answer",
+        parser -> {
+          ArgumentEncoder.check(shapes.argument(shapes.of(effect), Effect.class, 0), parser);
+          return null;
+        });
   }
 }

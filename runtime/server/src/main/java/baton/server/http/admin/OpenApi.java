@@ -2,6 +2,7 @@ package baton.server.http.admin;
 
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.Shape;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,17 +11,31 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Describes an application in OpenAPI 3.1, by adding its workflows to the routes that all have. */
 final class OpenApi {
+  private static final String SCHEMAS = "/components/schemas";
+
   private OpenApi() {}
 
+  /** A schema's name depends on which other types there are, so a draft finds them first. */
   static ObjectNode describe(Catalogue catalogue) {
     ObjectNode document = commonPart();
-    Schemas schemas = new Schemas(document.withObject("/components/schemas"));
+    List<String> reserved = document.at(SCHEMAS).propertyStream().map(Map.Entry::getKey).toList();
+    Set<Shape> types =
+        addWorkflows(catalogue, document.deepCopy(), new SchemaNames(List.of(), reserved));
+    addWorkflows(catalogue, document, new SchemaNames(types, reserved));
+    return document;
+  }
+
+  /** Returns the types that it gave a named schema. */
+  private static Set<Shape> addWorkflows(
+      Catalogue catalogue, ObjectNode document, SchemaNames naming) {
+    Schemas schemas = new Schemas(document.withObject(SCHEMAS), naming);
     Map<String, List<Endpoint>> byPath =
         catalogue.workflows().stream()
             .collect(Collectors.groupingBy(OpenApi::path, TreeMap::new, Collectors.toList()));
@@ -30,7 +45,7 @@ final class OpenApi {
                 document.withObject("/paths").putObject(path).putObject("post"),
                 overloads,
                 schemas));
-    return document;
+    return schemas.named();
   }
 
   private static String path(Endpoint endpoint) {

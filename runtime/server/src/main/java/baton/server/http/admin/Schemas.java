@@ -10,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** Turns declared types into JSON Schema. Records and plain classes become named components. */
@@ -19,10 +20,17 @@ final class Schemas {
 
   private final ObjectNode components;
   private final Map<Shape, String> names = new HashMap<>();
+  private final SchemaNames naming;
   private int nesting;
 
-  Schemas(ObjectNode components) {
+  Schemas(ObjectNode components, SchemaNames naming) {
     this.components = components;
+    this.naming = naming;
+  }
+
+  /** The types that have become components. */
+  Set<Shape> named() {
+    return names.keySet();
   }
 
   static ObjectNode reference(String name) {
@@ -102,7 +110,7 @@ final class Schemas {
   }
 
   private String newName(Shape shape) {
-    String wanted = shape.toString().replaceAll("\\W+", "_").replaceFirst("_$", "");
+    String wanted = naming.of(shape);
     String name = wanted;
     for (int suffix = 2; components.has(name); suffix++) {
       name = wanted + suffix;

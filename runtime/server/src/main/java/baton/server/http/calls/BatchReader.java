@@ -4,6 +4,7 @@ import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
@@ -37,11 +38,12 @@ final class BatchReader {
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
   static List<CallEntry> read(Catalogue catalogue, HttpExchange exchange, IntPredicate isWanted) {
-    try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
-      return new BatchReader(catalogue, exchange, json).entries(isWanted);
-    } catch (IOException e) {
-      throw Refusal.of(Catalogue.notJson(e));
-    }
+    return JsonInput.read(
+        exchange.body(),
+        0,
+        exchange.bodyLength(),
+        "the batch",
+        json -> new BatchReader(catalogue, exchange, json).entries(isWanted));
   }
 
   private List<CallEntry> entries(IntPredicate isWanted) throws IOException {
@@ -68,9 +70,6 @@ final class BatchReader {
       }
     }
     exchange.hold(unchargedBytes);
-    if (json.nextToken() != null) {
-      throw Refusal.malformed("there is more text after the batch");
-    }
     return entries;
   }
 

@@ -2,7 +2,7 @@ package baton.server.http.calls;
 
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
-import baton.steps.calls.Catalogue;
+import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
@@ -20,23 +20,23 @@ public final class RequestIds {
 
   /** Reads a body that is a JSON array of IDs, no longer than a batch. */
   static List<String> allIn(HttpExchange exchange) {
-    try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
-      List<String> ids = new ArrayList<>();
-      if (json.nextToken() == JsonToken.START_ARRAY) {
-        while (json.nextToken() == JsonToken.VALUE_STRING && ids.size() < BatchReader.MAX_ENTRIES) {
-          if (!isValid(json.getText())) {
-            throw INVALID;
-          }
-          ids.add(json.getText());
+    return JsonInput.read(exchange.body(), 0, exchange.bodyLength(), "the IDs", RequestIds::read);
+  }
+
+  private static List<String> read(JsonParser json) throws IOException {
+    List<String> ids = new ArrayList<>();
+    if (json.nextToken() == JsonToken.START_ARRAY) {
+      while (json.nextToken() != JsonToken.END_ARRAY && ids.size() < BatchReader.MAX_ENTRIES) {
+        if (json.currentToken() != JsonToken.VALUE_STRING || !isValid(json.getText())) {
+          throw Refusal.malformed("entry " + ids.size() + ": " + INVALID.getMessage());
         }
+        ids.add(json.getText());
       }
-      if (ids.isEmpty() || json.currentToken() != JsonToken.END_ARRAY || json.nextToken() != null) {
-        throw Refusal.malformed("the body must be a JSON array of 1 to 10,000 request IDs");
-      }
-      return ids;
-    } catch (IOException e) {
-      throw Refusal.of(Catalogue.notJson(e));
     }
+    if (ids.isEmpty() || json.currentToken() != JsonToken.END_ARRAY) {
+      throw Refusal.malformed("the body must be a JSON array of 1 to 10,000 request IDs");
+    }
+    return ids;
   }
 
   public static boolean isValid(String id) {

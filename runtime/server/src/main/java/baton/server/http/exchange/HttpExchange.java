@@ -7,6 +7,7 @@ import baton.steps.calls.BadCall;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpExchange {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
   private static final byte[] NO_BODY = {};
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
   /** So that a client cannot tie up memory just by announcing a large body. */
   private static final int MAX_FIRST_BUFFER_BYTES = 32 << 10;
@@ -62,6 +64,7 @@ public final class HttpExchange {
   private long announcedBytes;
   private volatile byte[] body = NO_BODY;
   private int bodyLength;
+  private boolean isPacked;
   private boolean hasKeptBody;
   private boolean isParsing;
   private long heldBytes;
@@ -92,6 +95,7 @@ public final class HttpExchange {
       route = router.apply(this);
       announcedBytes = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
       checkLength(announcedBytes);
+      isPacked = GzipBodies.isAnnounced(head.headers());
       if (route.accessLevel() != AccessLevel.ANYONE) {
         hold(2L * head.uri().length()); // The path, and the key in it.
       }
@@ -132,14 +136,30 @@ public final class HttpExchange {
   /** The body has all arrived. */
   public void run() {
     arrivedNanos = System.nanoTime();
-    try {
-      if (response == null) {
-        route.handler().accept(this);
-      }
-    } catch (RuntimeException e) {
-      refuse(e);
-    }
+    continueWith(isPacked && bodyLength > 0 ? this::unpackAndHandle : this::handle);
     dropBodyUnlessNeeded();
+  }
+
+  /**
+   * Even a short body may unpack to megabytes, so that is never done on the connection's thread.
+   */
+  private void unpackAndHandle() {
+    parseElsewhere(
+        () -> GzipBodies.unpack(body, bodyLength, route.maxBodyBytes(), this::hold),
+        unpacked -> {
+          body = unpacked.array();
+          bodyLength = unpacked.limit();
+          handle();
+        });
+  }
+
+  private void handle() {
+    int mark = BYTE_ORDER_MARK.length;
+    if (bodyLength >= mark && Arrays.equals(body, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
+      bodyLength -= mark;
+      System.arraycopy(body, mark, body, 0, bodyLength);
+    }
+    route.handler().accept(this);
   }
 
   /**
@@ -150,8 +170,12 @@ public final class HttpExchange {
   public <T> void parse(Supplier<T> work, Consumer<T> next) {
     if (bodyLength <= MAX_INLINE_PARSE_BYTES) {
       next.accept(work.get());
-      return;
+    } else {
+      parseElsewhere(work, next);
     }
+  }
+
+  private <T> void parseElsewhere(Supplier<T> work, Consumer<T> next) {
     isParsing = true;
     onTimeout = () -> refuse(Refusal.unavailable("this worker is overloaded"));
     var _ =
@@ -161,6 +185,7 @@ public final class HttpExchange {
 
   private <T> void parsed(T result, Throwable failure, Consumer<T> next) {
     isParsing = false;
+    onTimeout = () -> {};
     if (failure != null) {
       throw failure.getCause() instanceof RuntimeException cause
           ? cause

@@ -16,6 +16,7 @@ public final class Refusal extends RuntimeException {
     CONFLICT(409),
     TRIMMED(410),
     TOO_LARGE(413),
+    UNSUPPORTED(415),
     UNAVAILABLE(503);
 
     final int httpStatus;

@@ -1,0 +1,59 @@
+package baton.server.http.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.Workflow;
+import baton.steps.calls.Catalogue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OpenApiTest {
+  static final class Order {
+    record View(long cents) {}
+
+    @Workflow
+    public static View show() {
+      return new View(1);
+    }
+  }
+
+  static final class Event {
+    record View(String city) {}
+
+    @Workflow
+    public static View show() {
+      return new View("Oslo");
+    }
+  }
+
+  record OrderView(int rival) {
+    @Workflow
+    public static OrderView show() {
+      return new OrderView(1);
+    }
+  }
+
+  @Test
+  void aNewWorkflowLeavesTheNamesOfOtherSchemas() {
+    JsonNode before = schemasOf(Order.class, Order.View.class);
+    JsonNode after = schemasOf(Order.class, Order.View.class, Event.class, Event.View.class);
+
+    assertThat(before.at("/OpenApiTestOrderView/properties").has("cents")).isTrue();
+    assertThat(after.at("/OpenApiTestEventView/properties").has("city")).isTrue();
+    assertThat(after.properties()).containsAll(before.properties());
+  }
+
+  @Test
+  void aNameThatTwoTypesWantGoesToNeither() {
+    JsonNode schemas = schemasOf(Order.class, Order.View.class, OrderView.class);
+
+    assertThat(schemas.has("OpenApiTestOrderView")).isFalse();
+    assertThat(schemas.get(Order.View.class.getCanonicalName()).toString()).contains("cents");
+    assertThat(schemas.get(OrderView.class.getCanonicalName()).toString()).contains("rival");
+  }
+
+  private static JsonNode schemasOf(Class<?>... classes) {
+    return OpenApi.describe(Catalogue.of(List.of(classes), List.of())).at("/components/schemas");
+  }
+}

@@ -1,0 +1,72 @@
+package baton.steps.calls;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+
+/** Reads one JSON value that came from outside. A refusal says what is wrong, and where. */
+public final class JsonInput {
+  /** Reads a whole value, which begins at the parser's next token. */
+  public interface Reader<T> {
+    T read(JsonParser json) throws IOException;
+  }
+
+  /** The parts of Jackson's messages that name its own settings, which no client can change. */
+  private static final Pattern INTERNALS =
+      Pattern.compile(
+          " \\((start marker at|for \\w+ starting at|not recognized as) .*|: enable `.*"
+              + "|, from `[^`]*`|(?<=') \\(code [^)]*\\)");
+
+  /** UTF-16 begins with a byte that UTF-8 never has, or has a zero beside each ASCII character. */
+  private static final Pattern OTHER_ENCODING =
+      Pattern.compile("Invalid UTF-8|CTRL-CHAR, code 0\\)");
+
+  private JsonInput() {}
+
+  /**
+   * Runs the reader on UTF-8 text, which must hold nothing after the value.
+   *
+   * @param name what the value is, such as "the batch"
+   * @throws BadCall if the text is not JSON
+   */
+  public static <T> T read(byte[] utf8, int offset, int length, String name, Reader<T> reader) {
+    try (JsonParser json = Catalogue.JSON.createParser(utf8, offset, length)) {
+      return read(json, name, reader);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static <T> T read(char[] text, String name, Reader<T> reader) {
+    try (JsonParser json = Catalogue.JSON.createParser(text)) {
+      return read(json, name, reader);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <T> T read(JsonParser json, String name, Reader<T> reader) throws IOException {
+    try {
+      T value = reader.read(json);
+      if (json.nextToken() != null) {
+        throw BadCall.malformed(
+            "there is more text after " + name + placeOf(json.currentTokenLocation()));
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      String place = placeOf(e.getLocation() == null ? json.currentLocation() : e.getLocation());
+      String reason =
+          OTHER_ENCODING.matcher(e.getOriginalMessage()).find()
+              ? "it must be UTF-8, with only ASCII outside its strings"
+              : INTERNALS.matcher(e.getOriginalMessage()).replaceAll("");
+      throw BadCall.malformed("the body is not JSON" + place + ": " + reason);
+    }
+  }
+
+  private static String placeOf(JsonLocation location) {
+    return " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+  }
+}
