@@ -43,5 +43,6 @@ Three workers, three log nodes, the driver and the providers shared three cores 
 | --- | --- | --- | --- | --- | --- | --- |
 | the first version | 1,789 | **2,076** | 39, 74 | 151, 444 | 70, 207 | 34, 76 |
 | 200,000 refunds, the leader killed | 1,842 | 2,000 | 32, 77 | 118, 323 | 35, 126 | 24, 48 |
+| the async scheduler, with 20,000 refunds of one sender, 500 allowed, the leader killed, and a build on the same cores | 396 | 500 | 76, 156 | 208, 924 | too few | 50, 99 |
 
-The refunds are made as fast as the cluster takes them, which fills those three cores.
+The refunds are made as fast as the cluster takes them, which fills those three cores. Each row is one run. A quiet host and a slow provider were not measured.
