@@ -29,6 +29,9 @@ final class ReadAhead {
     int stepCount;
     int earlierStepCount;
 
+    /** Whether this period has named lost guesses again, which costs a look-up for each. */
+    boolean hasRepeated;
+
     Scan(long number) {
       last = number;
       stray = number;
@@ -58,7 +61,9 @@ final class ReadAhead {
       // It stays about two periods ahead, so that an owner may stall for that long.
       long upTo =
           number + Math.min(MAX_AHEAD, 2L * Math.max(scan.stepCount, scan.earlierStepCount));
-      for (scan.namedUpTo = wasAwaited ? number : Math.max(scan.namedUpTo, number);
+      boolean repeats = wasAwaited && !scan.hasRepeated;
+      scan.hasRepeated |= repeats;
+      for (scan.namedUpTo = repeats ? number : Math.max(scan.namedUpTo, number);
           scan.namedUpTo < upTo; ) {
         next.accept(series.prefix + ++scan.namedUpTo);
       }
@@ -69,6 +74,7 @@ final class ReadAhead {
     scans.values().removeIf(scan -> scan.stepCount + scan.earlierStepCount == 0);
     for (Scan scan : scans.values()) {
       scan.earlierStepCount = scan.stepCount;
+      scan.hasRepeated = false;
       scan.stepCount = 0;
     }
   }
