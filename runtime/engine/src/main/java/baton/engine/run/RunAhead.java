@@ -30,7 +30,7 @@ public final class RunAhead<S extends ValueSlot> {
    */
   private static final char UNKNOWN = '\uFFFF';
 
-  private static final String UNKNOWN_KEY = "" + UNKNOWN;
+  public static final String UNKNOWN_KEY = "" + UNKNOWN;
 
   /** For the references of an unknown object. Following those could go on for ever. */
   private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
@@ -70,6 +70,12 @@ public final class RunAhead<S extends ValueSlot> {
     }
   }
 
+  /** Returns the samples in turn, or null if there is none. */
+  public byte[] nextSample(EntityType type) {
+    int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
+    return count == 0 ? null : samples[type.number()][Math.floorMod(turn++, count)];
+  }
+
   /** Whether the key came out of a stand-in, and so names nothing. */
   public static boolean isUnknown(String key) {
     return !key.isEmpty() && key.charAt(0) == UNKNOWN;
@@ -91,12 +97,12 @@ public final class RunAhead<S extends ValueSlot> {
     }
     S slot = standIns.findOrAdd(type, key, newSlot);
     if (!slot.hasValue()) {
-      int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
+
       hasMetChain |= key.startsWith(LAST_KEY);
-      if (creates || count == 0 || key.startsWith(LAST_KEY)) {
+      if (creates || sampleCounts[type.number()] == 0 || key.startsWith(LAST_KEY)) {
         slot.standIn(null);
       } else {
-        byte[] sample = samples[type.number()][Math.floorMod(turn++, count)];
+        byte[] sample = nextSample(type);
         slot.standIn(
             executor.decodeStandIn(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
         if (slot.entity != null && executor.lastHeapBytes() > MAX_STAND_IN_HEAP_BYTES) {

@@ -146,6 +146,11 @@ public final class AsyncSeededRun {
     Tuning budgets =
         random.nextBoolean() ? Tuning.DEFAULT : RandomTuning.tighten(Tuning.DEFAULT, random);
     budgets = random.nextInt(8) == 0 ? budgets.with("cacheBytes", random.nextInt(2_000)) : budgets;
+    // Nearly every request is heavy then.
+    budgets =
+        random.nextInt(8) == 0
+            ? budgets.with("budgetCalls", 1).with("budgetAllocatedBytes", 1)
+            : budgets;
     cluster =
         new AsyncCluster(
             loop, history, RandomAsyncTuning.next(random), budgets, isTracing, this::answered);

@@ -24,6 +24,8 @@ public enum AsyncCounter {
   /** Runs among stand-ins and stale copies, which only find keys. */
   TRIALS,
   HINT_HITS,
+  /** Keys that a scout did not name, since those of their class seldom help. */
+  SKIPPED_GUESSES,
   JOINS,
   /** Retries that were answered with the stored reply. */
   DUPLICATE_REQUESTS,
@@ -59,6 +61,8 @@ public enum AsyncCounter {
   STRUCK_FOR_MISSING_OBJECT,
   STRUCK_FOR_LATER_STAMP,
   STRUCK_AS_BARRED,
+  /** Requests that did not run, since they would have missed what those before them did. */
+  STRUCK_IN_A_CONVOY,
   /** Requests that went on to a slow host. */
   STRUCK_AS_HEAVY,
   /** Writes to an object of which the host had only a copy. */
@@ -70,6 +74,9 @@ public enum AsyncCounter {
   /** Times that a request could not fetch, since its host's memory was taken. */
   WAITS_FOR_ROOM,
   KEYS_READ_AHEAD,
+  /** Runs that only found the keys that a busy object hands out next. */
+  RUNS_AHEAD,
+  GROUPS_HANDED_OVER,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,
   SAVES,

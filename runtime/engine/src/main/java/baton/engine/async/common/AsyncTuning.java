@@ -15,6 +15,7 @@ import java.util.Map;
  * @param maxHops a traveller stops after this many visits
  * @param maxLuggageBytes or once it carries this much
  * @param maxTrials how often a scout runs a request to find its keys
+ * @param uselessGuesses scouts stop guessing the keys of a class after half this many in vain
  * @param hotUses an object is hot at this count of uses, which halves every second
  * @param sharedUses readers get copies of an object from this count of uses
  * @param usesForAWrite and if at most one in this many is a write. A write costs what so many save
@@ -25,6 +26,9 @@ import java.util.Map;
  * @param hintMillis how long an origin believes that an object is busy, and where
  * @param idleMillis a host gives back an object that it has not used for between this and twice
  *     this
+ * @param convoyLength once this many requests in a row miss one key, those behind them wait
+ * @param sharePercent a host keeps this much of an even share of the requests
+ * @param partingRequests beyond that, it hands over groups that have this many in a period
  * @param maxMoves hosts send a request on to each other at most this often
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
  * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
@@ -39,6 +43,7 @@ public record AsyncTuning(
     @Range(min = 1) int maxHops,
     @Range(min = 0) int maxLuggageBytes,
     @Range(min = 0) int maxTrials,
+    @Range(min = 1) int uselessGuesses,
     @Range(min = 1) int hotUses,
     @Range(min = 0) int sharedUses,
     @Range(min = 1) int usesForAWrite,
@@ -48,6 +53,9 @@ public record AsyncTuning(
     @Range(min = 0) int saveStepBytes,
     @Range(min = 0) int hintMillis,
     @Range(min = 1) int idleMillis,
+    @Range(min = 1) int convoyLength,
+    @Range(min = 0) int sharePercent,
+    @Range(min = 1) int partingRequests,
     @Range(min = 0) int maxMoves,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
@@ -64,6 +72,7 @@ public record AsyncTuning(
           /* maxHops= */ 32,
           /* maxLuggageBytes= */ 128 << 10,
           /* maxTrials= */ 4,
+          /* uselessGuesses= */ 128,
           /* hotUses= */ 12,
           /* sharedUses= */ 12,
           /* usesForAWrite= */ 16,
@@ -73,6 +82,9 @@ public record AsyncTuning(
           /* saveStepBytes= */ 256 << 10,
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,
+          /* convoyLength= */ 4,
+          /* sharePercent= */ 100,
+          /* partingRequests= */ 24,
           /* maxMoves= */ 4,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,

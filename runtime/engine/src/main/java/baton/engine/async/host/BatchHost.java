@@ -11,6 +11,7 @@ import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Need;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.StepExecutor;
@@ -51,7 +52,7 @@ public final class BatchHost {
   private record Turn(HostBatch batch, int epoch) {}
 
   /** Enough to keep the thread busy while the next batches get their positions. */
-  private static final int MAX_UNRUN_BATCHES = 4;
+  private static final int MAX_UNRUN_BATCHES = 16;
 
   /** Each pins its objects while the others run, so a slow host takes on only a few. */
   private static final int MAX_SLOW_AT_ONCE = 4;
@@ -68,6 +69,8 @@ public final class BatchHost {
   private final UnsavedWrites unsaved;
   private final ResidentPolicy policy;
   private final HostRun run;
+  private final LookAhead lookAhead;
+  private final Convoys convoys;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -109,6 +112,8 @@ public final class BatchHost {
     unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
+    lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
+    convoys = new Convoys(tuning.convoyLength(), lookAhead, counters);
     timeMillis = context.first().timeMillis();
   }
 
@@ -185,6 +190,7 @@ public final class BatchHost {
     policy.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
     decideAll();
+    convoys.advance(activeCount, this::enqueue);
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
@@ -221,8 +227,9 @@ public final class BatchHost {
 
   private void admit(Parcel parcel) {
     List<Need> needs = parcel.join.needs();
-    int foundCount = 0;
-    while (foundCount < needs.size() && has(needs.get(foundCount))) {
+    parcel.anchor = needs.isEmpty() ? null : residentFor(needs.getFirst());
+    int foundCount = parcel.anchor == null ? 0 : 1;
+    while (foundCount < needs.size() && residentFor(needs.get(foundCount)) != null) {
       foundCount++;
     }
     if (!parcel.join.isRouted() && foundCount == 0) {
@@ -239,9 +246,12 @@ public final class BatchHost {
     }
   }
 
-  private boolean has(Need need) {
+  /** Returns null unless it is here. */
+  private HostedSlot residentFor(Need need) {
     return residents.find(need.type(), need.key()) instanceof HostedSlot slot
-        && slot.allows(need.writes());
+            && slot.allows(need.writes())
+        ? slot
+        : null;
   }
 
   private void pinNeeds(Parcel parcel) {
@@ -249,7 +259,9 @@ public final class BatchHost {
       parcel.pins = new ArrayList<>();
       parcel.join.luggage().forEach(run::offerSample);
       for (Need need : parcel.join.needs()) {
-        ObjectPin.of(parcel, residents.open(need.type(), need.key()), need.writes());
+        ObjectPin pin =
+            ObjectPin.of(parcel, residents.open(need.type(), need.key()), need.writes());
+        parcel.awaitedClasses |= pin.isServed() ? 0 : KeyTypes.bitOf(need.type());
       }
     }
   }
@@ -378,12 +390,14 @@ public final class BatchHost {
     }
     long position = batch.batch.firstPosition();
     long addedBytes = 0;
+    lookAhead.setTime(batch.batch.timeMillis());
     for (int i = 0; i < batch.members.size(); i++) {
       Parcel parcel = batch.members.get(i);
       if (addedBytes > context.roomBytes() / 2) { // Memory is freed only between batches.
         enqueue(parcel);
-      } else {
+      } else if (!convoys.holdsBack(parcel)) {
         conclude(parcel, batch, run.run(parcel, batch, position + i));
+        convoys.ran(parcel, run.firstLacked());
         addedBytes += run.takeAddedBytes();
       }
     }
@@ -500,6 +514,7 @@ public final class BatchHost {
 
   private void leave(Parcel parcel) {
     activeCount--;
+    parcel.state = Parcel.State.GONE;
     if (parcel.pins != null) {
       policy.unpinAll(parcel);
       fetcher.left(parcel);

@@ -7,6 +7,7 @@ import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -76,12 +77,18 @@ final class Fetcher {
     }
   }
 
-  /** Asks for an object that no request needs yet, if there is ample room. */
-  void guess(EntityType type, String key) {
-    if (residents.bytes() < maxBytes / 2 && residents.findEvenIfMissing(type, key) == null) {
-      counters.increment(AsyncCounter.KEYS_READ_AHEAD);
-      ask(residents.open(type, key), true, Residence.YOUNGEST, Demand.GUESS);
+  /**
+   * Asks for an object that no request needs yet, if there is ample room. Returns whether it did.
+   */
+  boolean guess(EntityType type, String key) {
+
+    if (residents.bytes() >= maxBytes - context.roomBytes() / 2
+        || residents.findEvenIfMissing(type, key) != null) {
+      return false;
     }
+    counters.increment(AsyncCounter.KEYS_READ_AHEAD);
+    ask(residents.open(type, key), true, Residence.YOUNGEST, Demand.GUESS);
+    return true;
   }
 
   /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */
@@ -92,6 +99,7 @@ final class Fetcher {
     parcel.luggage.clear();
     for (Loan loan : parcel.join.luggage()) {
       counters.increment(AsyncCounter.UNPACKED_LUGGAGE);
+      parcel.awaitedClasses |= KeyTypes.bitOf(loan.type());
       if (residents.bytes() < maxBytes) {
         outbox.sendToOwner(loan.key(), new AsyncMessage.Moved(loan.handle()));
         ObjectPin.of(parcel, residents.arrive(loan, HostedSlot.Access.EXCLUSIVE), true);

@@ -53,6 +53,7 @@ public final class HostEncoder {
         input.addCall((Submission.Call) parcel.join.submission(), parcel.reply, parcel.isImposed);
       }
       for (HostedSlot slot : parcel.luggage.inOrder()) {
+        parcel.usefulClasses |= slot.lastRun == 0 ? 0 : KeyTypes.bitOf(slot.type);
         if (parcel.isLogged && slot.lastRun != 0) {
           input.addKey(slot.type, slot.key);
         }
@@ -63,7 +64,9 @@ public final class HostEncoder {
       }
       long age = parcel.join.age();
       outbox.sendToOrigin(
-          age, new AsyncMessage.Result(age, firstPosition, parcel.reply, parcel.log));
+          age,
+          new AsyncMessage.Result(
+              age, firstPosition, parcel.reply, parcel.log, parcel.usefulClasses));
     }
     return input.close(batch.sources);
   }

@@ -8,6 +8,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.RequestRules;
 import baton.engine.async.common.Stamps;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.Submission;
@@ -235,14 +236,14 @@ final class HostRun {
    * the findings are pinned.
    */
   boolean isBehindAnother() {
-    if (lacked.isEmpty()) {
-      return false;
-    }
-    Need need = lacked.getFirst();
-    return residents
-        .findEvenIfMissing(need.type(), need.key())
-        .residence
-        .isPinnedByOlderThan(parcel);
+    return firstLacked() instanceof HostedSlot slot && slot.residence.isPinnedByOlderThan(parcel);
+  }
+
+  /** Returns null if the last run lacked nothing. Call it once the findings are pinned. */
+  HostedSlot firstLacked() {
+    return lacked.isEmpty()
+        ? null
+        : residents.findEvenIfMissing(lacked.getFirst().type(), lacked.getFirst().key());
   }
 
   private void begin(Parcel next, Facts given) {
@@ -417,13 +418,18 @@ final class HostRun {
    * its position may also belong to an epoch that this host has left.
    */
   private void useResident(HostedSlot slot, HostBatch batch) {
-    policy.used(slot, isWritten(slot));
+    policy.used(slot, facts.position(), isWritten(slot));
     contention.used(slot);
+    parcel.usefulClasses |=
+        parcel.awaitedClasses & (slot.residence.useCount == 1 ? KeyTypes.bitOf(slot.type) : 0);
     int type = slot.type.number();
     writeScores[type] =
         Math.clamp(
             writeScores[type] + (isWritten(slot) ? 1 : -1), -MAX_WRITE_SCORE, MAX_WRITE_SCORE);
-    if (isWritten(slot)) {
+    if (isWritten(slot) && policy.isDoneWith(slot)) {
+      residents.sendHomeWith(parcel, slot);
+      return;
+    } else if (isWritten(slot)) {
       unsaved.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));
     }
     if (parcel.isLogged && slot.loggedInBatch != batch.batch.firstPosition()) {

@@ -20,7 +20,9 @@ public final class Parcel {
     /** It waits for objects. */
     WAITING,
     /** It waits for an older, overdue request. */
-    BARRED
+    BARRED,
+    /** It has ended, or gone to another host. */
+    GONE
   }
 
   AsyncMessage.Join join;
@@ -45,6 +47,13 @@ public final class Parcel {
 
   /** Whether it must have its position before it runs. Only on a slow host may it run before. */
   boolean needsPosition = true;
+
+  /** The resident that it came here for. Null if there is none. */
+  HostedSlot anchor;
+
+  // Sets of classes: of the needs that were not here, and of what its scout did well to find.
+  long awaitedClasses;
+  long usefulClasses;
 
   int missingCount;
   int strikeCount;

@@ -57,6 +57,18 @@ final class Residence {
   int untoldUses;
   int untoldWrites;
 
+  long usesBeforeSweep;
+
+  /** Null unless the last request that came for it has missed another object. */
+  Convoys.Convoy convoy;
+
+  /** Null unless it has been used while busy in this period. */
+  Parting.Member member;
+
+  // Looking ahead backs off while it finds nothing.
+  int fruitlessLooks;
+  int lookAheadPauses;
+
   int idleSweeps;
   int countedBytes;
 
@@ -69,6 +81,11 @@ final class Residence {
       }
     }
     return null;
+  }
+
+  /** Whether it has been asked for, and its owner has yet to say anything. */
+  boolean awaitsAnswer() {
+    return reservedBytes > 0 && !isDelayed;
   }
 
   boolean isPinnedByOlderThan(Parcel parcel) {

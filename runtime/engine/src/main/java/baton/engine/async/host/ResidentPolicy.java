@@ -5,6 +5,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.run.ValueSlot;
 import java.util.List;
 
 /**
@@ -30,6 +31,7 @@ final class ResidentPolicy {
   private final AsyncCounters counters;
   private final ReadAhead readAhead = new ReadAhead();
   private final Keeping keeping;
+  private final Parting parting;
   private final int hotUses;
   private long nextStepNanos = AsyncContext.NEVER;
   private int stepsLeft;
@@ -54,11 +56,12 @@ final class ResidentPolicy {
     this.counters = counters;
     isSlow = context.topology().isSlowHost(outbox.self());
     keeping = new Keeping(context.types().count());
+    parting = new Parting(context, residents, outbox, counters);
     hotUses = context.tuning().hotUses();
   }
 
   /** A request that used the resident has finished. */
-  void used(HostedSlot slot, boolean hasWritten) {
+  void used(HostedSlot slot, long position, boolean hasWritten) {
     Residence residence = slot.residence;
     residence.useCount++;
     residence.untoldUses++;
@@ -69,12 +72,28 @@ final class ResidentPolicy {
     }
     if (isSlow || context.types().isRecord(slot.type)) {
       return;
-    } else if (residence.useCount == 1 && residence.wasFetched) {
+    }
+    if (residence.isBusy && slot.allows(true)) {
+      parting.used(slot, position);
+    }
+    if (residence.useCount == 1 && residence.wasFetched) {
       readAhead.note(
           slot.type, slot.key, !residence.pins.isEmpty(), key -> fetcher.guess(slot.type, key));
     } else if (residence.useCount == 2 && residence.isKept) {
       keeping.spared(slot);
     }
+  }
+
+  /** Whether the request has just made the object, and no other is likely to use it soon. */
+  boolean isDoneWith(HostedSlot slot) {
+    Residence residence = slot.residence;
+    return slot.storedOrNull() == ValueSlot.ABSENT
+        && residence.wasFetched
+        && residence.useCount == 1
+        && !residence.isBusy
+        && residence.pins.isEmpty()
+        && residence.recallAge == Residence.NOBODY
+        && !keeping.keeps(slot);
   }
 
   /** A run has lacked it, and is the first to. */
@@ -90,6 +109,7 @@ final class ResidentPolicy {
     for (int i = 0; i < luggage.size(); i++) {
       HostedSlot slot = luggage.get(i);
       if (slot.lastRun != 0
+          && slot.residence == null
           && !context.types().isRecord(slot.type)
           && keeping.keeps(slot)
           && residents.findEvenIfMissing(slot.type, slot.key) == null) {
@@ -133,6 +153,7 @@ final class ResidentPolicy {
     if (nowNanos >= nextStepNanos) {
       if (stepsLeft == 0) {
         stepsLeft = STEPS_IN_A_SWEEP;
+        parting.endPeriod();
         unsweptCount = residents.count();
         readAhead.endPeriod();
         keeping.endPeriod();
@@ -155,17 +176,18 @@ final class ResidentPolicy {
     long maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
     bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
     if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + roomBytes / 4)) {
-      evictDownTo(maxBytes - roomBytes / 4);
-      evictDownTo(maxBytes + roomBytes / 2);
+      evictDownTo(maxBytes - roomBytes / 4, true);
+      evictDownTo(maxBytes + roomBytes / 2, false);
       bytesAfterEviction = residents.bytes();
     }
   }
 
-  /** A recent object gets a second chance. A pinned one stays, but only in its stored form. */
-  private void evictDownTo(long bytes) {
+  /** A pinned object stays, but only in its stored form. */
+  private void evictDownTo(long bytes, boolean sparesWanted) {
     for (int i = residents.count() - 1; i >= 0 && residents.bytes() > bytes; i--) {
       HostedSlot slot = residents.get(i);
-      if (!slot.allows(false) || slot.residence.isRecent) {
+      boolean isWanted = slot.residence.isRecent || slot.residence.useCount == 0;
+      if (!slot.allows(false) || (sparesWanted && isWanted)) {
         slot.residence.isRecent = false;
       } else if (slot.residence.pins.isEmpty()) {
         residents.giveBack(slot);
@@ -184,6 +206,7 @@ final class ResidentPolicy {
     }
     residence.idleSweeps =
         residence.useCount == residence.useCountAtSweep ? residence.idleSweeps + 1 : 0;
+    residence.usesBeforeSweep = residence.useCount - residence.useCountAtSweep;
     residence.useCountAtSweep = residence.useCount;
     tellOwner(slot);
     int patience =

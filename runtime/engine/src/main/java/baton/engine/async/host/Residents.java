@@ -100,6 +100,15 @@ final class Residents {
     recount(table.add(slot));
   }
 
+  /** Makes it the luggage of a request that has finished, so that the encoder takes it home. */
+  void sendHomeWith(Parcel parcel, HostedSlot slot) {
+    require(slot.unsavedEpoch == HostedSlot.SAVED, "only one thread may save an object", slot);
+    table.remove(slot.type, slot.key);
+    bytes -= slot.residence.countedBytes;
+    slot.access = HostedSlot.Access.LUGGAGE;
+    parcel.luggage.add(slot);
+  }
+
   void reserve(HostedSlot slot, int reservedBytes) {
     bytes += reservedBytes - slot.residence.reservedBytes;
     slot.residence.reservedBytes = reservedBytes;

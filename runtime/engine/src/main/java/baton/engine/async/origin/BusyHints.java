@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
  */
 final class BusyHints {
   private static final int MAX_COUNT = 1 << 15;
-  private static final long MAX_BYTES = 32 << 20;
 
   /** Its value is the stale copy, if there is one. Trials undo what they write to it. */
   static final class Hint extends ValueSlot {
@@ -25,6 +24,12 @@ final class BusyHints {
     int writes;
     boolean isBeingRenewed;
 
+    /** Whether a trial has ended in the object, so that it should be sent even if it is large. */
+    boolean needsStale;
+
+    /** What it adds to the table's bytes. */
+    private int countedBytes;
+
     Hint(AsyncMessage.Busy busy, long expiresNanos) {
       super(busy.type(), busy.key());
       this.busy = busy;
@@ -33,9 +38,17 @@ final class BusyHints {
         load(busy.stale());
       }
     }
+
+    private void takeValueOf(Hint earlier) {
+      Value value = earlier.replace(earlier.storedOrNull());
+      earlier.unload();
+      load(value.stored());
+      restore(value);
+    }
   }
 
   private final long lifeNanos;
+  private final long maxBytes;
   private final SlotTable<Hint> hints = new SlotTable<>();
 
   /** Also those that have been replaced, the oldest first. */
@@ -43,7 +56,8 @@ final class BusyHints {
 
   private long bytes;
 
-  BusyHints(int lifeMillis) {
+  BusyHints(int lifeMillis, long maxBytes) {
+    this.maxBytes = maxBytes;
     lifeNanos = 1_000_000L * lifeMillis;
   }
 
@@ -55,16 +69,20 @@ final class BusyHints {
   /** Returns a hint for that answer, which is remembered only if the answer is lasting. */
   Hint note(AsyncMessage.Busy busy, long nowNanos) {
     Hint hint = new Hint(busy, nowNanos + lifeNanos);
+    Hint earlier = find(busy.type(), busy.key());
+    if (!hint.hasValue() && earlier != null && earlier.hasValue()) {
+      hint.takeValueOf(earlier);
+    }
     forget(busy.type(), busy.key());
     if (busy.isLasting()) {
       byAge.add(hints.add(hint));
-      bytes += bytesOf(hint);
+      recount(hint);
       while (!byAge.isEmpty()
           && (byAge.size() > MAX_COUNT
-              || bytes > MAX_BYTES
+              || bytes > maxBytes
               || byAge.getFirst().expiresNanos + lifeNanos < nowNanos)) {
         Hint oldest = byAge.remove();
-        bytes -= bytesOf(oldest);
+
         if (hints.find(oldest.type, oldest.key) == oldest) {
           forget(oldest.type, oldest.key);
         }
@@ -74,10 +92,19 @@ final class BusyHints {
   }
 
   void forget(EntityType type, String key) {
-    hints.remove(type, key);
+    if (hints.remove(type, key) instanceof Hint hint) {
+      bytes -= hint.countedBytes;
+      hint.unload();
+    }
   }
 
-  private static int bytesOf(Hint hint) {
-    return hint.busy.stale() == null ? 0 : hint.busy.stale().length;
+  /** Call it once a trial has decoded the hint. One that does not fit loses its value. */
+  void recount(Hint hint) {
+    bytes -= find(hint.type, hint.key) == hint ? hint.countedBytes : 0;
+    if (find(hint.type, hint.key) != hint || bytes + hint.memoryBytes() > 2 * maxBytes) {
+      hint.unload();
+    }
+    hint.countedBytes = hint.hasValue() ? hint.memoryBytes() : 0;
+    bytes += hint.countedBytes;
   }
 }

@@ -32,6 +32,14 @@ final class OpenRequest {
   /** How further trials of requests like it have fared. Null before its first. */
   RetrialPolicy.Streak streak;
 
+  /** Likewise their guesses. Null until a trial first guesses. */
+  GuessPolicy.History guesses;
+
+  // Sets of classes.
+  long skippedClasses;
+  long guessedClasses;
+  long usefulClasses;
+
   OpenRequest(ClientRequest client, long age, long fingerprint, StandingPolicy.Score score) {
     this.client = client;
     this.age = age;

@@ -138,8 +138,11 @@ public final class RequestOrigin {
       case AsyncMessage.Lent(long age, Loan loan) -> scout.lent(requestOf(age), loan);
       case AsyncMessage.Busy busy ->
           scout.busy(busy.age() == AsyncMessage.Busy.UNASKED ? null : requestOf(busy.age()), busy);
-      case AsyncMessage.Result result ->
-          answer(requestOf(result.age()), result.batchPosition(), result.reply(), result.log());
+      case AsyncMessage.Result result -> {
+        OpenRequest request = requestOf(result.age());
+        scout.ran(request, result.usefulClasses());
+        answer(request, result.batchPosition(), result.reply(), result.log());
+      }
       case AsyncMessage.Cut(int next) -> {
         require(next == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
         epoch = next;

@@ -10,6 +10,7 @@ import baton.engine.async.common.RequestRules;
 import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.Submission;
@@ -19,6 +20,7 @@ import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,6 +39,7 @@ final class Scout {
   private final StepExecutor executor;
   private final RunAhead<ValueSlot> standIns;
   private final BusyHints hints;
+  private final GuessPolicy guesses;
   private final RetrialPolicy retrials = new RetrialPolicy();
   private final Trial trial = new Trial();
   private long nowNanos;
@@ -50,7 +53,10 @@ final class Scout {
     executor = new StepExecutor(context.program(), outbox.self());
     executor.noteVisitsIn(marker);
     standIns = new RunAhead<>(context.types().count(), ValueSlot::new);
-    hints = new BusyHints(context.tuning().hintMillis());
+    guesses =
+        new GuessPolicy(
+            context.types().count(), context.tuning().uselessGuesses(), standIns, executor);
+    hints = new BusyHints(context.tuning().hintMillis(), context.roomBytes() / 2);
   }
 
   /** The second is the log's time, which trials are told. */
@@ -110,6 +116,11 @@ final class Scout {
     }
   }
 
+  /** The request has run on a host. */
+  void ran(OpenRequest request, long usefulClasses) {
+    guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
+  }
+
   private void answered(OpenRequest request) {
     require(request.awaitedCount > 0, "each take is answered once");
     if (--request.awaitedCount == 0) {
@@ -148,15 +159,17 @@ final class Scout {
 
   private void take(OpenRequest request, ScoutedKey key) {
     int uses = 1;
+    boolean needsStale = false;
     int writes = key.writes ? 1 : 0;
     if (hints.find(key.type, key.key) instanceof BusyHints.Hint hint && !hint.isBeingRenewed) {
       hint.isBeingRenewed = true;
       uses += hint.uses;
+      needsStale = hint.needsStale;
       writes += hint.writes;
     }
     request.awaitedCount++;
     outbox.sendToOwner(
-        key.key, new AsyncMessage.Take(request.age, key.type, key.key, uses, writes));
+        key.key, new AsyncMessage.Take(request.age, key.type, key.key, uses, writes, needsStale));
   }
 
   private void joinUnlessAwaiting(OpenRequest request) {
@@ -179,6 +192,7 @@ final class Scout {
     }
     counters.increment(AsyncCounter.JOINS);
     request.keys = null;
+    request.usefulClasses |= anchor == null ? 0 : KeyTypes.bitOf(anchor.type);
     boolean isRouted = anchor == null || !anchor.isRemembered;
     outbox.send(
         anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
@@ -202,10 +216,34 @@ final class Scout {
     private final List<ScoutedKey> unasked = new ArrayList<>();
     private OpenRequest request;
 
+    /** Whether the trial has used a value that may not be the real one. */
+    private boolean isGuessing;
+
+    /** The classes whose placeholders it has entered, and that of the last object if it is one. */
+    private long placeholderClasses;
+
+    private EntityType lastPlaceholder;
+
+    /** The last object that it entered, or null if that has no key. */
+    private ScoutedKey lastKey;
+
     void run(OpenRequest tried, Submission.Call call) {
       request = tried;
       counters.increment(AsyncCounter.TRIALS);
-      executor.runOnce(this, context.provisionalFacts(request.age, timeMillis, budget), call);
+      isGuessing = false;
+      placeholderClasses = 0;
+      lastKey = null;
+      lastPlaceholder = null;
+      Outcome outcome =
+          executor.runOnce(this, context.provisionalFacts(request.age, timeMillis, budget), call);
+      if (lastPlaceholder != null && !(outcome instanceof Outcome.Committed)) {
+        guesses.failedIn(lastPlaceholder);
+        guesses.note(
+            request.guesses, KeyTypes.bitOf(lastPlaceholder), KeyTypes.bitOf(lastPlaceholder));
+      }
+      if (lastKey != null && lastKey.hint != null && !(outcome instanceof Outcome.Committed)) {
+        lastKey.hint.needsStale = true;
+      }
       executor.undo().revert(0, executor.undo().mark());
       executor.undo().clear();
       standIns.finish(
@@ -221,7 +259,7 @@ final class Scout {
         }
       }
       if (executor.takeDecodedBytes() >= context.tuning().largeBytes()) {
-        request.keys.inOrder().forEach(ScoutedKey::dropDecoded);
+        request.keys.inOrder().forEach(this::boundDecoded);
       }
       unasked.forEach(key -> take(request, key));
       unasked.clear();
@@ -230,12 +268,51 @@ final class Scout {
     @Override
     public ValueSlot enter(EntityType type, String key, boolean creates) {
       ScoutedKey known = request.keys.find(type, key);
+      lastPlaceholder = null;
       if (known == null && !RunAhead.isDerivedFromUnknown(key)) {
+        if (isGuessing && !isWorthGuessing(type)) {
+          lastKey = null;
+          return skip(type, key, creates);
+        }
         known = discover(type, key, creates);
       }
+      lastKey = known;
+      isGuessing |= known == null || !known.hasValue();
       return known != null && known.value() instanceof ValueSlot value
           ? value
           : standIns.standIn(type, key, creates, 0, executor);
+    }
+
+    /** A small stored form may be a huge object, which must not stay uncounted. */
+    private void boundDecoded(ScoutedKey key) {
+      if (key.hasValue()) {
+        key.load(key.storedOrNull());
+      } else if (key.hint != null) {
+        hints.recount(key.hint);
+      }
+    }
+
+    private boolean isWorthGuessing(EntityType type) {
+      if (request.guesses == null) {
+        request.guesses = guesses.historyOf(executor.lastWorkflow());
+        request.skippedClasses = request.guesses.nextSkipped();
+      }
+      long bit = KeyTypes.bitOf(type) & ~request.skippedClasses;
+      request.guessedClasses |= bit;
+      return bit != 0;
+    }
+
+    /** A second entry may be for another object, which must not see the writes of the first. */
+    private ValueSlot skip(EntityType type, String key, boolean creates) {
+      counters.increment(AsyncCounter.SKIPPED_GUESSES);
+      if (!creates
+          && (placeholderClasses & KeyTypes.bitOf(type)) == 0
+          && guesses.placeholderOf(type) instanceof ValueSlot placeholder) {
+        placeholderClasses |= KeyTypes.bitOf(type);
+        lastPlaceholder = type;
+        return placeholder;
+      }
+      return standIns.standIn(type, key, creates, 0, executor);
     }
 
     /** Of the requests that find a hint expired, the first asks again for all. */

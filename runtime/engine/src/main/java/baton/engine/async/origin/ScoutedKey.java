@@ -26,13 +26,6 @@ final class ScoutedKey extends ValueSlot {
     return loan != null && loan.handle() != Loan.PEEKED;
   }
 
-  /** A small stored form may be a huge object, which must not stay while the request waits. */
-  void dropDecoded() {
-    if (value() instanceof ValueSlot value) {
-      value.load(value.storedOrNull());
-    }
-  }
-
   /** The best value to try, or null if a stand-in must do. */
   ValueSlot value() {
     return hasValue() ? this : hint != null && hint.hasValue() ? hint : null;

@@ -33,9 +33,10 @@ public final class ObjectOwner {
   /** This shard's part of the snapshot that ends the epochs before that one. */
   public record Part(int epoch, List<Change> changes) {}
 
-  /** A larger value costs more to send and decode than it tells a scout. */
+  /** A larger value costs more to send and decode than it usually tells a scout. */
   private static final int MAX_STALE_BYTES = 8 << 10;
 
+  private static final int STALE_VALUES_IN_A_ROOM = 16;
   private static final int UNKNOWN = -1;
 
   private final Topology topology;
@@ -46,6 +47,7 @@ public final class ObjectOwner {
   private final Homes homes;
   private final Heat heat;
   private final LentBytes lentBytes;
+  private final long maxNeededStaleBytes;
 
   // The marks of the snapshot under way, and those that slow hosts have sent for the next.
   private int dueMarkCount = UNKNOWN;
@@ -69,6 +71,7 @@ public final class ObjectOwner {
         new Homes(
             overlay, pending, topology.homeHostOf(outbox.self()), tuning.largeBytes(), counters);
     lentBytes = new LentBytes(context);
+    maxNeededStaleBytes = context.roomBytes() / STALE_VALUES_IN_A_ROOM;
     heat = new Heat(tuning.heatSlotBits());
   }
 
@@ -187,13 +190,13 @@ public final class ObjectOwner {
     AsyncMessage answer =
         home.isFree() && isPortable(home)
             ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age()))
-            : busy(home, take.age());
+            : busy(home, take.age(), take.needsStale() ? maxNeededStaleBytes : MAX_STALE_BYTES);
     outbox.sendToOrigin(take.age(), answer);
   }
 
-  private AsyncMessage.Busy busy(Home home, long age) {
+  private AsyncMessage.Busy busy(Home home, long age, long maxStaleBytes) {
     counters.increment(AsyncCounter.BUSY_ANSWERS);
-    boolean isSmall = home.sizeBytes() <= MAX_STALE_BYTES;
+    boolean isSmall = home.sizeBytes() <= maxStaleBytes;
     return new AsyncMessage.Busy(
         age,
         home.type,
@@ -202,7 +205,7 @@ public final class ObjectOwner {
         isWithAHost(home),
         isShared(home),
         isBusy(home),
-        isSmall ? home.storedOrNull() : null);
+        isSmall ? homes.withValue(home).storedOrNull() : null);
   }
 
   private boolean isHot(Home home) {
@@ -240,7 +243,7 @@ public final class ObjectOwner {
     counters.increment(AsyncCounter.REROUTED_JOINS);
     Home home = homeOf(join.needs().getFirst().type(), join.needs().getFirst().key());
     outbox.send(hostOf(home), join.routed());
-    outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED));
+    outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED, MAX_STALE_BYTES));
   }
 
   private void ask(int host, AsyncMessage.Ask ask) {

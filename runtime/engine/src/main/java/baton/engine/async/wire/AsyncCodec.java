@@ -89,7 +89,8 @@ public final class AsyncCodec {
               .writeUnsigned(m.type().number())
               .writeString(m.key())
               .writeUnsigned(m.uses())
-              .writeUnsigned(m.writes());
+              .writeUnsigned(m.writes())
+              .writeBoolean(m.needsStale());
       case AsyncMessage.Ask m ->
           out.writeByte(ASK)
               .writeUnsigned(m.age())
@@ -153,6 +154,7 @@ public final class AsyncCodec {
         out.writeByte(RESULT).writeUnsigned(m.age()).writeUnsigned(m.batchPosition());
         writeOptional(out, m.reply(), RequestRecord::writeReply);
         m.log().writeTo(out);
+        out.writeSigned(m.usefulClasses());
       }
       case AsyncMessage.Join m -> {
         out.writeByte(JOIN).writeUnsigned(m.age());
@@ -219,7 +221,12 @@ public final class AsyncCodec {
       case LEAVE -> new AsyncMessage.Leave(in.readUnsigned());
       case TAKE ->
           new AsyncMessage.Take(
-              in.readUnsigned(), readType(in), in.readString(), readInt(in), readInt(in));
+              in.readUnsigned(),
+              readType(in),
+              in.readString(),
+              readInt(in),
+              readInt(in),
+              in.readBoolean());
       case ASK ->
           new AsyncMessage.Ask(
               in.readUnsigned(),
@@ -263,7 +270,8 @@ public final class AsyncCodec {
               in.readUnsigned(),
               in.readUnsigned(),
               in.readBoolean() ? RequestRecord.readReply(in) : null,
-              RequestLog.readFrom(in));
+              RequestLog.readFrom(in),
+              in.readSigned());
       case JOIN ->
           new AsyncMessage.Join(
               in.readUnsigned(),

@@ -39,8 +39,10 @@ public sealed interface AsyncMessage {
    * A scout wants an object as luggage. It is answered at once, by {@link Lent} or {@link Busy}.
    *
    * @param uses and {@code writes} count the origin's requests since it last asked
+   * @param needsStale whether it wants the stale value even of a large object
    */
-  record Take(long age, EntityType type, String key, int uses, int writes) implements ToOwner {}
+  record Take(long age, EntityType type, String key, int uses, int writes, boolean needsStale)
+      implements ToOwner {}
 
   /**
    * A host wants an object, or a copy to read. Unless that is on its way already, the answer comes
@@ -112,8 +114,11 @@ public sealed interface AsyncMessage {
    * The request has run in the batch that begins at that position, which is not yet committed.
    *
    * @param reply null if it cannot run on this cluster
+   * @param usefulClasses those of the objects that it used, and that were there only since its
+   *     scout had found them
    */
-  record Result(long age, long batchPosition, SubmissionReply reply, RequestLog log)
+  record Result(
+      long age, long batchPosition, SubmissionReply reply, RequestLog log, long usefulClasses)
       implements ToOrigin {}
 
   /**

@@ -26,6 +26,11 @@ public final class KeyTypes {
     return type.number() == record.number();
   }
 
+  /** Its bit in a set of classes, for heuristics. Classes may share one. */
+  public static long bitOf(EntityType type) {
+    return 1L << type.number() % Long.SIZE;
+  }
+
   public int count() {
     return entities.size() + 1;
   }

@@ -1,0 +1,108 @@
+package baton.engine.async.host;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.batch.Submission;
+import baton.engine.run.StepExecutor;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import java.util.List;
+
+/**
+ * A heuristic: finds the keys that a busy object will hand out next, whatever they look like. It
+ * runs a few struck requests again and again, each as far as its first missing object, and each on
+ * the writes of those before. It asks for what they lack, and then undoes it all.
+ */
+final class LookAhead implements StepExecutor.Scope<HostedSlot> {
+  /** These bound how long it holds the host's thread, to some milliseconds. */
+  private static final int MAX_RUNS = 1 << 14;
+
+  private static final int MAX_BUDGETS = 8;
+
+  /** It gives up after this many runs without a new key. */
+  private static final int MAX_FRUITLESS_RUNS = 512;
+
+  private final AsyncContext context;
+  private final Limits budget;
+  private final StepExecutor executor;
+  private final Residents residents;
+  private final Fetcher fetcher;
+  private final AsyncCounters counters;
+  private long timeMillis;
+  private Parcel parcel;
+  private int fruitlessCount;
+
+  LookAhead(
+      AsyncContext context,
+      StepExecutor executor,
+      Residents residents,
+      Fetcher fetcher,
+      AsyncCounters counters) {
+    this.context = context;
+    this.executor = executor;
+    this.residents = residents;
+    this.fetcher = fetcher;
+    this.counters = counters;
+    budget = context.budget();
+  }
+
+  void setTime(long logMillis) {
+    timeMillis = logMillis;
+  }
+
+  /** It goes as far as the queue may reach, and further the busier the object has been. */
+  void explore(List<Parcel> struck, Residence anchor, int queueLength) {
+    if (anchor.lookAheadPauses > 0) {
+      anchor.lookAheadPauses--;
+      return;
+    }
+    long recentUses = anchor.useCount - anchor.useCountAtSweep + anchor.usesBeforeSweep;
+    long runCount = Math.min(MAX_RUNS, Math.min(queueLength, MAX_FRUITLESS_RUNS) + 2 * recentUses);
+    long turnsLeft = MAX_BUDGETS * budget.loopTurns();
+    long bytesLeft = context.roomBytes() / 2;
+    int run = 0;
+    for (fruitlessCount = 0;
+        run < runCount && fruitlessCount < MAX_FRUITLESS_RUNS && turnsLeft > 0 && bytesLeft >= 0;
+        run++) {
+      parcel = struck.get(run % struck.size());
+      fruitlessCount++;
+      if (parcel.state != Parcel.State.GONE
+          && parcel.join.submission() instanceof Submission.Call call) {
+        counters.increment(AsyncCounter.RUNS_AHEAD);
+        executor.runOnce(this, context.provisionalFacts(run, timeMillis, budget), call);
+        turnsLeft -= executor.usage().turns();
+        bytesLeft -= executor.usage().allocatedBytes() + executor.takeDecodedBytes();
+      }
+    }
+    executor.undo().revert(0, executor.undo().mark());
+    executor.undo().clear();
+    parcel = null;
+    anchor.fruitlessLooks = fruitlessCount == run ? 2 * anchor.fruitlessLooks + 1 : 0;
+    anchor.lookAheadPauses = anchor.fruitlessLooks;
+  }
+
+  @Override
+  public HostedSlot enter(EntityType type, String key, boolean creates) {
+    HostedSlot slot = parcel.luggage.find(type, key);
+    slot = slot != null ? slot : residents.find(type, key);
+    if (slot == null && fetcher.guess(type, key)) {
+      fruitlessCount = 0;
+    }
+    return slot;
+  }
+
+  @Override
+  public void wrote(HostedSlot slot, int fromMark, int toMark) {}
+
+  @Override
+  public boolean isUnderBudget() {
+    return true;
+  }
+
+  @Override
+  public long position(Facts facts) {
+    return 0;
+  }
+}
