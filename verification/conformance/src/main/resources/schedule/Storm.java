@@ -65,6 +65,16 @@ public final class Storm {
     return value;
   }
 
+  /** Uses that many objects besides the dial. */
+  @Workflow
+  public static long spread(int number, int steps) {
+    long sum = dial(number).turn();
+    for (int step = 0; step < steps; step++) {
+      sum += new Dial("s" + step).turn();
+    }
+    return sum;
+  }
+
   /** Uses a key that is made from the time, and that nobody else wants. */
   @Workflow
   public static long stamp(int number, int steps) {

@@ -136,7 +136,7 @@ public final class StepExecutor {
    */
   public void decodeAhead(ValueSlot slot) {
     try {
-      var _ = slot.decode(runner);
+      decodedBytes += slot.decode(runner);
     } catch (UnreadableState _) {
       // The slot still has its stored form.
     }

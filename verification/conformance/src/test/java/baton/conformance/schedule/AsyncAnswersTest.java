@@ -29,9 +29,9 @@ class AsyncAnswersTest {
 
   @Test
   void aRequestWhoseObjectsFitNoHostAbortsAndIsReplayedAsAborted() {
-    start(Tuning.DEFAULT.with("budgetBytes", 1_024).with("budgetCalls", 8));
+    start(Tuning.DEFAULT.with("budgetBytes", 1 << 20).with("budgetCalls", 8));
     ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
-    Submission wide = FORMS.submission("wide", Call.of("Storm", "chase", 0, 60));
+    Submission wide = FORMS.submission("wide", Call.of("Storm", "spread", 0, 6_000));
 
     SubmissionReply first = ask(wide);
     cluster.end(true);

@@ -27,6 +27,9 @@ public record AsyncContext(
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** Luggage is bounded by its stored size, so it stays decoded only if that adds this at most. */
+  public static final int MAX_UNCOUNTED_BYTES = 1 << 10;
+
   public AsyncContext(
       Program program,
       Topology topology,
@@ -51,7 +54,8 @@ public record AsyncContext(
 
   /** The unit in which each actor bounds the bytes of the objects that it has or lends. */
   public long roomBytes() {
-    return Math.max(budgets.cacheBytes(), tuning.minRoomBytes());
+    return Math.min(
+        Math.max(budgets.cacheBytes(), tuning.minRoomBytes()), budgets.budgetBytes() / 2);
   }
 
   public Batch batchOf(AsyncMessage.Placed placed) {

@@ -78,7 +78,7 @@ public record AsyncTuning(
           /* usesForAWrite= */ 16,
           /* heatSlotBits= */ 16,
           /* largeBytes= */ 32 << 10,
-          /* minRoomBytes= */ 2 << 20,
+          /* minRoomBytes= */ 128 << 10,
           /* saveStepBytes= */ 256 << 10,
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,

@@ -7,6 +7,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchSources;
+import baton.engine.async.common.UnsettledBytes;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
@@ -59,6 +60,9 @@ public final class BatchHost {
 
   private static final int MAX_DOUBLINGS = 20;
 
+  /** Smaller replies are bounded by the number of open requests. */
+  private static final int MIN_COUNTED_REPLY_BYTES = 4 << 10;
+
   private final AsyncContext context;
   private final AsyncTuning tuning;
   private final boolean isSlow;
@@ -69,6 +73,10 @@ public final class BatchHost {
   private final UnsavedWrites unsaved;
   private final ResidentPolicy policy;
   private final HostRun run;
+
+  /** The large replies that origins may still hold. No more are made while there are too many. */
+  private final UnsettledBytes replies = new UnsettledBytes();
+
   private final LookAhead lookAhead;
   private final Convoys convoys;
 
@@ -132,6 +140,7 @@ public final class BatchHost {
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
         case AsyncMessage.Committed committed -> {
           run.settled(committed.settledPosition());
+          replies.settled(committed.settledPosition());
           timeMillis = committed.timeMillis();
         }
         default -> throw new IllegalStateException("not for a host: " + message);
@@ -182,7 +191,10 @@ public final class BatchHost {
 
   /** Returns when there is more to do. */
   private long workBetweenRuns() {
-    while (!backlog.isEmpty() && queued.isEmpty() && activeCount < MAX_SLOW_AT_ONCE) {
+    while (!backlog.isEmpty()
+        && queued.isEmpty()
+        && activeCount < MAX_SLOW_AT_ONCE
+        && hasRoomForReplies()) {
       admit(backlog.remove());
     }
     decideAll();
@@ -197,6 +209,11 @@ public final class BatchHost {
       outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
     }
     return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, sealQueued());
+  }
+
+  private boolean hasRoomForReplies() {
+    return replies.total()
+        <= Math.min(context.roomBytes(), context.budgets().rehearsedSubBatchBytes());
   }
 
   private boolean hasWork() {
@@ -334,7 +351,7 @@ public final class BatchHost {
   /** Returns when to try again. */
   private long sealQueued() {
     int maxSize = tuning.maxBatchSize();
-    while (!queued.isEmpty() && unrunCount < MAX_UNRUN_BATCHES) {
+    while (!queued.isEmpty() && unrunCount < MAX_UNRUN_BATCHES && hasRoomForReplies()) {
       if (queued.size() < maxSize && nowNanos < nextSealNanos) {
         return nextSealNanos;
       }
@@ -389,11 +406,12 @@ public final class BatchHost {
       return;
     }
     long position = batch.batch.firstPosition();
-    long addedBytes = 0;
+    long addedBytes = 0; // Memory is freed only between batches.
+
     lookAhead.setTime(batch.batch.timeMillis());
     for (int i = 0; i < batch.members.size(); i++) {
       Parcel parcel = batch.members.get(i);
-      if (addedBytes > context.roomBytes() / 2) { // Memory is freed only between batches.
+      if (addedBytes > context.roomBytes() / 2 || !hasRoomForReplies()) {
         enqueue(parcel);
       } else if (!convoys.holdsBack(parcel)) {
         conclude(parcel, batch, run.run(parcel, batch, position + i));
@@ -464,6 +482,10 @@ public final class BatchHost {
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       batch.finished.add(parcel);
+      if (parcel.reply != null
+          && parcel.reply.body().length >= Math.min(MIN_COUNTED_REPLY_BYTES, tuning.largeBytes())) {
+        replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
+      }
       policy.keepSomeLuggage(parcel);
       leave(parcel);
       return;

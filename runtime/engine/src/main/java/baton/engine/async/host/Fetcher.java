@@ -100,7 +100,7 @@ final class Fetcher {
     for (Loan loan : parcel.join.luggage()) {
       counters.increment(AsyncCounter.UNPACKED_LUGGAGE);
       parcel.awaitedClasses |= KeyTypes.bitOf(loan.type());
-      if (residents.bytes() < maxBytes) {
+      if (residents.bytes() < maxBytes || loan.stored().length < minBytes) {
         outbox.sendToOwner(loan.key(), new AsyncMessage.Moved(loan.handle()));
         ObjectPin.of(parcel, residents.arrive(loan, HostedSlot.Access.EXCLUSIVE), true);
       } else {

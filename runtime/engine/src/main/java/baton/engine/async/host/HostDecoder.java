@@ -16,8 +16,6 @@ import java.util.ArrayList;
  * Unpacks a host's envelopes, down to the entities in the luggage, so that its own thread need not.
  */
 public final class HostDecoder {
-  /** Owners bound luggage by its stored size, so what takes far more waits for its run. */
-  private static final int MAX_UNCOUNTED_BYTES = 1 << 10;
 
   private final KeyTypes types;
   private final AsyncCodec codec;
@@ -50,7 +48,7 @@ public final class HostDecoder {
       slot.fill(loan, HostedSlot.Access.LUGGAGE);
       if (!types.isRecord(loan.type())) {
         executor.decodeAhead(slot);
-        if (executor.takeDecodedBytes() > MAX_UNCOUNTED_BYTES) {
+        if (executor.takeDecodedBytes() > AsyncContext.MAX_UNCOUNTED_BYTES) {
           slot.dropDecoded();
         }
       }

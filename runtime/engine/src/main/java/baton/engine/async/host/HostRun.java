@@ -45,6 +45,9 @@ final class HostRun {
 
   private static final int MAX_WRITE_SCORE = 16;
 
+  /** A smaller budget is no limit that an application could be held to, so it aborts nothing. */
+  private static final long MIN_BINDING_BYTES = 1 << 20;
+
   private final AsyncContext context;
   private final boolean isSlow;
   private final Limits limits;
@@ -90,6 +93,9 @@ final class HostRun {
   private boolean isOversized;
   private long touchedBytes;
   private long largestBytes;
+
+  /** Of the touched objects that were fetched, and that no request has used yet. */
+  private long fetchedBytes;
 
   HostRun(
       AsyncContext context,
@@ -259,6 +265,7 @@ final class HostRun {
     isRefused = false;
     isOversized = false;
     touchedBytes = 0;
+    fetchedBytes = 0;
     largestBytes = 0;
   }
 
@@ -276,7 +283,8 @@ final class HostRun {
             }
           });
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
-      parcel.isImposed = true;
+      isRefused = roomBytes < MIN_BINDING_BYTES;
+      parcel.isImposed = !isRefused;
       return imposed;
     }
     parcel.isImposed = false;
@@ -296,7 +304,9 @@ final class HostRun {
     for (int i = 0; i < touched.size(); i++) {
       HostedSlot slot = touched.get(i);
       if (slot.residence != null) {
-        executor.measureGrowth(slot);
+        if (hasFinished && !isSlow) { // A slow host saves at once, which gives the exact size.
+          executor.measureGrowth(slot);
+        }
         residents.recount(slot);
       } else if (!hasFinished && decodedBytes > 0) {
         slot.dropDecoded();
@@ -466,7 +476,13 @@ final class HostRun {
       int bytes = touched.getLast().memoryBytes();
       touchedBytes += bytes;
       largestBytes = Math.max(largestBytes, bytes);
-      isOversized |= touchedBytes - largestBytes > roomBytes;
+      isOversized |=
+          touchedBytes - largestBytes > roomBytes && (isSlow || roomBytes >= MIN_BINDING_BYTES);
+      // Their decoding counts against the budget, even if it was spread over several struck runs.
+      Residence residence = touched.getLast().residence;
+      fetchedBytes +=
+          residence != null && residence.useCount == 0 ? touched.getLast().sizeBytes() : 0;
+      isOversized |= isUnderBudget && fetchedBytes - largestBytes > limits.allocatedBytes();
     }
   }
 

@@ -76,7 +76,9 @@ final class ResidentPolicy {
     if (residence.isBusy && slot.allows(true)) {
       parting.used(slot, position);
     }
-    if (residence.useCount == 1 && residence.wasFetched) {
+    if (residence.useCount == 1
+        && residence.wasFetched
+        && slot.sizeBytes() < context.tuning().largeBytes()) {
       readAhead.note(
           slot.type, slot.key, !residence.pins.isEmpty(), key -> fetcher.guess(slot.type, key));
     } else if (residence.useCount == 2 && residence.isKept) {
@@ -170,24 +172,30 @@ final class ResidentPolicy {
     return nextStepNanos;
   }
 
-  /** Keeps one room free for fetching. What is in use goes only once the host is full. */
+  /** Keeps one room free for fetching. */
   void evictIfCrowded() {
-    long roomBytes = context.roomBytes();
-    long maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
+    long maxBytes = (Fetcher.ROOMS - 1) * context.roomBytes();
+    long slackBytes = maxBytes / STEPS_IN_A_SWEEP;
     bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
-    if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + roomBytes / 4)) {
-      evictDownTo(maxBytes - roomBytes / 4, true);
-      evictDownTo(maxBytes + roomBytes / 2, false);
+    if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + slackBytes)) {
+      evictDownTo(maxBytes - slackBytes, true);
+      evictDownTo(maxBytes - slackBytes, false);
       bytesAfterEviction = residents.bytes();
     }
   }
 
-  /** A pinned object stays, but only in its stored form. */
+  /**
+   * One object that is larger than a room stays, or each of its requests would decode it. A pinned
+   * object stays too, but only in its stored form.
+   */
   private void evictDownTo(long bytes, boolean sparesWanted) {
-    for (int i = residents.count() - 1; i >= 0 && residents.bytes() > bytes; i--) {
+    long hugeBytes = 0;
+    for (int i = residents.count() - 1; i >= 0 && residents.bytes() - hugeBytes > bytes; i--) {
       HostedSlot slot = residents.get(i);
       boolean isWanted = slot.residence.isRecent || slot.residence.useCount == 0;
-      if (!slot.allows(false) || (sparesWanted && isWanted)) {
+      if (hugeBytes == 0 && slot.residence.countedBytes > context.roomBytes()) {
+        hugeBytes = slot.residence.countedBytes;
+      } else if (!slot.allows(false) || (sparesWanted && isWanted)) {
         slot.residence.isRecent = false;
       } else if (slot.residence.pins.isEmpty()) {
         residents.giveBack(slot);

@@ -258,7 +258,7 @@ final class Scout {
           value.setChanged(false);
         }
       }
-      if (executor.takeDecodedBytes() >= context.tuning().largeBytes()) {
+      if (executor.takeDecodedBytes() > AsyncContext.MAX_UNCOUNTED_BYTES) {
         request.keys.inOrder().forEach(this::boundDecoded);
       }
       unasked.forEach(key -> take(request, key));

@@ -29,12 +29,14 @@ import java.util.List;
  */
 final class Homes {
   private static final int MAX_KEPT_BYTES = 1 << 10;
+  private static final int KEPT_LARGE_VALUES = 64;
 
   private final Overlay overlay;
   private final PendingIndex pending;
   private final AsyncCounters counters;
   private final int homeHost;
   private final int largeBytes;
+  private final LargeReads largeReads;
   private final SlotTable<Home> table = new SlotTable<>();
   private final List<Home> byHandle = new ArrayList<>();
   private final IntArrayList freeHandles = new IntArrayList();
@@ -52,6 +54,7 @@ final class Homes {
     this.pending = pending;
     this.homeHost = homeHost;
     this.largeBytes = largeBytes;
+    largeReads = new LargeReads((long) KEPT_LARGE_VALUES * largeBytes);
     this.counters = counters;
   }
 
@@ -72,7 +75,9 @@ final class Homes {
   /** The value stays until the next {@link #dropValues}. */
   Home withValue(Home home) {
     if (!home.hasValue()) {
-      load(home, overlay.read(home.storedKey));
+      load(
+          home,
+          largeReads.take(home) instanceof byte[] known ? known : overlay.read(home.storedKey));
     }
     return home;
   }
@@ -80,7 +85,10 @@ final class Homes {
   /** A home lasts while its object is lent, so it keeps only a small value. The overlay has all. */
   void dropValues() {
     for (Home home : bulky) {
-      if (!home.isHeldBack) {
+      if (!home.isHeldBack && home.hasValue()) {
+        if (home.isFree() && home.sizeBytes() >= largeBytes) {
+          largeReads.put(home, home.storedOrNull());
+        }
         home.unload();
       }
     }
@@ -118,6 +126,7 @@ final class Homes {
     require(version.position() > home.written, "versions arrive in order", home);
     require(version.epoch() >= epoch, "a version comes before its sender's mark", home);
     require(version.epoch() <= epoch + 1, "one snapshot is under way at a time", home);
+    largeReads.take(home);
     load(home, version.stored());
     home.written = version.position();
     home.raiseUsed(version.position());
@@ -194,6 +203,9 @@ final class Homes {
     HashedKey storedKey = overlay.hash(new StateKey(type.name(), key));
     Home home = new Home(type, key, storedKey, freeHandles.popInt(), homeHost);
     byHandle.set(home.handle, home);
+    if (largeReads.take(home) instanceof byte[] known) {
+      load(home, known);
+    }
     mayForget(home);
     return table.add(home, hash);
   }

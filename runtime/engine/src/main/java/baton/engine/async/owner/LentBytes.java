@@ -1,7 +1,7 @@
 package baton.engine.async.owner;
 
 import baton.engine.async.common.AsyncContext;
-import java.util.ArrayDeque;
+import baton.engine.async.common.UnsettledBytes;
 
 /**
  * Bounds the bytes of one owner's objects that requests carry about. Nobody asks a host before
@@ -9,14 +9,13 @@ import java.util.ArrayDeque;
  * one host has room for, and a request leaves the rest for its host to fetch.
  */
 final class LentBytes {
-  private record Peek(long position, int bytes) {}
 
   /** An object this much smaller than a large one costs less than its request does. */
   private static final int UNCOUNTED_FRACTION = 128;
 
   private final long maxBytes;
   private final int uncountedBytes;
-  private final ArrayDeque<Peek> peeks = new ArrayDeque<>();
+  private final UnsettledBytes peeks = new UnsettledBytes();
   private long bytes;
 
   LentBytes(AsyncContext context) {
@@ -25,7 +24,7 @@ final class LentBytes {
   }
 
   boolean hasRoomFor(Home home) {
-    return bytes <= maxBytes || bytesOf(home) == 0;
+    return bytes + peeks.total() <= maxBytes || bytesOf(home) == 0;
   }
 
   void lent(Home home) {
@@ -40,15 +39,12 @@ final class LentBytes {
   /** A peek is never returned, so it counts until its position is settled. */
   void peeked(Home home, long position) {
     if (bytesOf(home) > 0) {
-      lent(home);
-      peeks.add(new Peek(position, bytesOf(home)));
+      peeks.add(position, bytesOf(home));
     }
   }
 
   void settled(long position) {
-    while (!peeks.isEmpty() && peeks.getFirst().position < position) {
-      bytes -= peeks.remove().bytes;
-    }
+    peeks.settled(position);
   }
 
   private int bytesOf(Home home) {

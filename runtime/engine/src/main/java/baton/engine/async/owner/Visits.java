@@ -67,7 +67,7 @@ public final class Visits {
     budget = context.budget();
     executors =
         new ExecutorPool(
-            context.roomBytes(),
+            context.roomBytes() / 2,
             () -> {
               StepExecutor executor = new StepExecutor(context.program(), outbox.self());
               executor.noteVisitsIn(marker);
