@@ -113,6 +113,11 @@ public final class Shard {
     return origin.settledPosition();
   }
 
+  /** A snapshot at or above this position holds every request that it knows to be committed. */
+  public long positionAfterCommitted() {
+    return origin.positionAfterCommitted();
+  }
+
   /** The latest time that it knows to have been given out. */
   public long timeMillis() {
     return origin.timeMillis();

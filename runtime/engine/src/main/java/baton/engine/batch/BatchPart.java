@@ -30,6 +30,12 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
   /** The call at that position had no effect. It may be in another part. */
   public record StruckCall(int group, long position) {}
 
+  /**
+   * A batch whose runner is known has one group of calls. The keys that it does not write are in
+   * this other one.
+   */
+  public static final int ONLY_READ = 1;
+
   private static final int HEADER = 0;
   private static final int CALL = 1;
   private static final int STRIKE = 2;

@@ -2,6 +2,7 @@ package baton.engine.replay;
 
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ReplayInput;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
@@ -12,6 +13,9 @@ import java.util.List;
 /** Reads the parts of logged batches, a few at a time, since all may not fit. */
 public final class InputReader {
   private static final int READS_IN_A_BUDGET = 4;
+
+  /** A guess for a batch that does not say what it took. A wrong one costs only time. */
+  private static final int OBJECT_BYTES_FOR_AN_INPUT_BYTE = 16;
 
   private InputReader() {}
 
@@ -31,6 +35,16 @@ public final class InputReader {
       }
     }
     return input;
+  }
+
+  /** About what a replay must hold for that batch. */
+  static long memoryBytesOf(LoggedBatch logged) {
+    long inputBytes = 0;
+    for (Payload part : logged.parts()) {
+      inputBytes +=
+          part instanceof Payload.InlinePayload(byte[] bytes) ? bytes.length : bytesInTheLog(part);
+    }
+    return Math.max(logged.memoryBytes(), OBJECT_BYTES_FOR_AN_INPUT_BYTE * inputBytes);
   }
 
   public static long bytesInTheLog(Payload part) {

@@ -3,9 +3,7 @@ package baton.engine.replay;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
-import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.RequestRecord;
-import baton.engine.batch.SubmissionReply;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
@@ -13,8 +11,6 @@ import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
-import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,13 +56,12 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final List<Batch> batches;
   private final List<BatchPart.LoggedCall> calls;
   private final long endPosition;
-  private final long fingerprintKey;
   private final long budgetBytes;
   private final boolean isSoleHost;
   private final StepExecutor executor;
   private final Runner.Parking parking;
   private final ReplayScout scout;
-  private final ByteWriter scratch = new ByteWriter();
+  private final ReplayedOutcomes outcomes;
   private volatile boolean isCancelled;
   private int nextCall;
   private long countedCalls;
@@ -80,7 +75,6 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
 
   private Queue<Recorded> records = new ArrayDeque<>();
   private int firstCall;
-  private List<ReplayedCalls> replayed = new ArrayList<>();
   private long heldBytes;
   private long largestBytes;
 
@@ -105,7 +99,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     this.batches = batches;
     this.calls = calls;
     this.endPosition = endPosition;
-    this.fingerprintKey = fingerprintKey;
+    outcomes = new ReplayedOutcomes(fingerprintKey);
     this.budgetBytes = budgetBytes;
     this.isSoleHost = isSoleHost;
     executor = new StepExecutor(program, 0);
@@ -231,7 +225,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     BatchPart.LoggedCall logged = calls.get(nextCall);
     Facts facts = factsOf(logged);
     if (logged.imposedError() != null) {
-      finish(logged, facts, new Outcome.Aborted(logged.imposedError()));
+      finish(logged, new Outcome.Aborted(logged.imposedError()));
       return true;
     }
     Outcome outcome;
@@ -250,12 +244,12 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     }
     waiting = outcome instanceof Outcome.Call next ? next : null;
     if (waiting == null) {
-      finish(logged, facts, outcome);
+      finish(logged, outcome);
     }
     return waiting == null;
   }
 
-  private void finish(BatchPart.LoggedCall logged, Facts facts, Outcome outcome) {
+  private void finish(BatchPart.LoggedCall logged, Outcome outcome) {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
     Undo undo = executor.undo();
     if (hasCommitted) {
@@ -266,36 +260,10 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     forgetRun();
     scout.noteEnd();
     nextCall++;
-    addToDigest(logged, outcome);
-    SubmissionReply.Status status =
-        hasCommitted ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
-    SubmissionReply reply =
-        new SubmissionReply(
-            status, logged.position(), facts.timeMillis(), OutcomeDigest.bodyOf(outcome));
-    if (!reply.isGap()) {
-      byte[] call = logged.call().call();
-      byte[] record =
-          new RequestRecord(
-                  RequestRecord.fingerprintOf(call, fingerprintKey),
-                  reply,
-                  InternalCall.isInternal(call) ? call : null)
-              .encode(scratch);
+    if (outcomes.add(batchOf(logged), logged, outcome) instanceof byte[] record) {
       records.add(new Recorded(logged.call().requestId(), record));
       heldBytes += record.length;
     }
-  }
-
-  private void addToDigest(BatchPart.LoggedCall logged, Outcome outcome) {
-    ReplayedCalls own =
-        new ReplayedCalls(
-            batchOf(logged).firstPosition(),
-            OutcomeDigest.of(logged.position(), outcome),
-            1,
-            logged.position(),
-            logged.call().requestId());
-    boolean isSameBatch =
-        !replayed.isEmpty() && replayed.getLast().batchPosition() == own.batchPosition();
-    replayed.add(isSameBatch ? replayed.removeLast().plus(own) : own);
   }
 
   private void forgetRun() {
@@ -344,10 +312,9 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       each.remove();
     }
     long reached = nextCall < calls.size() ? calls.get(nextCall).position() : endPosition;
-    Slice slice = new Slice(reached, changed, records, replayed);
+    Slice slice = new Slice(reached, changed, records, outcomes.take());
     records = new ArrayDeque<>();
     firstCall = nextCall;
-    replayed = new ArrayList<>();
     heldBytes = 0;
     largestBytes = 0;
     return slice;

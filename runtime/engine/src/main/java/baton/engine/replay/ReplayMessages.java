@@ -7,8 +7,8 @@ import baton.steps.bytes.ByteWriter;
 import java.util.List;
 
 /**
- * What a {@link SerialReplay} and its {@link ReplayOwner}s say to each other. Each message is its
- * kind and then a run of items. A replay moves every object that it touches twice, so they are
+ * What a {@link ReplayCoordinator} and its {@link ReplayMember}s say to each other. Each message is
+ * its kind and then a run of items. A replay moves every object that it touches twice, so they are
  * written without reflection.
  */
 final class ReplayMessages {
@@ -26,6 +26,45 @@ final class ReplayMessages {
 
   /** The answer to that: whether the owner needs a snapshot before it can take more. */
   static final int APPLIED = 4;
+
+  /** To a worker: the number of lanes, and the batches of its own with their indexes. */
+  static final int SHARE = 5;
+
+  /** From a lane to an owner: names, each with the batches that use it. */
+  static final int CLAIMS = 6;
+
+  /** The answer to all of those: steps, each about one of the lane's claims. */
+  static final int PLAN = 7;
+
+  /** From one lane to another: objects, each with the batch that awaits it. */
+  static final int VERSIONS = 8;
+
+  /** From a lane to an owner: like {@link #WRITE_BACK}, but kept only if all lanes are complete. */
+  static final int RESULTS = 9;
+
+  /** From a lane to every worker: whether it is complete. */
+  static final int END_OF_LANE = 10;
+
+  /** From a lane to the coordinator: its {@link ReplayedCalls}. */
+  static final int DIGESTS = 11;
+
+  /** In place of {@link #APPLIED}, if a lane has given up. */
+  static final int ABANDONED = 12;
+
+  /** A step of a plan: the owner's value. */
+  static final int LOAD = 0;
+
+  /** A step of a plan: that batch needs a version from another lane. */
+  static final int AWAIT = 1;
+
+  /** A step of a plan: after that batch, the version goes to that worker, for that batch. */
+  static final int PASS = 2;
+
+  /** A step of a plan: the lane's last version goes home. */
+  static final int RETURN = 3;
+
+  /** The only step of a plan that does not fit its owner's memory. */
+  static final int NO_ROOM = 4;
 
   /** In place of the number of an entity's class, for the record of a request ID. */
   static final int RECORD = -1;

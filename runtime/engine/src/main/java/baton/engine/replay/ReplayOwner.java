@@ -9,12 +9,14 @@ import baton.steps.PendingSummary;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * An owner's part in a {@link SerialReplay}: it sends copies of its objects, and stores what comes
- * back. Nothing else may use the overlay until the replay has ended, except to cut it at a pause.
+ * An owner's part in a {@link ReplayCoordinator}: it sends copies of its objects, and stores what
+ * comes back. Nothing else may use the overlay until the replay has ended, except to cut it at a
+ * pause.
  */
 public final class ReplayOwner {
   private final List<EntityType> types;
@@ -34,23 +36,36 @@ public final class ReplayOwner {
   }
 
   /** Returns the answer, if that message has one. */
-  public Optional<byte[]> answer(byte[] message) {
+  Optional<byte[]> answer(byte[] message) {
     ByteReader in = new ByteReader(message);
     return switch (in.readByte()) {
       case ReplayMessages.FETCH -> Optional.of(fetch(in));
       case ReplayMessages.WRITE_BACK -> {
-        while (in.hasMore()) {
-          write((int) in.readSigned(), in.readString(), ValueSlot.readStored(in));
-        }
+        writeAll(in);
         yield Optional.empty();
       }
-      case ReplayMessages.END_OF_SLICE -> {
-        pending.flush();
-        ByteWriter applied = ReplayMessages.begin(ReplayMessages.APPLIED);
-        yield Optional.of(applied.writeBoolean(isFull.getAsBoolean()).toByteArray());
-      }
+      case ReplayMessages.END_OF_SLICE -> Optional.of(endSlice());
       default -> throw new IllegalStateException("not for an owner: " + message[0]);
     };
+  }
+
+  byte[] read(EntityType type, String key) {
+    return Objects.requireNonNullElse(
+        overlay.read(new StateKey(type.name(), key)), ValueSlot.ABSENT);
+  }
+
+  void writeAll(ByteReader in) {
+    while (in.hasMore()) {
+      write((int) in.readSigned(), in.readString(), ValueSlot.readStored(in));
+    }
+  }
+
+  /** Returns the message that says so. */
+  byte[] endSlice() {
+    pending.flush();
+    return ReplayMessages.begin(ReplayMessages.APPLIED)
+        .writeBoolean(isFull.getAsBoolean())
+        .toByteArray();
   }
 
   private byte[] fetch(ByteReader in) {
@@ -59,8 +74,7 @@ public final class ReplayOwner {
     for (boolean isNeeded = in.readBoolean(); in.hasMore() && roomBytes >= 0; isNeeded = false) {
       EntityType type = types.get((int) in.readSigned());
       String key = in.readString();
-      byte[] found = overlay.read(new StateKey(type.name(), key));
-      byte[] stored = found == null ? ValueSlot.ABSENT : found;
+      byte[] stored = read(type, key);
       roomBytes -= isNeeded ? 0 : ValueSlot.memoryBytesOf(stored);
       if (roomBytes >= 0) {
         ReplayMessages.writeValue(out, type.number(), key, stored);
@@ -79,10 +93,10 @@ public final class ReplayOwner {
     if (type.hasPending()) {
       pending.update(name, PendingSummary.in(overlay.read(name)), PendingSummary.in(stored));
     }
-    if (stored == ValueSlot.ABSENT) {
-      overlay.delete(name);
-    } else {
+    if (stored != ValueSlot.ABSENT) {
       overlay.write(name, stored);
+    } else if (overlay.read(name) != null) { // One lane may delete what another has created.
+      overlay.delete(name);
     }
   }
 }

@@ -1,5 +1,8 @@
 package baton.engine.replay;
 
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+
 /**
  * Some calls of the batch that begins at that position, as one host has run them again.
  *
@@ -7,6 +10,20 @@ package baton.engine.replay;
  */
 public record ReplayedCalls(
     long batchPosition, long digest, int callCount, long firstPosition, String firstRequestId) {
+  static ReplayedCalls readFrom(ByteReader in) {
+    return new ReplayedCalls(
+        in.readUnsigned(),
+        in.readLong(),
+        in.readBelow(Integer.MAX_VALUE),
+        in.readUnsigned(),
+        in.readString());
+  }
+
+  void writeTo(ByteWriter out) {
+    out.writeUnsigned(batchPosition).writeLong(digest).writeUnsigned(callCount);
+    out.writeUnsigned(firstPosition).writeString(firstRequestId);
+  }
+
   public ReplayedCalls plus(ReplayedCalls other) {
     ReplayedCalls earlier = firstPosition < other.firstPosition ? this : other;
     return new ReplayedCalls(

@@ -6,8 +6,11 @@ import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
 import baton.simulator.async.AsyncCluster;
 import baton.simulator.async.AsyncHistory;
+import baton.simulator.async.AsyncSimulator;
 import baton.simulator.async.RandomAsyncTuning;
 import baton.simulator.batch.RandomTuning;
 import baton.simulator.cluster.EventLoop;
@@ -16,6 +19,7 @@ import baton.simulator.scheduler.SchedulerSimulator.Answer;
 import baton.testkit.state.StateText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One seed of the async scheduler. Clients send a scenario's requests to generations of changing
@@ -139,7 +144,35 @@ public final class AsyncSeededRun {
     }
     StateText.difference(judge.state(), scenario.forms().describe(history.snapshot()))
         .ifPresent(difference -> require(false, "the final state differs at " + difference));
+    replaySideBySide();
     return loop.counters;
+  }
+
+  /** Several workers replay the whole log together, and must come to the same replies and bytes. */
+  private void replaySideBySide() {
+    List<SchedulerSimulator.Logged> log = List.copyOf(history.settledFrom(0));
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+    options.fingerprintKey = AsyncHistory.FINGERPRINT_KEY;
+    Map<StateKey, byte[]> stored = new HashMap<>();
+    AsyncSimulator workers =
+        new AsyncSimulator(
+            history.program(),
+            Placement.even(2 + random.nextInt(5)),
+            Tuning.DEFAULT.with("budgetBytes", 16_384L << random.nextInt(9)),
+            stored,
+            random,
+            options);
+    require(
+        workers.replay(log) == log.stream().mapToLong(SchedulerSimulator.Logged::digest).sum(),
+        "a replay side by side gives other replies");
+    for (StateKey key :
+        Stream.concat(stored.keySet().stream(), history.snapshot().keySet().stream()).toList()) {
+      require(
+          key.isIndex() || Arrays.equals(stored.get(key), history.snapshot().get(key)),
+          "a replay side by side differs in " + key);
+    }
+    Stream.of("stretches_replayed_side_by_side", "stretches_replayed_again")
+        .forEach(name -> loop.count(name, workers.total(name)));
   }
 
   private void startGeneration() {

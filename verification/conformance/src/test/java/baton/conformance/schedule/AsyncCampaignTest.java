@@ -26,6 +26,9 @@ class AsyncCampaignTest {
       assertThat(results.failures()).as("%s", campaign).isEmpty();
       results.totals().forEach((name, total) -> totals.merge(name, total, Long::sum));
     }
+    assertThat(totals.get("stretches_replayed_again")).isPositive();
+    assertThat(totals.get("stretches_replayed_side_by_side"))
+        .isGreaterThan(totals.get("stretches_replayed_again"));
     Stream<String> paths =
         Stream.of(AsyncCounter.values())
             .filter(

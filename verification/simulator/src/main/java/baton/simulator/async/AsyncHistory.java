@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What outlives a simulated generation: the committed batches, and the latest snapshot. */
 public final class AsyncHistory {
-  static final long FINGERPRINT_KEY = 0x5EED;
+  public static final long FINGERPRINT_KEY = 0x5EED;
 
   private Program program;
   private final TreeMap<Long, SchedulerSimulator.Logged> batches = new TreeMap<>();

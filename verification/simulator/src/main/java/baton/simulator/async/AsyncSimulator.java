@@ -73,7 +73,7 @@ public final class AsyncSimulator implements SchedulerSimulator {
 
   @Override
   public long replay(List<Logged> joined) {
-    List<LoggedBatch> batches = joined.stream().map(AsyncSimulator::inlined).toList();
+    List<LoggedBatch> batches = joined.stream().map(this::inlined).toList();
     CutPoint start = new CutPoint(joined.getFirst().batch().firstPosition(), 0, 0, 0);
     SimulatedReplay replay =
         new SimulatedReplay(loop, loop.random, stored, options.fingerprintKey, start);
@@ -191,12 +191,18 @@ public final class AsyncSimulator implements SchedulerSimulator {
     }
   }
 
-  private static LoggedBatch inlined(Logged logged) {
+  /** Who ran a batch is only a hint, so a random one must do, and makes the most objects move. */
+  private LoggedBatch inlined(Logged logged) {
     List<Payload> parts =
         logged.parts().stream()
             .<Payload>map(part -> new Payload.InlinePayload(part.encodeBefore(Long.MAX_VALUE)))
             .toList();
     return new LoggedBatch(
-        logged.batch(), logged.endPosition(), parts, LoggedBatch.UNKNOWN_DIGEST, 0);
+        logged.batch(),
+        logged.endPosition(),
+        parts,
+        LoggedBatch.UNKNOWN_DIGEST,
+        0,
+        1 + loop.random.nextInt(2 * placement.workerCount()));
   }
 }

@@ -85,7 +85,7 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
 
   @Override
   public ValueSlot enter(EntityType type, String key, boolean creates) {
-    if (!loggedKeys.contains(new BatchPart.LoggedKey(0, type.number(), key))) {
+    if (!isLogged(0, type, key) && !isLogged(BatchPart.ONLY_READ, type, key)) {
       throw new AssertionError(
           "a replay needed " + type.name() + "/" + key + ", which was not logged");
     }
@@ -103,6 +103,10 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
   @Override
   public void wrote(ValueSlot slot, int fromMark, int toMark) {
     slot.setChanged(true);
+  }
+
+  private boolean isLogged(int group, EntityType type, String key) {
+    return loggedKeys.contains(new BatchPart.LoggedKey(group, type.number(), key));
   }
 
   private Outcome run(BatchPart.LoggedCall call, Batch batch) {
@@ -130,6 +134,10 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     slot.keepWrites();
     byte[] after = executor.encode(slot);
     if (!Arrays.equals(before, after == ValueSlot.ABSENT ? null : after)) {
+      if (!isLogged(0, slot.type, slot.key)) {
+        throw new AssertionError(
+            "a replay changed " + slot.name() + ", which was logged as only read");
+      }
       lastWrites.put(slot.name(), position);
     }
     if (after == ValueSlot.ABSENT) {

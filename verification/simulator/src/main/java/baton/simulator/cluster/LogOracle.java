@@ -293,7 +293,14 @@ final class LogOracle {
     stretches
         .getLast()
         .batches()
-        .add(new LoggedBatch(batch, listed.endPosition(), inline, digest, listed.memoryBytes()));
+        .add(
+            new LoggedBatch(
+                batch,
+                listed.endPosition(),
+                inline,
+                digest,
+                listed.memoryBytes(),
+                listed.runner()));
     batches.put(batch.firstPosition(), batch);
     require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");

@@ -4,7 +4,7 @@ import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
-import baton.engine.replay.SerialReplay;
+import baton.engine.replay.ReplayCoordinator;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Runs a simulation's whole log again with a {@link SerialReplay}, on other owners and in little
- * memory. It must arrive at what the cluster's disks hold. Links are delayed at random, and the
- * replay often starts afresh from a snapshot that it has cut, as it would after a crash.
+ * Runs a simulation's whole log again with a {@link ReplayCoordinator}, on other owners and in
+ * little memory. It must arrive at what the cluster's disks hold. Links are delayed at random, and
+ * the replay often starts afresh from a snapshot that it has cut, as it would after a crash.
  */
 final class ReplayAudit {
   /** Batches that one release ran, with their parts inline. */

@@ -2,14 +2,14 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.LogOracle.require;
 
-import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.pending.PendingIndex;
+import baton.engine.replay.ReplayCoordinator;
+import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
-import baton.engine.replay.SerialReplay;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
@@ -26,21 +26,22 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Drives a {@link SerialReplay} on a map of stored forms, and delays each link at random. */
-public final class SimulatedReplay implements SerialReplay.Ports {
+/** Drives a {@link ReplayCoordinator} on a map of stored forms, and delays each link at random. */
+public final class SimulatedReplay implements ReplayCoordinator.Listener {
   private final SplittableRandom random;
   private final EventLoop eventLoop;
   private final long fingerprintKey;
   private final Map<StateKey, byte[]> stored;
   private final List<Overlay> overlays = new ArrayList<>();
-  private final List<ReplayOwner> owners = new ArrayList<>();
+  private final List<ReplayMember> members = new ArrayList<>();
 
-  /** One to each owner, one from each, and last the replay's own jobs. */
+  /** One between each two workers. That from a worker to itself has its jobs too. */
   private final List<Queue<Runnable>> links = new ArrayList<>();
 
   private CutPoint reached;
-  private SerialReplay replay;
+  private ReplayCoordinator replay;
   private BooleanSupplier crashes;
+  private int messagesInFlight;
   private boolean hasEnded;
 
   /** The map holds the state at that point, and gets each snapshot and the final state. */
@@ -80,28 +81,37 @@ public final class SimulatedReplay implements SerialReplay.Ports {
     hasEnded = false;
     int ownerCount = placement.workerCount();
     overlays.clear();
-    owners.clear();
+    members.clear();
     links.clear();
     for (int owner = 0; owner < ownerCount; owner++) {
       Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)));
       overlays.add(overlay);
-      owners.add(
-          new ReplayOwner(
-              program.entityTypes(),
-              overlay,
-              new PendingIndex(overlay),
-              () -> overlay.unstoredBytes() > fullBytes));
+      Ports ports = new Ports(owner);
+      members.add(
+          new ReplayMember(
+              program,
+              placement,
+              new ReplayOwner(
+                  program.entityTypes(),
+                  overlay,
+                  new PendingIndex(overlay),
+                  () -> overlay.unstoredBytes() > fullBytes),
+              fingerprintKey,
+              budgetBytes,
+              ports,
+              answer -> ports.linkTo(0).add(() -> replay.receive(answer))));
     }
-    while (links.size() <= 2 * ownerCount) {
+    while (links.size() < ownerCount * ownerCount) {
       links.add(new ArrayDeque<>());
     }
     replay =
-        new SerialReplay(
+        new ReplayCoordinator(
             program,
             placement,
             snapshotOf(reached),
             batches.stream().filter(logged -> logged.endPosition() > reached.position()).toList(),
             budgetBytes,
+            new Ports(0),
             this);
     replay.start();
     deliverAll();
@@ -115,29 +125,6 @@ public final class SimulatedReplay implements SerialReplay.Ports {
       }
     }
     require(replay == null, "a serial replay hangs");
-  }
-
-  @Override
-  public void send(int owner, byte[] message) {
-    Queue<Runnable> back = links.get(owners.size() + owner);
-    links
-        .get(owner)
-        .add(
-            () ->
-                owners
-                    .get(owner)
-                    .answer(message)
-                    .ifPresent(answer -> back.add(() -> replay.receive(answer))));
-  }
-
-  @Override
-  public void read(Function<Log, ReplayInput> work, Consumer<ReplayInput> done) {
-    links.getLast().add(() -> done.accept(work.apply(null))); // Inline parts need no log.
-  }
-
-  @Override
-  public void run(Supplier<Runnable> work) {
-    links.getLast().add(() -> work.get().run());
   }
 
   @Override
@@ -169,7 +156,7 @@ public final class SimulatedReplay implements SerialReplay.Ports {
   }
 
   private void cut(CutPoint at) {
-    require(links.stream().allMatch(Queue::isEmpty), "a replay stops with messages in flight");
+    require(messagesInFlight == 0, "a replay stops with messages in flight");
     require(at.timeMillis() >= reached.timeMillis(), "time went back in a replay");
     reached = at;
     for (Overlay overlay : overlays) {
@@ -198,5 +185,38 @@ public final class SimulatedReplay implements SerialReplay.Ports {
         0,
         first.storedKinds(),
         List.of());
+  }
+
+  private final class Ports implements ReplayMember.Ports {
+    private final int self;
+
+    Ports(int self) {
+      this.self = self;
+    }
+
+    Queue<Runnable> linkTo(int worker) {
+      return links.get(self * members.size() + worker);
+    }
+
+    @Override
+    public void send(int worker, byte[] message) {
+      messagesInFlight++;
+      linkTo(worker)
+          .add(
+              () -> {
+                messagesInFlight--;
+                members.get(worker).receive(self, message);
+              });
+    }
+
+    @Override
+    public <T> void read(Function<Log, T> work, Consumer<T> done) {
+      linkTo(self).add(() -> done.accept(work.apply(null))); // Inline parts need no log.
+    }
+
+    @Override
+    public void run(Supplier<Runnable> work) {
+      linkTo(self).add(() -> linkTo(self).add(work.get()));
+    }
   }
 }

@@ -38,9 +38,9 @@ public final class BatchInput {
   }
 
   /** A record's key is left out, since its call has it. */
-  public void addKey(EntityType type, String key) {
+  public void addKey(EntityType type, String key, boolean isWritten) {
     if (!types.isRecord(type)) {
-      part.addKey(GROUP, type.number(), key);
+      part.addKey(isWritten ? GROUP : BatchPart.ONLY_READ, type.number(), key);
     }
   }
 

@@ -47,7 +47,8 @@ public final class HostEncoder {
   private BatchReport encode(HostBatch batch) {
     long firstPosition = batch.batch.firstPosition();
     BatchInput input = new BatchInput(firstPosition, types, inputBuffer);
-    batch.keys.forEach(slot -> input.addKey(slot.type, slot.key));
+    // The host may have raised a resident's stamp since, which only makes a read count as a write.
+    batch.keys.forEach(slot -> input.addKey(slot.type, slot.key, slot.written >= firstPosition));
     for (Parcel parcel : batch.finished) {
       if (parcel.isLogged) {
         input.addCall((Submission.Call) parcel.join.submission(), parcel.reply, parcel.isImposed);
@@ -55,7 +56,7 @@ public final class HostEncoder {
       for (HostedSlot slot : parcel.luggage.inOrder()) {
         parcel.usefulClasses |= slot.lastRun == 0 ? 0 : KeyTypes.bitOf(slot.type);
         if (parcel.isLogged && slot.lastRun != 0) {
-          input.addKey(slot.type, slot.key);
+          input.addKey(slot.type, slot.key, slot.written >= firstPosition);
         }
         if (slot.access
             == HostedSlot.Access.LUGGAGE) { // What the host has kept never becomes that again.

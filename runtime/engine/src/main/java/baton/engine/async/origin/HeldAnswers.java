@@ -44,6 +44,11 @@ final class HeldAnswers {
     return settledPosition;
   }
 
+  /** A snapshot at or above this position holds every batch that is known to be committed. */
+  long positionAfterCommitted() {
+    return committedAboveSettled.isEmpty() ? settledPosition : committedAboveSettled.lastLong() + 1;
+  }
+
   int count() {
     return count;
   }

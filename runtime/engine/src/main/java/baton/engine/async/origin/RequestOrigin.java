@@ -91,6 +91,10 @@ public final class RequestOrigin {
     return answers.bytes();
   }
 
+  public long positionAfterCommitted() {
+    return answers.positionAfterCommitted();
+  }
+
   public long settledPosition() {
     return answers.settledPosition();
   }
@@ -332,9 +336,15 @@ public final class RequestOrigin {
         "a call runs only with its unused ID in hand",
         id);
     standing.input.addCall(call, reply, false);
-    for (Loan loan : luggage) {
-      if (loan.handle() == Loan.PEEKED) { // It has peeked at each entity before taking it.
-        standing.input.addKey(loan.type(), loan.key());
+    for (int i = 0; i < luggage.size(); i++) {
+      Loan loan = luggage.get(i);
+      // It peeks at each entity before it takes it, mostly just before, and one entry then does.
+      boolean isTakenNext =
+          i + 1 < luggage.size()
+              && luggage.get(i + 1).key().equals(loan.key())
+              && luggage.get(i + 1).type().number() == loan.type().number();
+      if (!isTakenNext || loan.handle() != Loan.PEEKED) {
+        standing.input.addKey(loan.type(), loan.key(), loan.handle() != Loan.PEEKED);
       }
     }
     WrittenVersion version =

@@ -5,7 +5,6 @@ import baton.engine.async.order.PositionSequencer;
 import baton.engine.async.wire.Envelope;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
-import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -16,7 +15,6 @@ import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.LifecycleEvent;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.ExpiryHorizon;
 import baton.engine.cluster.scheduling.OrderProgress;
 import baton.engine.cluster.scheduling.Ordering;
@@ -28,13 +26,12 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Message;
-import baton.engine.replay.SerialReplay;
+import baton.engine.replay.ReplayCoordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * The leader's side of the async scheduler. It replays the committed batches in order, and then has
@@ -48,6 +45,7 @@ final class AsyncOrdering implements Ordering {
   private final BatchSettings settings;
   private final WorkerClock clock;
   private final AsyncPackets packets;
+  private final ReplayJobs replayJobs;
   private final Function<Batch, AsyncContext> contextFrom;
   private final ClusterClock clusterClock;
   private final List<LoggedBatch> toReplay;
@@ -56,7 +54,7 @@ final class AsyncOrdering implements Ordering {
   private final Periodic announcement;
 
   /** Null except during the replay. */
-  private SerialReplay replay;
+  private ReplayCoordinator replay;
 
   /** Null until the replay has ended. */
   private PositionSequencer sequencer;
@@ -90,11 +88,11 @@ final class AsyncOrdering implements Ordering {
 
   private boolean needsCut;
   private boolean isDraining;
-  private boolean isClosed;
 
   AsyncOrdering(
       SchedulerContext context,
       AsyncPackets packets,
+      ReplayJobs replayJobs,
       Function<Batch, AsyncContext> contextFrom,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
@@ -102,6 +100,7 @@ final class AsyncOrdering implements Ordering {
       ClusterClock clusterClock) {
     this.context = context;
     this.packets = packets;
+    this.replayJobs = replayJobs;
     this.contextFrom = contextFrom;
     this.clusterClock = clusterClock;
     settings = context.settings().batches();
@@ -155,13 +154,14 @@ final class AsyncOrdering implements Ordering {
     }
     AsyncContext actors = contextFrom.apply(manifests.first());
     replay =
-        new SerialReplay(
+        new ReplayCoordinator(
             actors.program(),
             actors.topology().shards(),
             context.snapshot(),
             toReplay,
             actors.budgets().budgetBytes(),
-            new ReplayPorts(actors));
+            replayJobs,
+            new ReplayProgress(actors));
     toReplay.clear();
     replay.start();
   }
@@ -235,12 +235,13 @@ final class AsyncOrdering implements Ordering {
     sequencer.receive(envelope);
   }
 
-  void closed(AsyncControl.Closed closed) {
+  void closed(int worker, AsyncControl.Closed closed) {
     boolean wasReserving = !sequencer.allowsCut();
     sequencer.reported(closed.firstPosition());
     sendOutput();
     long[] sources = closed.sources().stream().mapToLong(Long::longValue).toArray();
-    manifests.reported(closed.firstPosition(), sources, closed.parts(), closed.digest(), 0);
+    manifests.reported(
+        closed.firstPosition(), sources, closed.parts(), closed.digest(), 0, 1 + worker);
     if (wasReserving) {
       context
           .ready()
@@ -289,7 +290,6 @@ final class AsyncOrdering implements Ordering {
   }
 
   void close() {
-    isClosed = true;
     if (replay != null) {
       replay.close();
     }
@@ -302,7 +302,7 @@ final class AsyncOrdering implements Ordering {
       manifests.placed(range.batch(), range.endPosition());
       placedEnd = Math.max(placedEnd, range.endPosition());
       if (range.isVoid()) {
-        manifests.reported(firstPosition, new long[0], List.of(), 0, 0);
+        manifests.reported(firstPosition, new long[0], List.of(), 0, 0, LoggedBatch.UNKNOWN_RUNNER);
       } else {
         placedCount += range.endPosition() - firstPosition;
         context.telemetry().count("batches_opened", 1);
@@ -345,39 +345,12 @@ final class AsyncOrdering implements Ordering {
     callback.accept(reached);
   }
 
-  private final class ReplayPorts implements SerialReplay.Ports {
+  private final class ReplayProgress implements ReplayCoordinator.Listener {
     private final AsyncContext actors;
     private final long startNanos = clock.monotonicNanos();
 
-    ReplayPorts(AsyncContext actors) {
+    ReplayProgress(AsyncContext actors) {
       this.actors = actors;
-    }
-
-    @Override
-    public void send(int owner, byte[] message) {
-      packets.send(owner, AsyncPackets.TO_REPLAY_OWNER, message);
-    }
-
-    @Override
-    public void read(Function<Log, ReplayInput> work, Consumer<ReplayInput> done) {
-      context.jobs().insist(_ -> work.apply(context.ports().log()), done);
-    }
-
-    /** A committed request cannot be quarantined, so one that fails here stops the process. */
-    @Override
-    public void run(Supplier<Runnable> work) {
-      context
-          .ports()
-          .platform()
-          .replay(
-              () -> {
-                Runnable done = work.get();
-                return () -> {
-                  if (!isClosed) {
-                    done.run();
-                  }
-                };
-              });
     }
 
     @Override

@@ -7,6 +7,7 @@ import baton.engine.batch.Batch;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.scheduling.Ordering;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.Scheduler;
@@ -16,6 +17,7 @@ import baton.engine.cluster.scheduling.SchedulerProgress;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.pending.PendingIndex;
+import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.run.VisitFailure;
 import baton.engine.settings.Tuning;
@@ -40,6 +42,7 @@ public final class AsyncScheduler implements Scheduler {
   private final SchedulerContext context;
   private final long maxUncutBytes;
   private final AsyncPackets packets;
+  private final ReplayJobs replayJobs;
   private final Overlay overlay;
   private final PendingIndex pending;
 
@@ -50,7 +53,7 @@ public final class AsyncScheduler implements Scheduler {
   private Program program;
 
   /** Null until it is started. */
-  private ReplayOwner replayOwner;
+  private ReplayMember replay;
 
   /** Null until it serves. */
   private MemberActors actors;
@@ -71,6 +74,7 @@ public final class AsyncScheduler implements Scheduler {
     this.context = context;
     maxUncutBytes = context.settings().snapshots().maxUncutBytes();
     packets = new AsyncPackets(context.channel());
+    replayJobs = new ReplayJobs(context, packets);
     overlay = new Overlay(context.ports().disk());
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
@@ -83,7 +87,15 @@ public final class AsyncScheduler implements Scheduler {
 
   @Override
   public void start() {
-    replayOwner = new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges);
+    replay =
+        new ReplayMember(
+            program,
+            context.channel().roster().placement(),
+            new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges),
+            context.snapshot().fingerprintKey(),
+            context.settings().tuning().budgetBytes(),
+            replayJobs,
+            answer -> packets.send(BroadcastTree.LEADER, AsyncPackets.TO_REPLAY, answer));
     receiveEarly();
   }
 
@@ -108,17 +120,15 @@ public final class AsyncScheduler implements Scheduler {
     } else if (packet.kind() == AsyncPackets.BUNDLE) {
       packets.relay().receive(packet.bytes(), this::receive);
       return;
-    } else if (replayOwner == null) {
+    } else if (replay == null) {
       early.add(new Early(from, packet));
       return;
     }
     switch (packet.kind()) {
-      case AsyncPackets.CONTROL -> handle(AsyncControl.CODEC.decode(packet.bytes()));
+      case AsyncPackets.CONTROL -> handle(from, AsyncControl.CODEC.decode(packet.bytes()));
       case AsyncPackets.TO_REPLAY_OWNER -> {
         noteReplayStep();
-        replayOwner
-            .answer(packet.bytes())
-            .ifPresent(answer -> packets.send(from, AsyncPackets.TO_REPLAY, answer));
+        replay.receive(from, packet.bytes());
       }
       case AsyncPackets.TO_REPLAY -> {
         noteReplayStep();
@@ -158,8 +168,9 @@ public final class AsyncScheduler implements Scheduler {
     }
     long settled = actors.shard().settledPosition();
     long timeMillis = actors.shard().timeMillis();
+    long end = actors.shard().positionAfterCommitted();
     // After a restore, the first position lies beyond all that has run.
-    long ran = settled > served.first().firstPosition() ? settled : served.replayedPosition();
+    long ran = end > served.first().firstPosition() ? end : served.replayedPosition();
     return new SchedulerProgress(ran, timeMillis, settled, timeMillis, replayStuckAt);
   }
 
@@ -184,13 +195,24 @@ public final class AsyncScheduler implements Scheduler {
       ClusterClock clusterClock) {
     ordering =
         new AsyncOrdering(
-            context, packets, this::contextFrom, controlLog, streamOffsets, logState, clusterClock);
+            context,
+            packets,
+            replayJobs,
+            this::contextFrom,
+            controlLog,
+            streamOffsets,
+            logState,
+            clusterClock);
     return ordering;
   }
 
   @Override
   public void close() {
     hasEnded = true;
+    replayJobs.close();
+    if (replay != null) {
+      replay.close();
+    }
     if (actors != null) {
       actors.close();
     }
@@ -228,11 +250,11 @@ public final class AsyncScheduler implements Scheduler {
     }
   }
 
-  private void handle(AsyncControl control) {
+  private void handle(int from, AsyncControl control) {
     switch (control) {
       case AsyncControl.Serve serve -> serve(serve);
       case AsyncControl.CutReplay() -> cut(overlay.cut());
-      case AsyncControl.Closed closed -> ordering.closed(closed);
+      case AsyncControl.Closed closed -> ordering.closed(from, closed);
       case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
       case AsyncControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(isFull);
     }

@@ -296,7 +296,8 @@ public final class Sequencer implements Ordering {
           new long[] {firstPosition - 1},
           whole.parts,
           result.totals().digest(),
-          result.totals().memoryBytes());
+          result.totals().memoryBytes(),
+          LoggedBatch.UNKNOWN_RUNNER);
     }
   }
 

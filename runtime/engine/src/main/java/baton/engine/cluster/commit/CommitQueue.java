@@ -1,6 +1,7 @@
 package baton.engine.cluster.commit;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
@@ -134,12 +135,24 @@ public final class CommitQueue {
    */
   public void reported(
       long firstPosition, long[] sources, List<Payload> parts, long digest, long memoryBytes) {
+    reported(firstPosition, sources, parts, digest, memoryBytes, LoggedBatch.UNKNOWN_RUNNER);
+  }
+
+  /** Likewise, with its {@link LoggedBatch#runner}. */
+  public void reported(
+      long firstPosition,
+      long[] sources,
+      List<Payload> parts,
+      long digest,
+      long memoryBytes,
+      int runner) {
     Entry entry = unsettled.get(firstPosition);
     require(entry != null, firstPosition, "is reported, but was not placed or is settled");
     require(entry.stage == Stage.PLACED, firstPosition, "is reported twice");
     entry.stage = Stage.REPORTED;
     entry.listed =
-        Manifest.Listed.of(entry.batch, entry.endPosition, List.copyOf(parts), digest, memoryBytes);
+        Manifest.Listed.of(entry.batch, entry.endPosition, List.copyOf(parts), digest, memoryBytes)
+            .withRunner(runner);
     require(bytesOf(entry) <= MAX_MANIFEST_BYTES, firstPosition, "is too large for a manifest");
     for (long position : sources) {
       require(position < entry.endPosition, firstPosition, "has read from a later position");

@@ -106,9 +106,14 @@ public final class ManifestWriter {
 
   /** See {@link CommitQueue#reported}. */
   public void reported(
-      long firstPosition, long[] sources, List<Payload> parts, long digest, long memoryBytes) {
+      long firstPosition,
+      long[] sources,
+      List<Payload> parts,
+      long digest,
+      long memoryBytes,
+      int runner) {
     parts.forEach(streamOffsets::note);
-    queue.reported(firstPosition, sources, parts, digest, memoryBytes);
+    queue.reported(firstPosition, sources, parts, digest, memoryBytes, runner);
     queue.nextManifest().ifPresent(this::recordInTime);
   }
 

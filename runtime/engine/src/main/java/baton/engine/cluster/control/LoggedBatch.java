@@ -13,6 +13,8 @@ import java.util.List;
  * @param parts each holds one or more of {@link BatchPart}
  * @param digest the sum of the digests of all batches up to this, which a replay must arrive at too
  * @param memoryBytes roughly what it took to run, so that a replay can tell which batches to join
+ * @param runner the same positive number for all batches that one worker ran, or {@link
+ *     #UNKNOWN_RUNNER}. It is only a hint for the replay
  */
 @Tag(2)
 public record LoggedBatch(
@@ -20,7 +22,8 @@ public record LoggedBatch(
     @Tag(2) long endPosition,
     @Tag(3) List<Payload> parts,
     @Tag(4) long digest,
-    @Tag(5) long memoryBytes)
+    @Tag(5) long memoryBytes,
+    @Tag(6) int runner)
     implements ControlEntry {
   /**
    * The digest of a batch that a restore from a backup has truncated. No run ever ended at that
@@ -28,7 +31,14 @@ public record LoggedBatch(
    */
   public static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
 
+  public static final int UNKNOWN_RUNNER = 0;
+
+  public LoggedBatch(
+      Batch batch, long endPosition, List<Payload> parts, long digest, long memoryBytes) {
+    this(batch, endPosition, parts, digest, memoryBytes, UNKNOWN_RUNNER);
+  }
+
   public LoggedBatch withParts(List<Payload> moved) {
-    return new LoggedBatch(batch, endPosition, moved, digest, memoryBytes);
+    return new LoggedBatch(batch, endPosition, moved, digest, memoryBytes, runner);
   }
 }

@@ -39,7 +39,8 @@ public record Manifest(
       @Tag(4) IdRules idRules,
       @Tag(5) List<Payload> parts,
       @Tag(6) long digest,
-      @Tag(7) long memoryBytes) {
+      @Tag(7) long memoryBytes,
+      @Tag(8) int runner) {
     public static Listed of(
         Batch batch, long endPosition, List<Payload> parts, long digest, long memoryBytes) {
       return new Listed(
@@ -49,7 +50,13 @@ public record Manifest(
           batch.idRules(),
           parts,
           digest,
-          memoryBytes);
+          memoryBytes,
+          LoggedBatch.UNKNOWN_RUNNER);
+    }
+
+    public Listed withRunner(int number) {
+      return new Listed(
+          firstPosition, endPosition, timeMillis, idRules, parts, digest, memoryBytes, number);
     }
   }
 

@@ -14,7 +14,12 @@ public final class UnsettledBatches {
   private record Held(Batch batch, Manifest.Listed listed) {
     LoggedBatch withSum(long digest) {
       return new LoggedBatch(
-          batch, listed.endPosition(), listed.parts(), digest, listed.memoryBytes());
+          batch,
+          listed.endPosition(),
+          listed.parts(),
+          digest,
+          listed.memoryBytes(),
+          listed.runner());
     }
   }
 

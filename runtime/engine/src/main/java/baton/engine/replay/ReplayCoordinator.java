@@ -6,7 +6,6 @@ import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
@@ -14,33 +13,24 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.Optional;
 
 /**
- * Runs the batches after a snapshot again on one worker, in the order of their positions. It works
- * for the log of any scheduler, since the order alone decides the results.
+ * Runs the batches after a snapshot again, a stretch at a time. It works for the log of any
+ * scheduler, since the order alone decides the results. It has no threads and no clock.
  *
- * <p>It reads a stretch of calls, fetches the objects that the log names for them, and has a {@link
- * ReplayHost} run them. That writes back and forgets whenever its budget is spent. Every owner then
- * has the state at one position, so one that is full of changes can have a snapshot cut there.
+ * <p>A stretch that several workers first ran is dealt out to the {@link ReplayMember}s, which run
+ * it side by side. Any other, and one that they give up, runs here in order: it reads the calls,
+ * fetches the objects that the log names for them, and has a {@link ReplayHost} run them. That
+ * writes back and forgets whenever its budget is spent, so the calls, their keys and the objects
+ * each take at most one budget, beyond what a single request needs.
  *
- * <p>The calls, their keys and the objects each take at most one budget, beyond what a single
- * request needs. It has no threads and no clock.
+ * <p>After each stretch or slice every owner has the state at one position, so one that is full of
+ * changes can have a snapshot cut there.
  */
-public final class SerialReplay {
-  /** None of these may call back before it has returned. */
-  public interface Ports {
-    /** To that owner's {@link ReplayOwner}, in order. Its answers come to {@link #receive}. */
-    void send(int owner, byte[] message);
-
-    /** Does work that blocks on the log, again until it succeeds. */
-    void read(Function<Log, ReplayInput> work, Consumer<ReplayInput> done);
-
-    /** Runs application code, always on one other thread, and then its result on this one. */
-    void run(Supplier<Runnable> work);
-
+public final class ReplayCoordinator {
+  /** It may not call back before it has returned. */
+  public interface Listener {
     /** Adds to one of the worker's counters. */
     void count(String counter, long amount);
 
@@ -53,6 +43,7 @@ public final class SerialReplay {
 
   private enum Stage {
     NEW,
+    SIDE_BY_SIDE,
     READING,
     FETCHING,
     RUNNING,
@@ -64,9 +55,6 @@ public final class SerialReplay {
   /** The objects of one fetch may take this share of the budget. Batches are joined to fill it. */
   private static final int FETCHES_IN_A_BUDGET = 4;
 
-  /** A guess for a batch that does not say what it took. A wrong one costs only round trips. */
-  private static final int OBJECT_BYTES_FOR_AN_INPUT_BYTE = 16;
-
   /** Changes leave in pieces of about this size, so that no buffer holds them all. */
   private static final int PIECE_BYTES = 512 << 10;
 
@@ -75,7 +63,8 @@ public final class SerialReplay {
   private final List<LoggedBatch> batches;
   private final long fingerprintKey;
   private final long budgetBytes;
-  private final Ports ports;
+  private final ReplayMember.Ports ports;
+  private final Listener listener;
   private final DigestCheck digests;
   private Stage stage = Stage.NEW;
 
@@ -94,14 +83,22 @@ public final class SerialReplay {
 
   private long stretchEnd;
 
+  /** What the lanes have run of the present stretch. */
+  private final List<ReplayedCalls> replayedInLanes = new ArrayList<>();
+
+  /** The end of the last stretch that the lanes have given up. */
+  private long abandonedEnd;
+
   /** The batches are those after the snapshot, in order. It may hold the start of the first. */
-  public SerialReplay(
+  public ReplayCoordinator(
       Program program,
       Placement owners,
       Snapshot snapshot,
       List<LoggedBatch> batches,
       long budgetBytes,
-      Ports ports) {
+      ReplayMember.Ports ports,
+      Listener listener) {
+    this.listener = listener;
     this.program = program;
     this.owners = owners;
     this.batches = List.copyOf(batches);
@@ -125,7 +122,8 @@ public final class SerialReplay {
 
   public void receive(byte[] answer) {
     ByteReader in = new ByteReader(answer);
-    if (in.readByte() == ReplayMessages.VALUES) {
+    int kind = in.readByte();
+    if (kind == ReplayMessages.VALUES) {
       require(Stage.FETCHING);
       while (in.hasMore()) {
         loans.add(ReplayMessages.readValue(in, program.entityTypes()));
@@ -133,10 +131,19 @@ public final class SerialReplay {
       if (--awaitedAnswers == 0) {
         run();
       }
+    } else if (kind == ReplayMessages.DIGESTS) {
+      require(Stage.SIDE_BY_SIDE);
+      while (in.hasMore()) {
+        replayedInLanes.add(ReplayedCalls.readFrom(in));
+      }
     } else {
-      require(Stage.WRITING);
-      needsCut |= in.readBoolean();
+      boolean isApplied = kind == ReplayMessages.APPLIED;
+      require(isApplied && stage == Stage.WRITING ? Stage.WRITING : Stage.SIDE_BY_SIDE);
+      needsCut |= isApplied && in.readBoolean();
       if (--awaitedAnswers == 0) {
+        if (stage == Stage.SIDE_BY_SIDE) {
+          lanesEnded(isApplied); // Every owner has heard the same verdicts.
+        }
         goOn();
       }
     }
@@ -162,39 +169,60 @@ public final class SerialReplay {
   private void goOn() {
     if (nextBatch == batches.size()) {
       stage = Stage.ENDED;
-      ports.ended(reached);
+      listener.ended(reached);
     } else if (needsCut) {
       stage = Stage.PAUSED;
-      ports.paused(reached);
+      listener.paused(reached);
     } else if (host != null) {
       run();
     } else {
-      read(nextStretch());
+      assignLanes().ifPresentOrElse(this::deal, () -> read(nextStretch()));
+    }
+  }
+
+  /** A lane runs only whole batches. */
+  private Optional<LaneAssignment> assignLanes() {
+    long first = batches.get(nextBatch).batch().firstPosition();
+    return first < reached.position() || first < abandonedEnd
+        ? Optional.empty()
+        : LaneAssignment.of(
+            batches.subList(nextBatch, batches.size()), owners.workerCount(), budgetBytes);
+  }
+
+  private void deal(LaneAssignment assignment) {
+    stage = Stage.SIDE_BY_SIDE;
+    List<LoggedBatch> stretch = batches.subList(nextBatch, nextBatch + assignment.batchCount());
+    stretchEnd = stretch.getLast().endPosition();
+    awaitedAnswers = owners.workerCount();
+    replayedInLanes.clear();
+    int laneCount = assignment.laneCount();
+    for (int worker = owners.workerCount() - 1; worker >= 0; worker--) { // The largest goes first.
+      ports.send(worker, LaneInput.share(laneCount, stretch, assignment.lanes().get(worker)));
+    }
+  }
+
+  private void lanesEnded(boolean areComplete) {
+    listener.count(areComplete ? "stretches_replayed_side_by_side" : "stretches_replayed_again", 1);
+    if (areComplete) {
+      moveTo(stretchEnd, replayedInLanes);
+    } else {
+      abandonedEnd = stretchEnd;
     }
   }
 
   /** It never spans the positions that a restore has skipped. */
   private List<LoggedBatch> nextStretch() {
     int end = nextBatch + 1;
-    for (long bytes = bytesOf(batches.get(nextBatch)); end < batches.size(); end++) {
-      bytes += bytesOf(batches.get(end));
+    for (long bytes = InputReader.memoryBytesOf(batches.get(nextBatch));
+        end < batches.size();
+        end++) {
+      bytes += InputReader.memoryBytesOf(batches.get(end));
       if (bytes > budgetBytes / FETCHES_IN_A_BUDGET
           || batches.get(end).batch().firstPosition() != batches.get(end - 1).endPosition()) {
         break;
       }
     }
     return batches.subList(nextBatch, end);
-  }
-
-  private static long bytesOf(LoggedBatch logged) {
-    long inputBytes = 0;
-    for (Payload part : logged.parts()) {
-      inputBytes +=
-          part instanceof Payload.InlinePayload(byte[] bytes)
-              ? bytes.length
-              : InputReader.bytesInTheLog(part);
-    }
-    return Math.max(logged.memoryBytes(), OBJECT_BYTES_FOR_AN_INPUT_BYTE * inputBytes);
   }
 
   private void read(List<LoggedBatch> stretch) {
@@ -257,27 +285,26 @@ public final class SerialReplay {
 
   private void ran(ReplayHost.Step step) {
     require(Stage.RUNNING);
-    ports.count("entity_calls", host.takeCallCount());
+    listener.count("entity_calls", host.takeCallCount());
     switch (step) {
       case ReplayHost.Waiting(List<ReplaySlot> wanted) -> {
-        ports.count("replay_misses", 1);
+        listener.count("replay_misses", 1);
         fetch(
             wanted.stream().map(slot -> new Name(slot.type.number(), slot.key)).toList(),
             /* needsFirst= */ true);
       }
       case ReplayHost.Slice slice -> {
-        digests.check(slice.replayed(), slice.endPosition());
-        ports.count("replays_over_budget", host.peakBytes() > budgetBytes ? 1 : 0);
-        moveTo(slice);
-        ports.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
+        listener.count("replays_over_budget", host.peakBytes() > budgetBytes ? 1 : 0);
+        moveTo(slice.endPosition(), slice.replayed());
+        listener.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
         writeBack(slice);
       }
       case ReplayHost.TooLarge() -> throw new IllegalStateException("a sole host slices instead");
     }
   }
 
-  private void moveTo(ReplayHost.Slice slice) {
-    long position = slice.endPosition();
+  private void moveTo(long position, List<ReplayedCalls> replayed) {
+    digests.check(replayed, position);
     long timeMillis = reached.timeMillis();
     long horizonMillis = reached.horizonMillis();
     for (; nextBatch < batches.size(); nextBatch++) {
@@ -290,8 +317,7 @@ public final class SerialReplay {
         break;
       }
     }
-    long digest =
-        reached.digest() + slice.replayed().stream().mapToLong(ReplayedCalls::digest).sum();
+    long digest = reached.digest() + replayed.stream().mapToLong(ReplayedCalls::digest).sum();
     reached = new CutPoint(position, timeMillis, horizonMillis, digest);
     host = position == stretchEnd ? null : host;
   }

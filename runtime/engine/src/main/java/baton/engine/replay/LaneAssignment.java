@@ -1,0 +1,98 @@
+package baton.engine.replay;
+
+import baton.engine.cluster.control.LoggedBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Deals a stretch of batches out to the workers. Those that one worker first ran stay together in a
+ * <em>lane</em>, since they share its hot objects.
+ *
+ * @param batchCount how many batches the stretch has
+ * @param lanes by worker, the indexes of its batches, in order
+ */
+record LaneAssignment(int batchCount, List<IntList> lanes) {
+  /**
+   * More would gain little, since the hottest lane sets the pace, and each would have less room.
+   */
+  private static final int MAX_LANES = 32;
+
+  /** Below this share of a budget, the messages among all workers cost more than they save. */
+  private static final int SMALLEST_STRETCHES_IN_A_BUDGET = 256;
+
+  /**
+   * Takes batches from the start of the list until a lane has a budget's worth. Empty if one worker
+   * had better run them, or the log does not say who first did.
+   */
+  static Optional<LaneAssignment> of(List<LoggedBatch> batches, int workerCount, long budgetBytes) {
+    List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workerCount).toList();
+    Map<Integer, Integer> workersByRunner = balance(batches, workerCount, budgetBytes);
+    long[] laneBytes = new long[workerCount];
+    int count = 0;
+    for (; count < batches.size() && mayJoin(batches, count); count++) {
+      LoggedBatch logged = batches.get(count);
+      if (!logged.parts().isEmpty()) {
+        Integer worker = workersByRunner.get(logged.runner());
+        long bytes = InputReader.memoryBytesOf(logged);
+        if (worker == null || laneBytes[worker] + bytes > budgetBytes) {
+          break;
+        }
+        laneBytes[worker] += bytes;
+        lanes.get(worker).add(count);
+      }
+    }
+    LaneAssignment assignment = new LaneAssignment(count, lanes);
+    boolean isWorthwhile =
+        LongStream.of(laneBytes).sum() >= budgetBytes / SMALLEST_STRETCHES_IN_A_BUDGET;
+    return isWorthwhile && assignment.laneCount() > 1 ? Optional.of(assignment) : Optional.empty();
+  }
+
+  int laneCount() {
+    return (int) lanes.stream().filter(lane -> !lane.isEmpty()).count();
+  }
+
+  /** A stretch never spans the positions that a restore has skipped. */
+  private static boolean mayJoin(List<LoggedBatch> batches, int index) {
+    LoggedBatch logged = batches.get(index);
+    return (logged.parts().isEmpty() || logged.runner() != LoggedBatch.UNKNOWN_RUNNER)
+        && (index == 0 || logged.batch().firstPosition() == batches.get(index - 1).endPosition());
+  }
+
+  /**
+   * Each runner's work goes to the lane that has least, the largest first. The leader comes last.
+   */
+  private static Map<Integer, Integer> balance(
+      List<LoggedBatch> batches, int workerCount, long budgetBytes) {
+    long[] loads = new long[Math.min(workerCount, MAX_LANES)];
+    Map<Integer, Long> bytesByRunner = new TreeMap<>();
+    long mostBytes = 0;
+    for (int i = 0; i < batches.size() && mayJoin(batches, i) && mostBytes <= budgetBytes; i++) {
+      LoggedBatch logged = batches.get(i);
+      mostBytes =
+          Math.max(
+              mostBytes,
+              bytesByRunner.merge(logged.runner(), InputReader.memoryBytesOf(logged), Long::sum));
+    }
+    Map<Integer, Integer> workersByRunner = new HashMap<>();
+    for (int runner :
+        bytesByRunner.keySet().stream()
+            .sorted(Comparator.comparingLong(each -> -bytesByRunner.get(each)))
+            .toList()) {
+      int least = 0;
+      for (int lane = 1; lane < loads.length; lane++) {
+        least = loads[lane] < loads[least] ? lane : least;
+      }
+      loads[least] += bytesByRunner.get(runner);
+      workersByRunner.put(runner, workerCount - 1 - least);
+    }
+    return workersByRunner;
+  }
+}
