@@ -59,7 +59,8 @@ final class KeptFlags {
       Stream.concat(Stream.of(SET, EFFECT), EffectOptions.SETTINGS.stream())
           .collect(Collectors.toUnmodifiableSet());
   private static final Set<String> TEXT_FLAGS =
-      Set.of(TOPIC, OPEN, "--listen", "--zone", "--effect-timeout", "--otlp-url");
+      Set.of(
+          TOPIC, OPEN, "--listen", "--zone", "--effect-timeout", "--otlp-url", "--drain-seconds");
   private static final Set<String> OTHER_FILE_FLAGS =
       Set.of("--kafka-config", "--tls-cert", "--tls-key");
 
