@@ -351,6 +351,7 @@ public final class World {
     requireAlive(sender);
     Objects.requireNonNull(effect, "effect");
     String key = EffectIds.keyAsSent(effect.idempotencyKey());
+    requireAlive(sender); // The key is the application's code, which may have deleted the sender.
     int count = sendCounts.merge(sender, 1, Integer::sum) - 1;
     String id = EffectIds.of(time.toEpochMilli(), position, count, sender.toString());
     Sent sent = new Sent(sender, id, effect, key == null ? id : key);

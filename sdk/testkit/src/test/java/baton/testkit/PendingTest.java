@@ -31,6 +31,9 @@ class PendingTest {
       record Pay(String name) implements Effect<Void> {
         public String idempotencyKey() { return name.equals("far") ? "lines-" + Job.diary().read().size() : name; }
       }
+      record Quit(Job of) implements Effect<Void> {
+        public String idempotencyKey() { of.delete(); return "quit"; }
+      }
       sealed interface Means {}
       record Card(String brand) implements Means {}
       record Bill(int httpStatus, Optional<Word> note, Map<String, Word> parts, Means means, double cents) {}
@@ -58,6 +61,7 @@ class PendingTest {
         @Workflow public void fail(boolean on) { fails = on; }
         @Workflow public void ask() { send(new Ask(this, 1)); send(new Ask(this, 2)); }
         @Workflow public void pay(String name) { send(new Pay(name)); }
+        @Workflow public void quit() { send(new Quit(this)); }
         @Workflow public void charge() { send(new Charge(this)); }
         @Workflow public void note() {
           List<String> lines = new ArrayList<>(List.of("sent"));
@@ -136,6 +140,14 @@ class PendingTest {
     assertThat(testkit.answer("Job/j", id, "[{\"text\":\"again\"}]")).isEqualTo(Reply.GAP);
     assertThat(diary(testkit)).containsExactly("yes in §5");
     assertThat(testkit.pendingEffects("Job/j")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void anEffectWhoseKeyDeletesItsSenderIsNotSent(Testkit testkit) {
+    assertThat(testkit.run(Call.on("Job", "j", "quit")).committed()).isFalse();
+    assertThat(testkit.state()).containsKey("Job/j");
+    assertThat(testkit.pendingEffects("Job/j")).isEmpty();
   }
 
   @ParameterizedTest
