@@ -296,7 +296,6 @@ public final class ReplayCoordinator {
       case ReplayHost.Slice slice -> {
         listener.count("replays_over_budget", host.peakBytes() > budgetBytes ? 1 : 0);
         moveTo(slice.endPosition(), slice.replayed());
-        listener.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
         writeBack(slice);
       }
       case ReplayHost.TooLarge() -> throw new IllegalStateException("a sole host slices instead");
@@ -319,6 +318,7 @@ public final class ReplayCoordinator {
     }
     long digest = reached.digest() + replayed.stream().mapToLong(ReplayedCalls::digest).sum();
     reached = new CutPoint(position, timeMillis, horizonMillis, digest);
+    listener.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
     host = position == stretchEnd ? null : host;
   }
 

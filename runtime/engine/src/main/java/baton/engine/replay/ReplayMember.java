@@ -25,6 +25,9 @@ public final class ReplayMember {
     /** To that worker's {@link ReplayMember}, in order. */
     void send(int worker, byte[] message);
 
+    /** To the {@link ReplayCoordinator} on that worker, in order. */
+    void answer(int worker, byte[] message);
+
     /** Does work that blocks on the log, again until it succeeds. */
     <T> void read(Function<Log, T> work, Consumer<T> done);
 
@@ -55,6 +58,7 @@ public final class ReplayMember {
     boolean needsTurn;
     boolean isComplete = true;
     int endedCount;
+    int coordinator;
   }
 
   private final Program program;
@@ -63,32 +67,31 @@ public final class ReplayMember {
   private final long fingerprintKey;
   private final long budgetBytes;
   private final Ports ports;
-  private final Consumer<byte[]> coordinator;
   private Stretch stretch;
 
-  /** {@code coordinator} sends to {@link ReplayCoordinator#receive}, in order. */
   public ReplayMember(
       Program program,
       Placement owners,
       ReplayOwner owner,
       long fingerprintKey,
       long budgetBytes,
-      Ports ports,
-      Consumer<byte[]> coordinator) {
+      Ports ports) {
     this.program = program;
     this.owners = owners;
     this.owner = owner;
     this.fingerprintKey = fingerprintKey;
     this.budgetBytes = Math.min(budgetBytes, Integer.MAX_VALUE / 4);
     this.ports = ports;
-    this.coordinator = coordinator;
     stretch = new Stretch();
   }
 
   public void receive(int from, byte[] message) {
     ByteReader in = new ByteReader(message);
     switch (in.readByte()) {
-      case ReplayMessages.SHARE -> ports.read(log -> prepare(message, log), this::begin);
+      case ReplayMessages.SHARE -> {
+        stretch.coordinator = from;
+        ports.read(log -> prepare(message, log), this::begin);
+      }
       case ReplayMessages.CLAIMS -> {
         List<byte[]> plans = stretch.router.add(from, in);
         for (int worker = 0; worker < plans.size(); worker++) {
@@ -102,7 +105,7 @@ public final class ReplayMember {
       }
       case ReplayMessages.RESULTS -> stretch.results.add(in);
       case ReplayMessages.END_OF_LANE -> laneEnded(in.readBoolean());
-      default -> owner.answer(message).ifPresent(coordinator);
+      default -> owner.answer(message).ifPresent(answer -> ports.answer(from, answer));
     }
   }
 
@@ -153,7 +156,7 @@ public final class ReplayMember {
 
   private void send(Mail mail) {
     if (mail.worker() == COORDINATOR) {
-      coordinator.accept(mail.message());
+      ports.answer(stretch.coordinator, mail.message());
     } else {
       ports.send(mail.worker(), mail.message());
     }
@@ -169,7 +172,8 @@ public final class ReplayMember {
       if (stretch.isComplete) {
         stretch.results.forEach(owner::writeAll);
       }
-      coordinator.accept(
+      ports.answer(
+          stretch.coordinator,
           stretch.isComplete ? owner.endSlice() : new byte[] {ReplayMessages.ABANDONED});
       stretch = new Stretch();
     }

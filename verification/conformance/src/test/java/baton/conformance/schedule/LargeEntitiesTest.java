@@ -189,7 +189,7 @@ class LargeEntitiesTest {
     log.forEach(batch -> assertThat(cluster.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
-  /** If another worker is larger, those that search too much are handed back instead. */
+  /** If another worker is larger, the round scheduler hands those that search too much back. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void overdueRequestsBehindSuchAnAbortAreAnswered(int lastBudgetTimes) {
@@ -219,7 +219,7 @@ class LargeEntitiesTest {
       }
     }
 
-    assertThat(replies).hasSize(lastBudgetTimes == 1 ? 6 : 3);
+    assertThat(replies).hasSize(lastBudgetTimes == 1 || Simulators.isAsync() ? 6 : 3);
     assertThat(replies).filteredOn(it -> it.status() != SubmissionReply.Status.ABORTED).hasSize(3);
   }
 

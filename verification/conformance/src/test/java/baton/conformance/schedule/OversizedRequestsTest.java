@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,7 +206,11 @@ class OversizedRequestsTest {
     options.lastTuning = tuning -> tuning.with("budgetBytes", 8 * BUDGET_BYTES);
     start(3, 0, 30_000);
 
-    assertThat(run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT))).isNull();
+    // The round scheduler hands it back to its client, and the async one passes it on itself.
+    assertThat(
+            Optional.ofNullable(run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT)))
+                .map(OversizedRequestsTest::textOf))
+        .isEqualTo(Optional.of("100").filter(_ -> Simulators.isAsync()));
     assertThat(textOf(run(2, "all", Call.of("Show", "sellAll", SHOW_COUNT)))).isEqualTo("100");
   }
 
@@ -224,7 +229,7 @@ class OversizedRequestsTest {
     assertThat(textOf(reply)).isEqualTo("0");
   }
 
-  /** Only its entity's owner submits a wake, so a larger worker is of no use to it. */
+  /** Only its entity's owner submits a wake, so under rounds a larger worker is of no use to it. */
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void aWakeAbortsAndReplaysSo(int lastBudgetTimes) {
@@ -237,6 +242,12 @@ class OversizedRequestsTest {
     for (int worker = 0; worker < 2; worker++) {
       SubmissionReply reply = wake(worker, "all");
       assertThat(reply).isNotNull();
+      if (Simulators.isAsync() && lastBudgetTimes > 1) {
+        assertThat(reply.status() == Status.COMMITTED)
+            .as("only the first finds it due")
+            .isEqualTo(worker == 0);
+        continue;
+      }
       assertThat(reply.status()).isEqualTo(Status.ABORTED);
       assertThat(textOf(reply)).contains("baton.LimitExceeded");
     }

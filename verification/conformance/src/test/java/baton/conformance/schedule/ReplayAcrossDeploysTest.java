@@ -110,6 +110,14 @@ class ReplayAcrossDeploysTest {
             .with("loanCacheBytes", 0);
     SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.maxUnstoredBytes = 8_192L << random.nextInt(6);
+    if (Simulators.isAsync()) {
+      SchedulerSimulator sideBySide =
+          Simulators.create(
+              program, Placement.even(3), small, new HashMap<>(lastSnapshot), random, options);
+      Simulators.replayAndCheck(sideBySide, log);
+      assertThat(sideBySide.snapshot()).usingRecursiveComparison().isEqualTo(expected);
+      options.knowsRunners = false;
+    }
     SchedulerSimulator survivors =
         Simulators.create(
             program, Placement.even(1 + random.nextInt(3)), small, lastSnapshot, random, options);

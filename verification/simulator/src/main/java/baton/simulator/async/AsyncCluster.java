@@ -315,13 +315,18 @@ public final class AsyncCluster {
   }
 
   private AsyncContext contextOf(int address) {
-    return new AsyncContext(
-        history.program(),
-        topology,
-        setup.tuning,
-        setup.budgets.apply(indexOf(address)),
-        setup.first,
-        setup.fingerprintKey);
+    AsyncContext own =
+        new AsyncContext(
+            history.program(),
+            topology,
+            setup.tuning,
+            setup.budgets.apply(indexOf(address)),
+            setup.first,
+            setup.fingerprintKey);
+    int last = topology.sequencer() - 1;
+    boolean isSmaller =
+        own.budgets().budgetBytes() < setup.budgets.apply(indexOf(last)).budgetBytes();
+    return isSmaller ? own.withLargerHost(last) : own;
   }
 
   private void addShard(int address) {

@@ -203,6 +203,8 @@ public final class AsyncSimulator implements SchedulerSimulator {
         parts,
         LoggedBatch.UNKNOWN_DIGEST,
         0,
-        1 + loop.random.nextInt(2 * placement.workerCount()));
+        options.knowsRunners
+            ? 1 + loop.random.nextInt(2 * placement.workerCount())
+            : LoggedBatch.UNKNOWN_RUNNER);
   }
 }

@@ -88,6 +88,15 @@ public final class FaultSimulation {
     for (int i = 0; i < workers; i++) {
       eventLoop.after(eventLoop.span(1, SECOND / 2), cluster.addMachine()::start);
     }
+    if (seed % 5
+        == 4) { // The async scheduler leaves the replay to a worker that is clearly larger.
+      cluster.machines.getLast().settings =
+          () ->
+              cluster.settings.batches().asyncScheduler()
+                  ? cluster.settings.with(
+                      "budgetBytes", 2 * cluster.settings.tuning().budgetBytes())
+                  : cluster.settings;
+    }
   }
 
   /**

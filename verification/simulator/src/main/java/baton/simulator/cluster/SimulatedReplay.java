@@ -86,7 +86,6 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
     for (int owner = 0; owner < ownerCount; owner++) {
       Overlay overlay = new Overlay(key -> stored.get(StateKey.decode(key)));
       overlays.add(overlay);
-      Ports ports = new Ports(owner);
       members.add(
           new ReplayMember(
               program,
@@ -98,8 +97,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
                   () -> overlay.unstoredBytes() > fullBytes),
               fingerprintKey,
               budgetBytes,
-              ports,
-              answer -> ports.linkTo(0).add(() -> replay.receive(answer))));
+              new Ports(owner)));
     }
     while (links.size() < ownerCount * ownerCount) {
       links.add(new ArrayDeque<>());
@@ -207,6 +205,11 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
                 messagesInFlight--;
                 members.get(worker).receive(self, message);
               });
+    }
+
+    @Override
+    public void answer(int worker, byte[] message) {
+      linkTo(worker).add(() -> replay.receive(message));
     }
 
     @Override

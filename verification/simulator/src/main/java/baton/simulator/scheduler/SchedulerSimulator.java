@@ -44,6 +44,9 @@ public interface SchedulerSimulator {
     /** A replay stops for a snapshot when a worker holds more changes than this. */
     public long maxUnstoredBytes = Long.MAX_VALUE;
 
+    /** Whether a log that is replayed says who ran each batch. If not, one worker runs it all. */
+    public boolean knowsRunners = true;
+
     /** Makes the last worker's tuning from that of the others. */
     public UnaryOperator<Tuning> lastTuning = UnaryOperator.identity();
   }

@@ -124,7 +124,8 @@ class ReplayTest extends ClusterFixture {
    */
   @Test
   void oneSmallWorkerCutsSnapshotsWithinBatchesAndGoesOnFromThem() {
-    form(5);
+    form(
+        cluster.settings.batches().asyncScheduler() ? 1 : 5); // Its batches are each of one worker.
     // In a burst, so that batches are large and most snapshots must fall within one.
     clients.sendOver(MILLI);
     eventLoop.runFor(5 * SECOND);

@@ -8,6 +8,7 @@ import baton.engine.settings.Tuning;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
+import java.util.OptionalInt;
 
 /**
  * What every actor of a generation is built from. It is immutable.
@@ -15,6 +16,7 @@ import baton.steps.program.Program;
  * @param budgets of these settings, the async scheduler uses only the budgets and the cache's size
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
+ * @param largerHost a slow host with clearly more memory than this worker has, if there is one
  */
 public record AsyncContext(
     Program program,
@@ -23,7 +25,8 @@ public record AsyncContext(
     AsyncTuning tuning,
     Tuning budgets,
     Batch first,
-    long fingerprintKey) {
+    long fingerprintKey,
+    OptionalInt largerHost) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -44,7 +47,13 @@ public record AsyncContext(
         tuning,
         budgets,
         first,
-        fingerprintKey);
+        fingerprintKey,
+        OptionalInt.empty());
+  }
+
+  public AsyncContext withLargerHost(int address) {
+    return new AsyncContext(
+        program, types, topology, tuning, budgets, first, fingerprintKey, OptionalInt.of(address));
   }
 
   /** What a request may use anywhere but on a slow host. */

@@ -88,7 +88,7 @@ public record AsyncTuning(
           /* maxMoves= */ 4,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
-          /* firstLead= */ 1 << 16,
+          /* firstLead= */ 1 << 10,
           /* leaseMillis= */ 500);
 
   /** The defaults, with the settings that both schedulers have. */

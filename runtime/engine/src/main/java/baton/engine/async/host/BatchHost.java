@@ -522,10 +522,11 @@ public final class BatchHost {
   }
 
   private void forwardToSlowHost(Parcel parcel) {
-    require(!isSlow, "a slow host has no budget to exceed", parcel);
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
     fetcher.unpack(parcel);
-    forward(parcel, context.topology().slowHostOf(outbox.self()));
+    forward(
+        parcel,
+        isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self()));
   }
 
   private void forward(Parcel parcel, int host) {

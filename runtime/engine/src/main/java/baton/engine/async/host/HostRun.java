@@ -283,7 +283,7 @@ final class HostRun {
             }
           });
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
-      isRefused = roomBytes < MIN_BINDING_BYTES;
+      isRefused = roomBytes < MIN_BINDING_BYTES && context.largerHost().isEmpty();
       parcel.isImposed = !isRefused;
       return imposed;
     }
@@ -345,7 +345,9 @@ final class HostRun {
     } else if (hasMissed || needsUpgrade) {
       return Verdict.MISSING;
     }
-    return outcome != null && !isSlow && isOverBudget() ? Verdict.HEAVY : Verdict.FINISHED;
+    boolean isHeavy =
+        isSlow ? parcel.isImposed && context.largerHost().isPresent() : isOverBudget();
+    return outcome != null && isHeavy ? Verdict.HEAVY : Verdict.FINISHED;
   }
 
   /** An abort still writes its ID's record. */

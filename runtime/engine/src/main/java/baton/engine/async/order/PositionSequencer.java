@@ -33,6 +33,7 @@ public final class PositionSequencer {
   private record Sealed(int from, AsyncMessage.Seal seal) {}
 
   private static final long NONE = -1;
+  private static final long MAX_EARNED_LEAD = 1 << 16;
 
   private final AsyncContext context;
   private final AsyncCodec codec;
@@ -47,6 +48,7 @@ public final class PositionSequencer {
 
   private long reservedPosition = NONE;
   private long orderedCount;
+  private long countAtReservation;
   private int epoch;
 
   /** Of this epoch. */
@@ -129,7 +131,7 @@ public final class PositionSequencer {
     }
     if (mayReserve()) {
       counters.increment(AsyncCounter.RESERVATIONS);
-      reservedPosition = next.firstPosition() + reserving.getFirst().seal.lead();
+      reservedPosition = next.firstPosition() + reserving.getFirst().seal.lead() + takeEarnedLead();
       give(reserving.remove(), reservedPosition);
     }
   }
@@ -142,6 +144,16 @@ public final class PositionSequencer {
 
   public AsyncCounters counters() {
     return counters;
+  }
+
+  /**
+   * A busy cluster needs a long lead. But what a reservation skips is lost, and a restored cluster
+   * may use only a million positions a second. So reservations skip little more than requests use.
+   */
+  private long takeEarnedLead() {
+    long lead = Math.min(MAX_EARNED_LEAD, orderedCount - countAtReservation);
+    countAtReservation = orderedCount;
+    return lead;
   }
 
   private boolean mayReserve() {

@@ -1,8 +1,11 @@
 package baton.engine.cluster.async;
 
+import baton.engine.async.common.BatchReport;
 import baton.engine.batch.Batch;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.ProtoCodec;
+import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.steps.bytes.Tag;
 import java.util.List;
 
@@ -14,7 +17,12 @@ public sealed interface AsyncControl {
    * The replay has ended at that position. New requests start from the batch's position and time.
    */
   @Tag(1)
-  record Serve(@Tag(1) Batch first, @Tag(2) long replayedPosition) implements AsyncControl {}
+  record Serve(
+      @Tag(1) Batch first,
+      @Tag(2) long replayedPosition,
+      @Tag(3) int largestWorker,
+      @Tag(4) long largestBudgetBytes)
+      implements AsyncControl {}
 
   /** The replay has paused for a snapshot. */
   @Tag(2)
@@ -36,4 +44,41 @@ public sealed interface AsyncControl {
   /** The sender has run out of room for changes that are not on its disk, or has room again. */
   @Tag(5)
   record FullOfChanges(@Tag(1) boolean isFull) implements AsyncControl {}
+
+  /** The sender's {@code budgetBytes}. Each member says it once, before the replay. */
+  @Tag(6)
+  record MemoryBudget(@Tag(1) long bytes) implements AsyncControl {
+    /** Heaps that are meant to be equal differ a little. */
+    boolean isClearlyBelow(long otherBytes) {
+      return otherBytes - bytes > bytes / 4;
+    }
+  }
+
+  /** To the worker that is to coordinate the replay. */
+  @Tag(7)
+  record ReplayBatches(@Tag(1) List<LoggedBatch> batches, @Tag(2) boolean isLast)
+      implements AsyncControl {}
+
+  /** To that worker, once it has paused: have a snapshot cut, and go on. */
+  @Tag(8)
+  record ResumeReplay() implements AsyncControl {}
+
+  /** From that worker: the replay has ended at that {@link CutPoint}, or else paused there. */
+  @Tag(9)
+  record Replayed(
+      @Tag(1) long position,
+      @Tag(2) long timeMillis,
+      @Tag(3) long horizonMillis,
+      @Tag(4) long digest,
+      @Tag(5) boolean hasEnded)
+      implements AsyncControl {
+    static Replayed of(CutPoint at, boolean hasEnded) {
+      return new Replayed(
+          at.position(), at.timeMillis(), at.horizonMillis(), at.digest(), hasEnded);
+    }
+
+    CutPoint at() {
+      return new CutPoint(position, timeMillis, horizonMillis, digest);
+    }
+  }
 }

@@ -26,16 +26,17 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Message;
-import baton.engine.replay.ReplayCoordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The leader's side of the async scheduler. It replays the committed batches in order, and then has
- * the {@link PositionSequencer} place new ones and the {@link ManifestWriter} commit them.
+ * The leader's side of the async scheduler. It has the committed batches replayed, and then has the
+ * {@link PositionSequencer} place new ones and the {@link ManifestWriter} commit them.
  *
  * <p>It stops placing batches to drain, or while too much is in no snapshot. Those that have their
  * positions still close, at the latest when a deadline or a lease ends, so the snapshot can finish.
@@ -45,16 +46,24 @@ final class AsyncOrdering implements Ordering {
   private final BatchSettings settings;
   private final WorkerClock clock;
   private final AsyncPackets packets;
-  private final ReplayJobs replayJobs;
   private final Function<Batch, AsyncContext> contextFrom;
+  private final Consumer<AsyncControl.ReplayBatches> replayHere;
   private final ClusterClock clusterClock;
   private final List<LoggedBatch> toReplay;
   private final ManifestWriter manifests;
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
 
-  /** Null except during the replay. */
-  private ReplayCoordinator replay;
+  /** By worker, as far as they have been heard. */
+  private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
+
+  private boolean areAllStarted;
+  private int largestWorker;
+
+  /** The worker that coordinates the replay. */
+  private int replayer;
+
+  private long replayStartNanos;
 
   /** Null until the replay has ended. */
   private PositionSequencer sequencer;
@@ -92,16 +101,16 @@ final class AsyncOrdering implements Ordering {
   AsyncOrdering(
       SchedulerContext context,
       AsyncPackets packets,
-      ReplayJobs replayJobs,
       Function<Batch, AsyncContext> contextFrom,
+      Consumer<AsyncControl.ReplayBatches> replayHere,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
       ControlLogState logState,
       ClusterClock clusterClock) {
     this.context = context;
     this.packets = packets;
-    this.replayJobs = replayJobs;
     this.contextFrom = contextFrom;
+    this.replayHere = replayHere;
     this.clusterClock = clusterClock;
     settings = context.settings().batches();
     clock = context.clock();
@@ -135,6 +144,28 @@ final class AsyncOrdering implements Ordering {
 
   @Override
   public void serve() {
+    areAllStarted = true;
+    replayIfReady();
+  }
+
+  void heard(int worker, AsyncControl.MemoryBudget budget) {
+    budgets.put(worker, budget);
+    replayIfReady();
+  }
+
+  private void replayIfReady() {
+    if (!areAllStarted || budgets.size() < context.channel().roster().size()) {
+      return;
+    }
+    budgets.forEach(
+        (worker, budget) ->
+            largestWorker =
+                budget.bytes() > budgets.get(largestWorker).bytes() ? worker : largestWorker);
+    // A request that only the largest worker could run must be replayed there too.
+    boolean isSmall =
+        budgets.get(BroadcastTree.LEADER).isClearlyBelow(budgets.get(largestWorker).bytes());
+    replayer = isSmall ? largestWorker : BroadcastTree.LEADER;
+    replayStartNanos = clock.monotonicNanos();
     if (!toReplay.isEmpty()) {
       context
           .telemetry()
@@ -152,18 +183,15 @@ final class AsyncOrdering implements Ordering {
               LifecycleEvent.REPLAYING,
               "positions %d to %d".formatted(snapshotPosition, manifests.settledPosition()));
     }
-    AsyncContext actors = contextFrom.apply(manifests.first());
-    replay =
-        new ReplayCoordinator(
-            actors.program(),
-            actors.topology().shards(),
-            context.snapshot(),
-            toReplay,
-            actors.budgets().budgetBytes(),
-            replayJobs,
-            new ReplayProgress(actors));
+    if (isSmall) {
+      toReplay.forEach(
+          logged ->
+              packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(logged), false)));
+      packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(), true));
+    } else {
+      replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true));
+    }
     toReplay.clear();
-    replay.start();
   }
 
   @Override
@@ -177,9 +205,8 @@ final class AsyncOrdering implements Ordering {
     cutNumber = number;
     cutCount = placedCount;
     if (sequencer == null) {
-      packets.sendToAll(new AsyncControl.CutReplay());
+      packets.sendTo(replayer, new AsyncControl.ResumeReplay());
       callback.accept(reached);
-      replay.resume();
     } else {
       cutPosition = sequencer.cut();
       awaitingCut = callback;
@@ -222,8 +249,24 @@ final class AsyncOrdering implements Ordering {
     return manifests.batchesUpTo(position);
   }
 
-  void receiveForReplay(byte[] answer) {
-    replay.receive(answer);
+  void replayed(AsyncControl.Replayed replayed) {
+    reached = replayed.at();
+    if (!replayed.hasEnded()) {
+      needsCut = true;
+      context.ready().accept(new Ready.Ran());
+      return;
+    }
+    context.telemetry().count("replay_nanos", clock.monotonicNanos() - replayStartNanos);
+    manifests.replayed(reached.digest());
+    AsyncContext actors = contextFrom.apply(manifests.first());
+    sequencer = new PositionSequencer(actors);
+    sequencerAddress = actors.topology().sequencer();
+    packets.sendToAll(
+        new AsyncControl.Serve(
+            manifests.first(),
+            reached.position(),
+            largestWorker,
+            budgets.get(largestWorker).bytes()));
   }
 
   /** Only once it serves. */
@@ -289,12 +332,6 @@ final class AsyncOrdering implements Ordering {
     }
   }
 
-  void close() {
-    if (replay != null) {
-      replay.close();
-    }
-  }
-
   private void sendOutput() {
     PositionSequencer.Output output = sequencer.take();
     for (PositionSequencer.Range range : output.ranges()) {
@@ -343,37 +380,5 @@ final class AsyncOrdering implements Ordering {
     Consumer<CutPoint> callback = awaitingCut;
     awaitingCut = null;
     callback.accept(reached);
-  }
-
-  private final class ReplayProgress implements ReplayCoordinator.Listener {
-    private final AsyncContext actors;
-    private final long startNanos = clock.monotonicNanos();
-
-    ReplayProgress(AsyncContext actors) {
-      this.actors = actors;
-    }
-
-    @Override
-    public void count(String counter, long amount) {
-      context.telemetry().count(counter, amount);
-    }
-
-    @Override
-    public void paused(CutPoint at) {
-      reached = at;
-      needsCut = true;
-      context.ready().accept(new Ready.Ran());
-    }
-
-    @Override
-    public void ended(CutPoint at) {
-      reached = at;
-      replay = null;
-      count("replay_nanos", clock.monotonicNanos() - startNanos);
-      manifests.replayed(at.digest());
-      sequencer = new PositionSequencer(actors);
-      sequencerAddress = actors.topology().sequencer();
-      packets.sendToAll(new AsyncControl.Serve(manifests.first(), at.position()));
-    }
   }
 }

@@ -74,6 +74,10 @@ final class AsyncPackets {
     }
   }
 
+  void sendTo(int worker, AsyncControl control) {
+    send(worker, CONTROL, AsyncControl.CODEC.encode(control));
+  }
+
   void send(int worker, int kind, byte[] bytes) {
     if (worker != channel.self()) {
 

@@ -17,7 +17,6 @@ import baton.engine.cluster.scheduling.SchedulerProgress;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.pending.PendingIndex;
-import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.run.VisitFailure;
 import baton.engine.settings.Tuning;
@@ -42,7 +41,6 @@ public final class AsyncScheduler implements Scheduler {
   private final SchedulerContext context;
   private final long maxUncutBytes;
   private final AsyncPackets packets;
-  private final ReplayJobs replayJobs;
   private final Overlay overlay;
   private final PendingIndex pending;
 
@@ -53,7 +51,7 @@ public final class AsyncScheduler implements Scheduler {
   private Program program;
 
   /** Null until it is started. */
-  private ReplayMember replay;
+  private ReplayRole replay;
 
   /** Null until it serves. */
   private MemberActors actors;
@@ -74,7 +72,6 @@ public final class AsyncScheduler implements Scheduler {
     this.context = context;
     maxUncutBytes = context.settings().snapshots().maxUncutBytes();
     packets = new AsyncPackets(context.channel());
-    replayJobs = new ReplayJobs(context, packets);
     overlay = new Overlay(context.ports().disk());
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
@@ -83,19 +80,17 @@ public final class AsyncScheduler implements Scheduler {
   @Override
   public void restored(Program loaded) {
     program = loaded;
+    packets.sendTo(BroadcastTree.LEADER, ownBudget());
   }
 
   @Override
   public void start() {
     replay =
-        new ReplayMember(
+        new ReplayRole(
+            context,
+            packets,
             program,
-            context.channel().roster().placement(),
-            new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges),
-            context.snapshot().fingerprintKey(),
-            context.settings().tuning().budgetBytes(),
-            replayJobs,
-            answer -> packets.send(BroadcastTree.LEADER, AsyncPackets.TO_REPLAY, answer));
+            new ReplayOwner(program.entityTypes(), overlay, pending, this::isFullOfChanges));
     receiveEarly();
   }
 
@@ -128,11 +123,11 @@ public final class AsyncScheduler implements Scheduler {
       case AsyncPackets.CONTROL -> handle(from, AsyncControl.CODEC.decode(packet.bytes()));
       case AsyncPackets.TO_REPLAY_OWNER -> {
         noteReplayStep();
-        replay.receive(from, packet.bytes());
+        replay.receiveAsMember(from, packet.bytes());
       }
       case AsyncPackets.TO_REPLAY -> {
         noteReplayStep();
-        ordering.receiveForReplay(packet.bytes());
+        replay.receiveAsCoordinator(packet.bytes());
       }
       default -> {
         if (actors == null) {
@@ -197,8 +192,8 @@ public final class AsyncScheduler implements Scheduler {
         new AsyncOrdering(
             context,
             packets,
-            replayJobs,
             this::contextFrom,
+            batches -> replay.add(batches),
             controlLog,
             streamOffsets,
             logState,
@@ -209,15 +204,11 @@ public final class AsyncScheduler implements Scheduler {
   @Override
   public void close() {
     hasEnded = true;
-    replayJobs.close();
     if (replay != null) {
       replay.close();
     }
     if (actors != null) {
       actors.close();
-    }
-    if (ordering != null) {
-      ordering.close();
     }
   }
 
@@ -253,6 +244,10 @@ public final class AsyncScheduler implements Scheduler {
   private void handle(int from, AsyncControl control) {
     switch (control) {
       case AsyncControl.Serve serve -> serve(serve);
+      case AsyncControl.MemoryBudget budget -> ordering.heard(from, budget);
+      case AsyncControl.ReplayBatches some -> replay.add(some);
+      case AsyncControl.Replayed replayed -> ordering.replayed(replayed);
+      case AsyncControl.ResumeReplay() -> replay.resumeAfterCut();
       case AsyncControl.CutReplay() -> cut(overlay.cut());
       case AsyncControl.Closed closed -> ordering.closed(from, closed);
       case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
@@ -262,11 +257,17 @@ public final class AsyncScheduler implements Scheduler {
 
   private void serve(AsyncControl.Serve serve) {
     served = serve;
-    actors =
-        new MemberActors(
-            context, contextFrom(serve.first()), packets, overlay, pending, this::cut, this::fail);
+    AsyncContext own = contextFrom(serve.first());
+    if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
+      own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
+    }
+    actors = new MemberActors(context, own, packets, overlay, pending, this::cut, this::fail);
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
+  }
+
+  private AsyncControl.MemoryBudget ownBudget() {
+    return new AsyncControl.MemoryBudget(context.settings().tuning().budgetBytes());
   }
 
   private void receiveEarly() {

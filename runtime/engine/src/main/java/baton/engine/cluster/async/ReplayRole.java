@@ -1,0 +1,124 @@
+package baton.engine.cluster.async;
+
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.scheduling.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.replay.ReplayCoordinator;
+import baton.engine.replay.ReplayMember;
+import baton.engine.replay.ReplayOwner;
+import baton.engine.state.Placement;
+import baton.steps.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Connects this worker's part in the replay to its network, its log and its thread for replays. One
+ * worker, which the leader chooses, also has the coordinator.
+ */
+final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener {
+  private final SchedulerContext context;
+  private final AsyncPackets packets;
+  private final Program program;
+  private final Placement owners;
+  private final long budgetBytes;
+  private final ReplayMember member;
+  private final List<LoggedBatch> batches = new ArrayList<>();
+
+  /** Null unless this worker is coordinating. */
+  private ReplayCoordinator coordinator;
+
+  private boolean isClosed;
+
+  ReplayRole(SchedulerContext context, AsyncPackets packets, Program program, ReplayOwner owner) {
+    this.context = context;
+    this.packets = packets;
+    this.program = program;
+    owners = context.channel().roster().placement();
+    budgetBytes = context.settings().tuning().budgetBytes();
+    member =
+        new ReplayMember(
+            program, owners, owner, context.snapshot().fingerprintKey(), budgetBytes, this);
+  }
+
+  void resumeAfterCut() {
+    packets.sendToAll(new AsyncControl.CutReplay());
+    coordinator.resume();
+  }
+
+  /** Takes some of the batches that this worker is to coordinate, and starts after the last. */
+  void add(AsyncControl.ReplayBatches some) {
+    batches.addAll(some.batches());
+    if (some.isLast()) {
+      coordinator =
+          new ReplayCoordinator(
+              program, owners, context.snapshot(), batches, budgetBytes, this, this);
+      batches.clear();
+      coordinator.start();
+    }
+  }
+
+  void receiveAsMember(int from, byte[] message) {
+    member.receive(from, message);
+  }
+
+  void receiveAsCoordinator(byte[] answer) {
+    coordinator.receive(answer);
+  }
+
+  @Override
+  public void answer(int worker, byte[] message) {
+    packets.send(worker, AsyncPackets.TO_REPLAY, message);
+  }
+
+  @Override
+  public void count(String counter, long amount) {
+    context.telemetry().count(counter, amount);
+  }
+
+  @Override
+  public void paused(CutPoint at) {
+    packets.sendToLeader(AsyncControl.Replayed.of(at, /* hasEnded= */ false));
+  }
+
+  @Override
+  public void ended(CutPoint at) {
+    coordinator = null;
+    packets.sendToLeader(AsyncControl.Replayed.of(at, /* hasEnded= */ true));
+  }
+
+  @Override
+  public void send(int worker, byte[] message) {
+    packets.send(worker, AsyncPackets.TO_REPLAY_OWNER, message);
+  }
+
+  @Override
+  public <T> void read(Function<Log, T> work, Consumer<T> done) {
+    context.jobs().insist(_ -> work.apply(context.ports().log()), done);
+  }
+
+  /** A committed request cannot be quarantined, so one that fails here stops the process. */
+  @Override
+  public void run(Supplier<Runnable> work) {
+    context.ports().platform().replay(() -> unlessClosed(work.get()));
+  }
+
+  void close() {
+    isClosed = true;
+    member.close();
+    if (coordinator != null) {
+      coordinator.close();
+    }
+  }
+
+  private Runnable unlessClosed(Runnable event) {
+    return () -> {
+      if (!isClosed) {
+        event.run();
+      }
+    };
+  }
+}
