@@ -23,7 +23,8 @@ MAX_LANES = 10
 FIRST_PORT, PORTS_PER_LANE = 2_000, 2_000
 HANG_SECONDS = 30 * 60
 # These run a second time, with the async scheduler as the default.
-ALSO_ASYNC = {"simulator", "ExpiryTest", "FaultSimulationTest", "CompatibilityTest", "ClusterTest", "FeedAndBackupTest", "TimersAndEffectsTest"}
+ALSO_ASYNC = {"simulator", "ExpiryTest", "FaultSimulationTest", "CompatibilityTest", "ClusterTest", "FeedAndBackupTest",
+              "TimersAndEffectsTest"}
 ALSO_ASYNC_PACKAGE = "baton.conformance.schedule."
 JVM_OPTIONS = ["-ea", "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--enable-native-access=ALL-UNNAMED",
                "-XX:-OmitStackTraceInFastThrow", "-XX:+UseParallelGC", f"-Dbaton.home={HOME}"]
@@ -67,7 +68,8 @@ def jobs_of(module: Path, quick_only: bool) -> list[Job]:
 
 
 def async_jobs(job: Job) -> list[Job]:
-    classes = [name for name in job.classes if job.name in ALSO_ASYNC or (job.name == job.module.name and name.startswith(ALSO_ASYNC_PACKAGE))]
+    classes = [name for name in job.classes
+               if job.name in ALSO_ASYNC or (job.name == job.module.name and name.startswith(ALSO_ASYNC_PACKAGE))]
     return [Job(job.name + "-async", job.module, classes, job.starts_processes, True)] if classes else []
 
 
