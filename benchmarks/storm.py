@@ -4,6 +4,7 @@
 It starts a cluster on this host with examples/chains, and with bounds so high that every parcel
 fits in one batch. The victim is frozen just before it is killed. No round can end without it, so
 what the other workers then report as in flight has been sent, and has not been run by anyone.
+With BATON_SCHEDULER=async, the parcels in flight are those that need the frozen worker, so use few workers.
 """
 import argparse
 import json
@@ -23,6 +24,7 @@ CALL_SIZE = 10_000
 BULK = 20
 PARCELS_FOR_EACH_HUB_VISIT = 1_000
 TIMEOUT_SECONDS = 600
+IS_ASYNC = os.environ.get("BATON_SCHEDULER") == "async"
 START = time.monotonic()
 
 
@@ -148,6 +150,8 @@ def start_cluster(flags, folder):
         "budgetBytes": flags.worker_memory << 19,
         "hoppingPercent": 0,
     }
+    if IS_ASYNC:  # The other parcels commit meanwhile, and no snapshot can end.
+        bounds["maxUncutBytes"] = flags.worker_memory << 19
     # Only the kill may end the generation, however long a freeze or a round takes.
     for timeout in ("maxQueue", "queueTimeout", "silence", "slowness", "stuck", "logTimeout"):
         bounds[timeout + "Millis"] = 1000 * TIMEOUT_SECONDS
@@ -194,17 +198,22 @@ def storm(flags, workers):
     bodies = parcels.sendings()
     say(f"Opened {parcels.depot_count:,} depots.")
 
-    # No batch forms while a worker is frozen, so all the parcels gather for one.
+    departures = sum(metric(survivors, "baton_departures_total"))
+    # Under rounds, no batch forms while a worker is frozen, so all the parcels gather for one.
     os.kill(victim["pid"], signal.SIGSTOP)
     pool = ThreadPoolExecutor(len(bodies))
     calls = [pool.submit(post, survivors[i % len(survivors)], body) for i, body in enumerate(bodies)]
-    until("all wait", lambda: sum(metric(survivors, "baton_unanswered_sub")) >= parcels.count)
-    say(f"{parcels.count:,} parcels are waiting.")
-    first_position = max(metric(survivors, "baton_position "))
-    os.kill(victim["pid"], signal.SIGCONT)
-    large = parcels.count / len(workers) / 2
-    until("they run", lambda: max(metric(survivors, "baton_continuations_in_flight")) > large)
-    os.kill(victim["pid"], signal.SIGSTOP)
+    if IS_ASYNC:
+        until("all have set out", lambda: sum(metric(survivors, "baton_departures_total")) >= departures + parcels.count)
+        first_position = max(metric(survivors, "baton_position ")) - parcels.count + flags.least
+    else:
+        until("all wait", lambda: sum(metric(survivors, "baton_unanswered_sub")) >= parcels.count)
+        say(f"{parcels.count:,} parcels are waiting.")
+        first_position = max(metric(survivors, "baton_position "))
+        os.kill(victim["pid"], signal.SIGCONT)
+        large = parcels.count / len(workers) / 2
+        until("they run", lambda: max(metric(survivors, "baton_continuations_in_flight")) > large)
+        os.kill(victim["pid"], signal.SIGSTOP)
     in_flight = settled_in_flight(survivors)
 
     os.kill(victim["pid"], signal.SIGKILL)
