@@ -9,6 +9,8 @@ RUN bin/release && mkdir /release && tar -xzf target/release/baton-*.tar.gz -C /
 # A whole JDK, since Baton compiles applications from source.
 FROM eclipse-temurin:25-jdk
 COPY --from=build /release /opt/baton
+# Nodes then start in about half the time, which is most of an outage after a loss of power.
+RUN /opt/baton/bin/baton aot
 RUN useradd --system --uid 10001 baton && install -d -o baton /data
 USER 10001
 ENV PATH=/opt/baton/bin:$PATH

@@ -22,6 +22,9 @@ Kafka keeps the voters' addresses in the controller's log, and the peers' pledge
 Only the chosen ones were built. A peer first calls both addresses, and a node starts only once all that it hears know it by its own. So a replacement waits while the old process still answers.
 Nothing can tell an old process that is only cut off from one that has gone, so the manual says to stop it first.
 
+Two mistakes showed only on real nodes. Once two nodes had moved, the loss of the third left a worker's new clients with no address to begin at, so workers now remember the live brokers.
+And 0.2.1 did not read the pledge in our first new status, so a new node never got a vote beside old ones.
+
 With all three moved, the log served after an ordinary start. With one moved, the restart of the controller cost about 1 s, on busy cores. Each is one run.
 
 ## Slow links
@@ -31,6 +34,6 @@ With all three moved, the log served after an ordinary start. With one moved, th
 | option | why or why not |
 | --- | --- |
 | Fetches of 1 MB, or 10 s for each | Both passed at 100 Mbit/s, and only move the limit. With the second, a follower may wait 10 s on a dead connection after a cut. |
-| **No limit on the total, and about a second without a byte** | It caught up with 152 MB in 17 s, and received 165 MB, in one run. The link needs 13 s. |
+| **No limit on the total, and `replica.socket.timeout.ms`, a second, without a byte** | It caught up with 152 MB in 17 s, and received 165 MB, in one run. The link needs 13 s. |
 
 Baton already made the followers' threads. It now gives them Kafka's own sender inside a `LeaderConnection`, which watches that sender's count of bytes, so nothing more is reached by reflection.

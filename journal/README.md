@@ -249,6 +249,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 160 | [A deploy compares the code that steers a search](160-walks.md) |
 | 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
 | 164 | [Copies of the code that 0.2 logged](164-copies-of-old-code.md) |
+| 165 | [The check of a log node's disk, as a state machine](165-the-disk-check-as-a-state-machine.md) |
+| 166 | [Log nodes that move, and followers on slow links](166-log-nodes-that-move.md) |
+| 167 | [Stopping and starting log nodes](167-stopping-and-starting-log-nodes.md) |
 | 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
 
 ## The ways in

@@ -13,15 +13,12 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.server.network.BrokerEndPoint;
 
 /**
- * A follower's connection to a leader. A request fails once no byte has come for a second, however
+ * A follower's connection to a leader. A request fails once no byte has come for a while, however
  * long it has taken in all. Kafka's own limit is on the total, and drops what has arrived, so a
  * follower on a slow link would fetch the same megabytes for ever.
  */
 final class LeaderConnection implements BlockingSend {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
-
-  /** Silence is counted in checks, so that a pause of this process is none. */
-  private static final int MAX_SILENT_CHECKS = 4;
 
   private static final ScheduledExecutorService CHECKS =
       Executors.newSingleThreadScheduledExecutor(
@@ -30,6 +27,10 @@ final class LeaderConnection implements BlockingSend {
   private final Function<Metrics, BlockingSend> connect;
   private final Metrics metrics = new Metrics();
   private final Future<?> checks;
+
+  /** Silence is counted in checks, so that a pause of this process is none. */
+  private final long maxSilentChecks;
+
   private BlockingSend sender;
   private boolean isWaiting;
   private boolean isAbandoned;
@@ -40,10 +41,11 @@ final class LeaderConnection implements BlockingSend {
   /**
    * @param connect makes Kafka's own sender, which counts the bytes that it receives in the metrics
    */
-  LeaderConnection(Function<Metrics, BlockingSend> connect) {
+  LeaderConnection(int silenceMillis, Function<Metrics, BlockingSend> connect) {
     this.connect = connect;
     sender = connect.apply(metrics);
     long millis = CHECK_PERIOD.toMillis();
+    maxSilentChecks = Math.ceilDiv(silenceMillis, millis);
     checks = CHECKS.scheduleWithFixedDelay(this::check, millis, millis, TimeUnit.MILLISECONDS);
   }
 
@@ -85,7 +87,7 @@ final class LeaderConnection implements BlockingSend {
             .sum();
     silentChecks = total == receivedBytes ? silentChecks + 1 : 0;
     receivedBytes = total;
-    if (silentChecks > MAX_SILENT_CHECKS) {
+    if (silentChecks > maxSilentChecks) {
       isAbandoned = true;
       sender.initiateClose();
     }

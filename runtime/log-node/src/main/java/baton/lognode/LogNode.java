@@ -40,6 +40,9 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,7 +152,18 @@ public final class LogNode {
     LOG.info("Log node {} serves at {}", settings.self(), settings.nodes().get(settings.self()));
     LOG.info("{}", times);
     watch(kafka);
+    loadCompression();
     return kafka;
+  }
+
+  /**
+   * Only a leader decompresses appends. It would otherwise load that library as it takes over its
+   * first stream, while every reply waits.
+   */
+  private static void loadCompression() {
+    MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[1 << 10]))
+        .records()
+        .forEach(record -> record.ensureValid());
   }
 
   private byte[] answer(PeerRequest request) throws IOException {

@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.command.Flags;
+import baton.engine.cluster.port.Streams;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.net.Address;
 import java.nio.file.Path;
@@ -148,7 +149,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("replica.lag.time.max.ms", "1000");
     kafka.put("replica.socket.timeout.ms", "1000");
     kafka.put("replica.fetch.wait.max.ms", "200");
-    kafka.put("replica.fetch.backoff.ms", "50");
+    // A follower may hear of a new leader just before that leader does.
+    kafka.put("replica.fetch.backoff.ms", "20");
     kafka.put("leader.imbalance.check.interval.seconds", "60");
     kafka.put("log.retention.check.interval.ms", "5000");
     // After a blackout, every worker reads all that was trimmed since this last ran.
@@ -163,7 +165,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("num.network.threads", Integer.toString(Math.clamp(cores / 2, 2, 4)));
     kafka.put("num.io.threads", "8"); // They mostly wait for fsync, so cores do not matter.
     kafka.put("num.recovery.threads.per.data.dir", "8"); // Only a start waits for them.
-    kafka.put("num.replica.fetchers", "8");
+    // A stream that gets a new leader must not wait behind the long poll of an idle one.
+    kafka.put("num.replica.fetchers", Integer.toString(Streams.COUNT));
     kafka.put("background.threads", "2");
     kafka.put("log.cleaner.dedupe.buffer.size", Integer.toString(2 << 20));
     kafka.put("group.coordinator.threads", "1");

@@ -81,6 +81,7 @@ final class TruncationGuard extends ReplicaFetcherManager {
     LogContext context = new LogContext("[" + name + "] ");
     var connection =
         new LeaderConnection(
+            broker.config().replicaSocketTimeoutMs(),
             metrics ->
                 new BrokerBlockingSender(
                     source, broker.config(), metrics, broker.time(), fetcherId, clientId, context));

@@ -68,6 +68,7 @@ class LeaderConnectionTest {
             new LogNodeSettings(nodes, 0, folder, new Properties()).forKafka(), false);
     var leader = new BrokerEndPoint(1, "127.0.0.1", port);
     return new LeaderConnection(
+        config.replicaSocketTimeoutMs(),
         metrics ->
             new BrokerBlockingSender(
                 leader, config, metrics, Time.SYSTEM, 0, "follower", new LogContext()));

@@ -99,6 +99,10 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
+  void rename(int node, String host) {
+    addresses.set(node, new Address(host, addresses.get(node).port()));
+  }
+
   /** Another process that takes that node's place in the list, with an empty folder. */
   Process startTwinOf(int node) throws IOException {
     List<Address> list = new ArrayList<>(addresses);

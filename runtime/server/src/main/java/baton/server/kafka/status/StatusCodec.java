@@ -24,12 +24,13 @@ final class StatusCodec {
   private static final int HOLDINGS_FOLLOW = 1;
   private static final int MAX_STREAMS = 10_000;
 
-  private static final int HAS_PLEDGE = 1;
-  private static final int HAS_QUORUM = 2;
+  private static final int PLEDGE_FOLLOWS = 1;
 
-  /** 0.2.1 reads a pledge if either bit is set, so a node that has none sends this one. */
-  private static final PledgeStatus NO_PLEDGE =
-      new PledgeStatus(0, PledgeStatus.NOBODY, Set.of(), Map.of());
+  /**
+   * It stands in the place of a pledge, or else among that pledge's missing nodes. 0.2.1 overlooks
+   * it in both, and sends no {@link QuorumView}.
+   */
+  private static final int QUORUM_FOLLOWS = -1;
 
   private StatusCodec() {}
 
@@ -49,8 +50,10 @@ final class StatusCodec {
     out.writeInt(status.health().syncMillis());
     out.writeByte(HOLDINGS_FOLLOW);
     write(status.holdings(), out);
-    out.writeByte(HAS_QUORUM | (status.pledge().isPresent() ? HAS_PLEDGE : 0));
-    write(status.pledge().orElse(NO_PLEDGE), out);
+    out.writeByte(status.pledge().isPresent() ? PLEDGE_FOLLOWS : QUORUM_FOLLOWS);
+    if (status.pledge().isPresent()) {
+      write(status.pledge().get(), out);
+    }
     write(status.quorum(), out);
     return bytes.toByteArray();
   }
@@ -68,8 +71,11 @@ final class StatusCodec {
     boolean serving = in.readBoolean();
     LogNodeHealth health = new LogNodeHealth(in.readBoolean(), in.readInt());
     Holdings holdings = readHoldings(in);
-    int parts = in.readByte();
-    PledgeStatus pledge = parts == 0 ? NO_PLEDGE : readPledge(in);
+    int next = in.readByte();
+    Optional<PledgeStatus> pledge =
+        next == PLEDGE_FOLLOWS ? Optional.of(readPledge(in)) : Optional.empty();
+    boolean hasQuorum =
+        pledge.isPresent() ? pledge.get().missing().remove(QUORUM_FOLLOWS) : next == QUORUM_FOLLOWS;
     return new NodeStatus(
         clusterId,
         position,
@@ -79,8 +85,8 @@ final class StatusCodec {
         serving,
         health,
         holdings,
-        (parts & HAS_PLEDGE) == 0 ? Optional.empty() : Optional.of(pledge),
-        (parts & HAS_QUORUM) == 0 ? QuorumView.UNKNOWN : readQuorum(in));
+        pledge,
+        hasQuorum ? readQuorum(in) : QuorumView.UNKNOWN);
   }
 
   private static void write(QuorumView quorum, DataOutputStream out) throws IOException {
@@ -123,7 +129,8 @@ final class StatusCodec {
   private static void write(PledgeStatus pledge, DataOutputStream out) throws IOException {
     out.writeLong(pledge.serial());
     out.writeInt(pledge.holder());
-    out.writeInt(pledge.missing().size());
+    out.writeInt(1 + pledge.missing().size());
+    out.writeInt(QUORUM_FOLLOWS);
     for (int node : pledge.missing()) {
       out.writeInt(node);
     }

@@ -1,0 +1,59 @@
+package baton.server.kafka.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.server.net.Address;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StatusCodecTest {
+  private static final Optional<PledgeStatus> PLEDGE =
+      Optional.of(new PledgeStatus(7, 1, Set.of(2), Map.of()));
+  private static final QuorumView QUORUM =
+      new QuorumView("a", Map.of(0, "a"), new RaftPosition(3, 9), List.of(Address.loopback(1)));
+
+  @Test
+  void aStatusIsReadAsItWasWritten() throws IOException {
+    for (NodeStatus status : List.of(status(PLEDGE, QUORUM), status(Optional.empty(), QUORUM))) {
+      assertThat(read(StatusCodec.encode(status))).isEqualTo(status);
+    }
+  }
+
+  /** That release sends a 1 and its pledge last of all, and reads no pledge after another byte. */
+  @Test
+  void pledgesPassToAndFromTheLastRelease() throws IOException {
+    byte[] ours = StatusCodec.encode(status(PLEDGE, QUORUM));
+    int pledgeAt = Arrays.mismatch(ours, StatusCodec.encode(status(Optional.empty(), QUORUM)));
+    ByteBuffer theirs = ByteBuffer.allocate(pledgeAt + 25).put(ours, 0, pledgeAt);
+    theirs.put((byte) 1).putLong(7).putInt(1);
+    assertThat(ours).startsWith(Arrays.copyOf(theirs.array(), theirs.position()));
+
+    theirs.putInt(1).putInt(2).putInt(0);
+    assertThat(read(theirs.array())).isEqualTo(status(PLEDGE, QuorumView.UNKNOWN));
+  }
+
+  private static NodeStatus read(byte[] bytes) throws IOException {
+    return StatusCodec.read(new ByteArrayInputStream(bytes));
+  }
+
+  private static NodeStatus status(Optional<PledgeStatus> pledge, QuorumView quorum) {
+    return new NodeStatus(
+        "c",
+        RaftPosition.NONE,
+        NodeStatus.Election.NONE,
+        true,
+        true,
+        true,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE,
+        pledge,
+        quorum);
+  }
+}
