@@ -31,7 +31,7 @@ So it stays a known issue. The upgrade changes no answer there.
 ## `baton each` and a heading
 
 A heading cannot be told from the key of a deleted entity, so it counted as `gone`, with exit status 0. Now the first line's call goes alone, and if it finds no entity the file is refused, at every attempt.
-A file whose first key really is gone is refused too, and removing that line changes nothing else, since request IDs are made from keys. A heading that is also an entity's key is called.
+A file whose first key really is gone is refused too. Removing such lines took one run for each, so `--no-heading` now says that the line is a key. A heading that is also an entity's key is called.
 Skipping lines that look like headings would be a guess, and failing for any `gone` would fail ordinary jobs.
 
 ## `cluster up --log`

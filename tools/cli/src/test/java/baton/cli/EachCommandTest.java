@@ -122,6 +122,12 @@ class EachCommandTest {
       assertThat(left.status()).isZero();
       assertThat(left.lines()).containsExactly(summary("leave", 2, 0, 1));
       assertThat(left.errors()).contains("line 2: there is no Member/nobody");
+      assertThat(run("each", "Member.leave", "--job", "leave", "--from", leavers).lines())
+          .isEqualTo(left.lines());
+      Object[] again = {"each", "Member.leave", "--job", "again", "--from", leavers};
+      assertThat(run(again).errors()).contains("Member/m1", "--no-heading");
+      assertThat(run(with(again, "--no-heading")).lines())
+          .containsExactly(summary("again", 0, 0, 3));
 
       for (int time = 0; time < 2; time++) {
         List<String> grown = run("each", "Member.grow", 1_000, "--job", "grow").lines();

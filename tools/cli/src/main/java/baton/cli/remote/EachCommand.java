@@ -54,6 +54,11 @@ public final class EachCommand implements Callable<Integer> {
   Path file;
 
   @Option(
+      names = "--no-heading",
+      description = "The file's first line is a key, even if its entity is gone.")
+  boolean hasNoHeading;
+
+  @Option(
       names = "--admin-token-file",
       paramLabel = "FILE",
       description = "Holds the token for listing a class. Or set BATON_ADMIN_TOKEN.")
@@ -94,7 +99,7 @@ public final class EachCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     try (BatonClient client = new BatonClient(settings.withDeadline(cluster.timeout()))) {
       JobRunner runner =
-          new JobRunner(job, client, earlier, rate, out, spec.commandLine().getErr());
+          new JobRunner(job, client, earlier, rate, hasNoHeading, out, spec.commandLine().getErr());
       return runner.run() ? 0 : Launcher.FAILED;
     }
   }

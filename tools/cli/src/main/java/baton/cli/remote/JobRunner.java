@@ -41,6 +41,7 @@ final class JobRunner {
   private final PrintWriter err;
   private final ProgressBar progress;
   private final Double rate;
+  private final boolean hasNoHeading;
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
   private final LongAdder answered = new LongAdder();
   private long unansweredCharacters;
@@ -53,18 +54,21 @@ final class JobRunner {
   /**
    * @param earlier the indexes of the calls that have run already
    * @param rate in calls a second, or null
+   * @param hasNoHeading whether the user has said that the first line is a key
    */
   JobRunner(
       BulkJob job,
       BatonClient client,
       BitSet earlier,
       Double rate,
+      boolean hasNoHeading,
       PrintWriter out,
       PrintWriter err) {
     this.job = job;
     this.client = client;
     this.earlier = earlier;
     this.rate = rate;
+    this.hasNoHeading = hasNoHeading;
     this.out = out;
     this.err = err;
     progress = new ProgressBar(err, job.items().size());
@@ -193,14 +197,17 @@ final class JobRunner {
 
   /** Only its entity shows that a file's first line is a key, so its call precedes the others. */
   private boolean mayBeHeading(BulkJob.Item item) {
-    return item.key() != null && item.line() > 0 && item.line() == job.items().getFirst().line();
+    return !hasNoHeading
+        && item.key() != null
+        && item.line() > 0
+        && item.line() == job.items().getFirst().line();
   }
 
   /** In a file, such a key may be a mistake, so the first few are named. */
   private void noteGone(BulkJob.Item item) {
     if (mayBeHeading(item)) {
       throw new UsageException(
-          "Nothing was run. The file begins at %s, but there is no %s/%s. Remove that line, whether it is a heading or the key of an entity that is gone."
+          "Nothing was run. The file begins at %s, but this job found no %s/%s. If that is a heading, remove it. If that entity is gone, add --no-heading. If it has been created since, use another --job."
               .formatted(item, job.className(), PrintedText.ofKey(item.key())));
     }
     if (++gone <= GONE_LINES_SHOWN && item.line() > 0) {
