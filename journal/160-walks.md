@@ -41,6 +41,8 @@ comparison needs the flag too. A walk that calls a `Comparator` depends on every
 
 ## What is left
 
+[Page 161](161-walks-again.md) has since dealt with most of this.
+
 A scan of a sorted list from one end, which stops at the first larger element, is the same code as any loop that stops at some element. Counting it would refuse edits to most loops over stored lists.
 A walk that keeps its place in a field is missed too, since a slice follows only variables, stacks and queues. Following fields would make each queue's `head = head.next` a walk.
 

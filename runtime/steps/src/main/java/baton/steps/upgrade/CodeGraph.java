@@ -84,6 +84,10 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
       return member.startsWith(WALK);
     }
 
+    boolean isNaturalOrder() {
+      return kind == Kind.ORDINALS || (kind == Kind.METHOD && member.equals("compareTo"));
+    }
+
     boolean isEquality() {
       return kind == Kind.METHOD && Set.of("equals", HASH_CODE).contains(member);
     }

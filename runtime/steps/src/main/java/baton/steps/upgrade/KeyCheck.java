@@ -53,6 +53,7 @@ public final class KeyCheck {
   private final Sandbox next;
   private final Map<String, List<Ref>> changedByClass;
   private final Set<String> escapedOrders;
+  private final SharedOrders sharedOrders;
 
   public KeyCheck(Sandbox old, Sandbox next, SearchPlan plan) {
     this.old = old;
@@ -60,6 +61,7 @@ public final class KeyCheck {
     changedByClass =
         plan.changedCallbacks().stream().collect(Collectors.groupingBy(Ref::className));
     escapedOrders = plan.escapedOrders();
+    sharedOrders = new SharedOrders(old, next);
   }
 
   /**
@@ -100,11 +102,12 @@ public final class KeyCheck {
 
   private Optional<String> obstacleAmongValues(String typeName, String key, byte[] state) {
     Values now = new Values(next, next.valuesIn(typeName, key, state));
-    if (now.byPlace().size() < 2 || !wasReadable(typeName, key, state)) {
+    if (now.byPlace().isEmpty() || !wasReadable(typeName, key, state)) {
       return Optional.empty();
     }
     Values was = new Values(old, old.valuesIn(typeName, key, state));
-    return new OrderProbe(was, now, parts -> changedClassIn(parts, Ref::maySort) != null)
+    return new OrderProbe(
+            was, now, sharedOrders, (parts, code) -> changedClassIn(parts, code) != null)
         .obstacleIn(typeName + "/" + key, escapedOrders)
         .or(() -> EqualityProbe.obstacleIn(typeName + "/" + key, was, now, escapedOrders));
   }

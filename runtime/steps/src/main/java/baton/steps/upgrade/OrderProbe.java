@@ -3,6 +3,7 @@ package baton.steps.upgrade;
 import static baton.steps.upgrade.GenericTypes.nameOf;
 
 import baton.abi.codec.StoredClasses;
+import baton.steps.upgrade.CodeGraph.Ref;
 import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,7 +20,8 @@ import java.util.stream.Stream;
 /**
  * Tries whether the values in one entity compare under the next version as they did, by their
  * natural order and by each comparator that the entity holds. A list or a tree that is kept sorted
- * from outside does not show that it is, so any two values count, wherever they lie.
+ * from outside does not show that it is, so any two values count, wherever they lie. Their natural
+ * order is also tried against the values of other entities.
  */
 final class OrderProbe {
   /** Stands for the place of a comparator where there is none. */
@@ -26,39 +29,50 @@ final class OrderProbe {
 
   /** One version's code, and the values that it has decoded, by their places in the stored form. */
   record Values(Sandbox sandbox, Map<String, Object> byPlace) {
-    /**
-     * The sign of the comparison, which is zero if the order is for another class.
-     *
-     * @throws IllegalArgumentException if the code throws, or needs an entity or the request
-     */
     private int compare(String order, String first, String second) {
-      List<Object> pair = List.of(byPlace.get(first), byPlace.get(second));
-      int[] sign = {0};
-      BooleanSupplier comparison =
-          () -> {
-            try {
-              sign[0] = CollectionProbe.compare((Comparator<?>) byPlace.get(order), pair, 0, 1);
-            } catch (ClassCastException ofAnotherClass) {
-              // They count as equal.
-            }
-            return true;
-          };
-      if (sandbox.attempt(comparison).isEmpty()) {
-        throw new IllegalArgumentException();
-      }
-      return Integer.signum(sign[0]);
+      return OrderProbe.compare(
+          sandbox, (Comparator<?>) byPlace.get(order), byPlace.get(first), byPlace.get(second));
     }
   }
 
   private final Values old;
   private final Values next;
-  private final Predicate<Object> hasChanged;
+  private final SharedOrders shared;
+  private final BiPredicate<Object, Predicate<Ref>> hasChanged;
 
-  /** The test says whether the code that sorts by one of the old version's objects has changed. */
-  OrderProbe(Values old, Values next, Predicate<Object> hasChanged) {
+  /** The test says whether code of some kind has changed in one of the old version's objects. */
+  OrderProbe(
+      Values old,
+      Values next,
+      SharedOrders shared,
+      BiPredicate<Object, Predicate<Ref>> hasChanged) {
     this.old = old;
     this.next = next;
+    this.shared = shared;
     this.hasChanged = hasChanged;
+  }
+
+  /**
+   * The sign of the comparison, which is zero if the order is for another class.
+   *
+   * @param order null for the natural one
+   * @throws IllegalArgumentException if the code throws, or needs an entity or the request
+   */
+  static int compare(Sandbox sandbox, Comparator<?> order, Object first, Object second) {
+    int[] sign = {0};
+    BooleanSupplier comparison =
+        () -> {
+          try {
+            sign[0] = CollectionProbe.compare(order, List.of(first, second), 0, 1);
+          } catch (ClassCastException ofAnotherClass) {
+            // They count as equal.
+          }
+          return true;
+        };
+    if (sandbox.attempt(comparison).isEmpty()) {
+      throw new IllegalArgumentException();
+    }
+    return Integer.signum(sign[0]);
   }
 
   /**
@@ -110,9 +124,8 @@ final class OrderProbe {
   private String problemWith(String order, List<String> places) {
     Object[] compared =
         Stream.concat(Stream.of(order), places.stream()).map(old.byPlace::get).toArray();
-    if (places.size() < 2
-        || (order.equals(NATURAL) && !(compared[1] instanceof Comparable))
-        || !hasChanged.test(compared)) {
+    if ((order.equals(NATURAL) ? !(compared[1] instanceof Comparable) : places.size() < 2)
+        || !hasChanged.test(compared, Ref::maySort)) {
       return null;
     }
     try {
@@ -124,9 +137,22 @@ final class OrderProbe {
           return "two of them are no longer in the same order";
         }
       }
-      return null;
+      return order.equals(NATURAL) && hasChanged.test(compared, Ref::isNaturalOrder)
+          ? problemAmongEntities(sorted)
+          : null;
     } catch (IllegalArgumentException failed) {
       return "the effect cannot be tried, since comparing throws, or needs an entity or the request";
     }
+  }
+
+  private String problemAmongEntities(List<String> places) {
+    for (String place : places) {
+      if (shared.isFull()) {
+        return "the effect cannot be tried, since the state holds too many different ones";
+      } else if (!shared.admits(old.byPlace.get(place), next.byPlace.get(place))) {
+        return "one of them and one of another entity are no longer in the same order";
+      }
+    }
+    return null;
   }
 }

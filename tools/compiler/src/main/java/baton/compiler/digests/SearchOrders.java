@@ -1,7 +1,9 @@
 package baton.compiler.digests;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
+import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.steps.upgrade.CodeGraph;
@@ -26,7 +28,8 @@ final class SearchOrders {
     for (ClassNode type : originals.ownClasses()) {
       Map<String, Integer> counts = new HashMap<>();
       for (MethodNode node : type.methods) {
-        for (List<AbstractInsnNode> expression : comparatorsIn(new Method(type, node), walks)) {
+        for (List<AbstractInsnNode> expression :
+            comparatorsIn(new Method(type, node), walks, originals)) {
           String name = CodeGraph.SEARCH + node.name + counts.merge(node.name, 1, Integer::sum);
           MethodNode order = new MethodNode(node.access, name, "()V", null, null);
           Map<LabelNode, LabelNode> labels = Instructions.newLabels(node);
@@ -45,7 +48,8 @@ final class SearchOrders {
    * A library's search counts too, and so does a walk. Kotlin adds to the name of one with default
    * arguments.
    */
-  private static List<List<AbstractInsnNode>> comparatorsIn(Method method, Walks walks) {
+  private static List<List<AbstractInsnNode>> comparatorsIn(
+      Method method, Walks walks, Originals originals) {
     List<List<AbstractInsnNode>> expressions = new ArrayList<>();
     for (MethodInsnNode call : Instructions.calls(method.node())) {
       List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
@@ -55,9 +59,28 @@ final class SearchOrders {
               call.name.startsWith("binarySearch") ? parameters.indexOf(KOTLIN_FUNCTION) : -1);
       if (index >= 0 && (call.name.startsWith("binarySearch") || walks.mayRunOne(call))) {
         expressions.add(operandOf(call, parameters.size() - 1 - index, method));
+      } else if (call.name.startsWith("binarySearch") && call.desc.contains("Ljava/lang/")) {
+        List<AbstractInsnNode> natural = naturalOrdersOfEntities(method, originals);
+        if (!natural.isEmpty()) {
+          expressions.add(natural);
+        }
       }
     }
     return expressions;
+  }
+
+  /** An entity's own order cannot be tried either, so a call of it stands for the comparator. */
+  private static List<AbstractInsnNode> naturalOrdersOfEntities(
+      Method method, Originals originals) {
+    Hierarchy hierarchy = originals.application.hierarchy();
+    return MethodUses.typesTouchedBy(method, originals).stream()
+        .filter(originals.application::contains)
+        .filter(
+            type ->
+                hierarchy.mayBeEntity(type) && hierarchy.isSubtype(type, "java/lang/Comparable"))
+        .<AbstractInsnNode>map(
+            type -> new MethodInsnNode(INVOKEVIRTUAL, type, "compareTo", "(Ljava/lang/Object;)I"))
+        .toList();
   }
 
   /**

@@ -7,6 +7,7 @@ import baton.compiler.code.Instructions;
 import baton.compiler.code.LeanAnalyzer;
 import java.util.*;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.objectweb.asm.tree.*;
 import org.objectweb.asm.tree.analysis.*;
 
@@ -14,6 +15,7 @@ import org.objectweb.asm.tree.analysis.*;
 final class Slicer {
   private final InsnList code;
   private final Map<AbstractInsnNode, Set<AbstractInsnNode>> inputs = new HashMap<>();
+  private final Map<AbstractInsnNode, List<SourceValue>> operands = new HashMap<>();
 
   Slicer(Method method) {
     code = method.node().instructions;
@@ -25,6 +27,65 @@ final class Slicer {
     // A loop may keep its place on a stack or in a queue, instead of in a variable.
     callsOnQueues(method, "pop|poll.*|remove(First|Last)?")
         .forEach(take -> inputsOf(take).addAll(callsOnQueues(method, "push|offer.*|add.*")));
+    Instructions.of(method.node(), FieldInsnNode.class).stream()
+        .collect(Collectors.groupingBy(access -> access.owner + "." + access.name))
+        .values()
+        .stream()
+        .filter(this::isCursor)
+        .toList()
+        .forEach(
+            accesses ->
+                with(GETFIELD, accesses)
+                    .forEach(read -> inputsOf(read).addAll(with(PUTFIELD, accesses))));
+  }
+
+  /**
+   * Whether these accesses to one field move it along either of two links of its own value. Such a
+   * field is followed like a variable. The head of a queue has only one way to go.
+   */
+  private boolean isCursor(List<FieldInsnNode> accesses) {
+    String type = accesses.getFirst().desc;
+    return with(PUTFIELD, accesses).stream()
+            .flatMap(write -> originsOf(write).stream())
+            .filter(link -> !Collections.disjoint(originsOf(link), accesses))
+            .map(
+                link ->
+                    switch (link) {
+                      case FieldInsnNode read when read.desc.equals(type) -> read.name;
+                      case MethodInsnNode call when call.desc.equals("()" + type) -> call.name;
+                      default -> null;
+                    })
+            .filter(Objects::nonNull)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private static List<FieldInsnNode> with(int opcode, List<FieldInsnNode> accesses) {
+    return accesses.stream().filter(access -> access.getOpcode() == opcode).toList();
+  }
+
+  /** Whether two of its operands vary. A comparison with a constant tests a limit, and no key. */
+  boolean combinesVariables(AbstractInsnNode instruction) {
+    return operands.getOrDefault(instruction, List.of()).stream().filter(this::varies).count() > 1;
+  }
+
+  /** A call's receiver has the index 0. */
+  boolean hasVariableOperand(MethodInsnNode call, int index) {
+    return operands.containsKey(call) && varies(operands.get(call).get(index));
+  }
+
+  /** The size of a collection counts as a constant, since it only bounds an index. */
+  private boolean varies(SourceValue operand) {
+    return operand.insns.stream()
+        .anyMatch(
+            each ->
+                each.getOpcode() > LDC
+                    && each.getOpcode() != GETSTATIC
+                    && each.getOpcode() != ARRAYLENGTH
+                    && !(each instanceof MethodInsnNode call
+                        && call.name.equals("size")
+                        && call.owner.startsWith("java/")));
   }
 
   private static List<MethodInsnNode> callsOnQueues(Method method, String names) {
@@ -45,7 +106,10 @@ final class Slicer {
     return closure(
         inputsOf(instruction),
         each ->
-            each instanceof VarInsnNode || each.getOpcode() == DUP || each.getOpcode() == CHECKCAST
+            each instanceof VarInsnNode
+                    || each.getOpcode() == DUP
+                    || each.getOpcode() == CHECKCAST
+                    || (each.getOpcode() >= I2L && each.getOpcode() <= I2S)
                 ? inputsOf(each)
                 : Set.of());
   }
@@ -126,11 +190,13 @@ final class Slicer {
     public SourceValue binaryOperation(AbstractInsnNode at, SourceValue left, SourceValue right) {
       inputsOf(at).addAll(left.insns);
       inputsOf(at).addAll(right.insns);
+      operands.put(at, List.of(left, right));
       return super.binaryOperation(at, left, right);
     }
 
     @Override
     public SourceValue naryOperation(AbstractInsnNode at, List<? extends SourceValue> values) {
+      operands.put(at, List.copyOf(values));
       values.forEach(value -> inputsOf(at).addAll(value.insns));
       if (at instanceof MethodInsnNode call && call.name.equals("<init>")) {
         // A new object depends on its constructor's call, whose receiver is a copy of it.

@@ -13,13 +13,15 @@ import org.objectweb.asm.tree.*;
 
 /**
  * Finds the application's own searches, as of a tree, a skip list, a heap or a sorted array. Each
- * is a loop or a recursion that takes steps, and chooses them by comparing what it reads on the
- * way. A step follows a link, or halves, doubles or wraps an index, and its result feeds the next
- * step.
+ * is a loop or a recursion that takes steps, and chooses them by comparing a key with what it reads
+ * on the way. A step follows a link, or halves, doubles or wraps an index, and its result feeds the
+ * next step. Or else it takes the next element of one of the {@link SortedFields}.
  */
 final class Walks {
   private final Originals originals;
   private final Hierarchy hierarchy;
+  private final SortedFields sortedFields;
+  private final Set<Method> givenSorted = new HashSet<>();
   private final Map<Method, Slicer> slicers = new HashMap<>();
   private final Map<String, List<Method>> targets = new HashMap<>();
   private final Map<Method, Set<Method>> reached = new HashMap<>();
@@ -28,11 +30,25 @@ final class Walks {
   Walks(Originals originals) {
     this.originals = originals;
     hierarchy = originals.application.hierarchy();
-    for (ClassNode type : originals.ownClasses()) {
-      List<Method> methods = type.methods.stream().map(node -> new Method(type, node)).toList();
-      List<Method> iterated = methods.stream().flatMap(this::lambdasIteratedBy).toList();
-      methods.forEach(method -> addWalkOf(method, iterated.contains(method)));
-    }
+    sortedFields = new SortedFields(hierarchy);
+    List<Method> methods =
+        originals.ownClasses().stream()
+            .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
+            .toList();
+    methods.forEach(method -> sortedFields.addThoseOf(method, this::slicerOf));
+    methods.stream().flatMap(this::calleesGivenSortedBy).forEach(givenSorted::add);
+    List<Method> iterated = methods.stream().flatMap(this::lambdasIteratedBy).toList();
+    methods.forEach(method -> addWalkOf(method, iterated.contains(method)));
+  }
+
+  private Stream<Method> calleesGivenSortedBy(Method method) {
+    return codeOf(method)
+        .filter(sortedFields::isReadOfOne)
+        .flatMap(
+            read ->
+                Instructions.calls(method.node()).stream()
+                    .filter(call -> slicerOf(method).originsOf(call).contains(read)))
+        .flatMap(call -> targetsOf(call).stream());
   }
 
   /** A library gives such a lambda its own result again, so its return is like a recursive call. */
@@ -60,7 +76,7 @@ final class Walks {
                     (isIterated && Instructions.isReturn(each))
                         || methodsRunBy(each).anyMatch(method::equals))
             .toList();
-    if (recursions.isEmpty() && !hasLoop(method)) {
+    if (recursions.isEmpty() && !hasLoop(method) && !mayMoveACursor(method)) {
       return;
     }
     Slicer slicer = slicerOf(method);
@@ -68,8 +84,11 @@ final class Walks {
     recursions.forEach(call -> passedOn.addAll(slicer.dataOf(call)));
     List<AbstractInsnNode> steps =
         codeOf(method)
-            .filter(each -> isStep(each, new HashSet<>()))
-            .filter(each -> passedOn.contains(each) || slicer.dataOf(each).contains(each))
+            .filter(
+                each ->
+                    scansSorted(each, method)
+                        || (isStep(each, new HashSet<>())
+                            && (passedOn.contains(each) || slicer.dataOf(each).contains(each))))
             .filter(each -> !recursions.contains(each))
             .toList();
     if (steps.isEmpty()) {
@@ -80,13 +99,7 @@ final class Walks {
     Set<AbstractInsnNode> slice =
         slicer.sliceOf(Stream.concat(steps.stream(), passedOn.stream()).toList());
     recursions.forEach(slice::remove); // They would bring in the rest of the method.
-    Predicate<AbstractInsnNode> readsAKey =
-        each -> !steps.contains(each) && runs(each, Walks::isRead);
-    if (slice.stream()
-        .filter(each -> runs(each, Walks::isComparison))
-        .anyMatch(
-            each ->
-                runs(each, Walks::isRead) || slicer.dataOf(each).stream().anyMatch(readsAKey))) {
+    if (isSteeredByKeys(method, steps, slice, !recursions.isEmpty())) {
       List<MethodInsnNode> calls =
           slice.stream()
               .flatMap(this::codeRunBy)
@@ -96,6 +109,62 @@ final class Walks {
               .toList();
       walks.put(method, new Walk(method, slice, calls, nodeClassesOf(steps)));
     }
+  }
+
+  private boolean isSteeredByKeys(
+      Method method, List<AbstractInsnNode> steps, Set<AbstractInsnNode> slice, boolean recurses) {
+    Slicer slicer = slicerOf(method);
+    // In a recursion, any parameter may come from a step.
+    List<AbstractInsnNode> onTheWay =
+        slice.stream()
+            .filter(each -> recurses || !Collections.disjoint(slicer.dataOf(each), steps))
+            .toList();
+    if (steps.stream().allMatch(each -> scansSorted(each, method))
+        && onTheWay.stream().noneMatch(each -> runs(each, Walks::testsOrder))) {
+      return false; // A scan that tests only equality finds its key in any order.
+    }
+    // A number that selects no element is only arithmetic, as in a checksum or a back-off.
+    boolean isByIndex = steps.stream().allMatch(Walks::givesANumber);
+    Predicate<AbstractInsnNode> isKey = isByIndex ? Walks::isLookup : Walks::isRead;
+    Predicate<AbstractInsnNode> readsAKey =
+        each -> scansSorted(each, method) || (!steps.contains(each) && runs(each, isKey));
+    return onTheWay.stream()
+        .filter(each -> mayCompareKeys(each, method))
+        .anyMatch(
+            each ->
+                slicer.dataOf(each).stream().filter(input -> input != each).anyMatch(readsAKey)
+                    || (isByIndex
+                        ? methodsRunBy(each).anyMatch(this::comparesAnElement)
+                        : runs(each, isKey)));
+  }
+
+  private boolean comparesAnElement(Method method) {
+    return codeOf(method)
+        .filter(each -> mayCompareKeys(each, method))
+        .flatMap(each -> slicerOf(method).dataOf(each).stream())
+        .anyMatch(each -> runs(each, Walks::isLookup));
+  }
+
+  private boolean mayCompareKeys(AbstractInsnNode instruction, Method method) {
+    return comparesKeys(instruction, method)
+        || methodsRunBy(instruction).anyMatch(this::comparesKeys);
+  }
+
+  private boolean scansSorted(AbstractInsnNode instruction, Method method) {
+    if (!(isLookup(instruction)
+        || (instruction instanceof MethodInsnNode call && call.name.matches("next|previous")))) {
+      return false;
+    }
+    Set<AbstractInsnNode> data = slicerOf(method).dataOf(instruction);
+    return (!isLookup(instruction) || data.stream().anyMatch(IincInsnNode.class::isInstance))
+        && (givenSorted.contains(method)
+            || data.stream().anyMatch(each -> runs(each, sortedFields::isReadOfOne)));
+  }
+
+  /** Its caller may hold the loop. */
+  private static boolean mayMoveACursor(Method method) {
+    return codeOf(method).anyMatch(each -> each.getOpcode() == PUTFIELD)
+        && codeOf(method).anyMatch(JumpInsnNode.class::isInstance);
   }
 
   private static boolean hasLoop(Method method) {
@@ -123,11 +192,24 @@ final class Walks {
             && slicer.dataOf(exit).stream().anyMatch(Walks::movesAnIndex));
   }
 
+  private static boolean givesANumber(AbstractInsnNode step) {
+    return switch (step) {
+      case FieldInsnNode read -> read.desc.length() == 1;
+      case MethodInsnNode call -> call.desc.matches(".*\\).");
+      case InvokeDynamicInsnNode _ -> false;
+      default -> step.getOpcode() != AALOAD;
+    };
+  }
+
   private static boolean isRead(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == GETFIELD || isLookup(instruction);
+  }
+
+  private static boolean isLookup(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
-    return opcode == GETFIELD
-        || (opcode >= IALOAD && opcode <= SALOAD)
-        || (instruction instanceof MethodInsnNode call && call.name.matches("get|find|orElse.*"));
+    return (opcode >= IALOAD && opcode <= SALOAD)
+        || (instruction instanceof MethodInsnNode call
+            && call.name.matches("get|charAt|find|orElse.*"));
   }
 
   private static boolean movesAnIndex(AbstractInsnNode instruction) {
@@ -139,10 +221,25 @@ final class Walks {
     };
   }
 
-  private static boolean isComparison(AbstractInsnNode instruction) {
+  private boolean comparesKeys(Method method) {
+    return codeOf(method).anyMatch(each -> comparesKeys(each, method));
+  }
+
+  /** The two keys may meet earlier, as in {@code a - b < 0}. */
+  private boolean comparesKeys(AbstractInsnNode instruction, Method method) {
+    boolean isComparison =
+        testsOrder(instruction)
+            || (instruction instanceof MethodInsnNode call
+                && call.name.matches("equals.*|areEqual|test"));
+    return isComparison
+        && Stream.concat(Stream.of(instruction), slicerOf(method).originsOf(instruction).stream())
+            .anyMatch(each -> !isLookup(each) && slicerOf(method).combinesVariables(each));
+  }
+
+  private static boolean testsOrder(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
     return instruction instanceof MethodInsnNode call
-        ? call.name.matches("compare.*|equals.*|areEqual|is(Before|After)|signum|test")
+        ? call.name.matches("compare.*|is(Before|After)|signum")
         : (opcode >= LCMP && opcode <= DCMPG) || (opcode >= IFLT && opcode <= IF_ICMPLE);
   }
 

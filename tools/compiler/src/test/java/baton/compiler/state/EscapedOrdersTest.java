@@ -127,6 +127,42 @@ class EscapedOrdersTest {
   }
 
   @Test
+  void valuesOfDifferentEntitiesMustCompareAsBefore() {
+    String left =
+        "static class Left extends Entity { final K k = new K(1); Left(String key) { super(key); } }";
+    String source =
+        holding(
+            CLASSES + left, "K own = new K(2); Left", "new Left(\"l\")", "held.k.compareTo(own)");
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, FLIP)).toString())
+        .contains("another entity", "--drop Main.K.compareTo");
+    assertAccepted(deploys, edited(source, "return n; => return 2 * n;"));
+  }
+
+  @Test
+  void tooManyValuesToTryBarOnlyAnEditToTheirOrder() {
+    String many =
+        """
+        record M(String s) implements Comparable<M>, LongSupplier {
+          public long getAsLong() { return 77; }
+          public int compareTo(M m) { return s.compareTo(m.s); }
+        }
+        static class Box extends Entity { final M m; Box(String key) { super(key); m = new M(key + "x".repeat(500_000)); } }
+        @Workflow public static void box(String key) { new Box(key); }
+        """;
+    String source = holding(many, "M", "new M(\"\")", "held.compareTo(held)");
+    Deploys deploys = opened(source);
+    for (int key = 0; key < 70; key++) {
+      assertThat(deploys.write("box", "[\"" + key + "\"]")).isEqualTo("null");
+    }
+
+    assertThat(deploys.deploy(edited(source, "s.compareTo(m => 2 * s.compareTo(m")).toString())
+        .contains("too many", "--drop Main.M.compareTo");
+    assertAccepted(deploys, edited(source, "77 => 78"));
+  }
+
+  @Test
   void aSearchThatArrivesWithTheNewOrderCounts() {
     String source = holding(CLASSES, "List<K>", THREE, "held.size()");
     String searching = "held.size() => Collections.binarySearch(held, new K(1))";
