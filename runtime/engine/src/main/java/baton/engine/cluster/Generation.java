@@ -243,7 +243,10 @@ final class Generation implements MemberChannel {
               .send(roster.member(from), new WireFrame.OnDisk(generation, self, onDisk));
         }
       }
-      case WireFrame.OnDisk onDisk -> failover.told(onDisk);
+      case WireFrame.OnDisk onDisk -> {
+        failover.told(onDisk);
+        asLeader(leader -> leader.reconfigurator().told(onDisk));
+      }
     }
   }
 

@@ -159,6 +159,8 @@ final class LeaderRole {
       reconfigurator.tick(
           snapshotCoordinator.latest(), ordering.progress().ranPosition() - firstPosition);
       drainForPlan();
+    } else {
+      reconfigurator.planWhileRestoring().ifPresent(this::handOver);
     }
   }
 
@@ -183,10 +185,14 @@ final class LeaderRole {
     if (!ordering.progress().isAllInSnapshot()) {
       snapshotCoordinator.cutNow();
     } else if (handover.isDue(settings.membership().heartbeatMillis())) {
-      frameSender.send(
-          plan.member(BroadcastTree.LEADER),
-          new WireFrame.Handover(channel.roster().generation(), plan));
+      handOver(plan);
     }
+  }
+
+  private void handOver(Roster plan) {
+    frameSender.send(
+        plan.member(BroadcastTree.LEADER),
+        new WireFrame.Handover(channel.roster().generation(), plan));
   }
 
   private void go() {

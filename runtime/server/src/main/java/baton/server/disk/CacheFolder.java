@@ -2,6 +2,7 @@ package baton.server.disk;
 
 import baton.engine.cluster.port.FatalException;
 import baton.engine.state.Change;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,11 +17,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The folder of a worker's store, and what to do when it fails. The store is only a cache of the
- * log, so nothing is repaired: a damaged folder is marked, and emptied at the next start.
+ * log, so nothing is repaired: a damaged folder is marked, and emptied at the next start. So is one
+ * that has filled its disk, unless there is room by then.
  */
 record CacheFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
   private static final String DAMAGE_MARK = "DAMAGED";
+  private static final String UNUSABLE_MARK = "UNUSABLE";
   private static final String COMPACTION_MARK = "compacted";
 
   private static final String LASTING = "lasting-";
@@ -36,12 +39,16 @@ record CacheFolder(Path path) {
     T open() throws IOException;
   }
 
-  /** Empties the folder first if it is known to be damaged, or cannot be opened as it is. */
-  <T> T openOrEmpty(Opener<T> opener) throws IOException {
+  /**
+   * Empties the folder first if it is known to be damaged, or cannot be opened as it is.
+   *
+   * @param roomBytes what a store that has failed to write needs beside itself, to be tried again
+   */
+  <T extends Closeable> T openOrEmpty(Opener<T> opener, long roomBytes) throws IOException {
     Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
     if (!Files.exists(mark)) {
       try {
-        return opener.open();
+        return requireRoom(opener.open(), roomBytes);
       } catch (IOException failure) {
         LOG.warn("Cannot open {}: {}", path, failure.getMessage());
       } catch (InternalError fault) { // How the JVM reports a mapped page that the disk refuses.
@@ -53,12 +60,23 @@ record CacheFolder(Path path) {
     for (Path file : filesIn(path, OWN_FILES)) {
       Files.delete(file);
     }
+    Files.deleteIfExists(path.resolve(UNUSABLE_MARK));
     Files.delete(mark);
     try {
       return opener.open();
     } catch (IOException failure) {
       throw unusable(failure);
     }
+  }
+
+  /** Erasures and compaction append too, so a store without room cannot make any. */
+  private <T extends Closeable> T requireRoom(T opened, long roomBytes) throws IOException {
+    if (Files.deleteIfExists(path.resolve(UNUSABLE_MARK))
+        && path.toFile().getUsableSpace() < roomBytes) {
+      opened.close();
+      throw new IOException("its disk still has no room");
+    }
+    return opened;
   }
 
   static List<Path> filesIn(Path folder, String namePattern) throws IOException {
@@ -102,6 +120,11 @@ record CacheFolder(Path path) {
 
   /** For a full disk, say. The other workers take over this one's partitions. */
   FatalException unusable(Exception failure) {
+    try {
+      Files.writeString(path.resolve(UNUSABLE_MARK), "");
+    } catch (IOException readOnly) {
+      failure.addSuppressed(readOnly);
+    }
     return fatal("Cannot use the state in %s (%s); this worker steps aside.", failure);
   }
 

@@ -136,7 +136,8 @@ final class EntryFormat implements AutoCloseable {
     private Change decode(int kind, ByteReader in, long address) {
       PrefixTemplate[] known = templatesAt(address);
       if (kind >= FIRST_TEMPLATE) {
-        if (page.array().length - page.size() < PAGE_BYTES / 16) {
+        // A page that a large change has made grow is not filled further, or it would grow again.
+        if (Math.min(page.array().length, PAGE_BYTES) - page.size() < PAGE_BYTES / 16) {
           page = new ByteWriter(PAGE_BYTES);
         }
         return known[kind - FIRST_TEMPLATE].read(in, partitions, page);

@@ -91,7 +91,8 @@ public final class HashDisk implements Disk, Closeable {
 
   static HashDisk open(Path path, long heapBytes, int fileBits) throws IOException {
     CacheFolder folder = new CacheFolder(path);
-    HashDisk disk = folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits));
+    HashDisk disk =
+        folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits), 1L << fileBits);
     disk.write(folder.kept().stream().filter(kept -> disk.read(kept.key()) == null).toList());
     return disk;
   }

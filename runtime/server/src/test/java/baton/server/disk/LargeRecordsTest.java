@@ -53,6 +53,30 @@ class LargeRecordsTest {
     assertThat(mostHeld).hasValue(1);
   }
 
+  @Test
+  void readingAFileKeepsNoBufferForMoreThanOne(@TempDir Path folder) throws Exception {
+    int valueBytes = 40 << 10;
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      for (int i = 0; i < 90; i++) {
+        disk.write(
+            List.of(new Change(new StateKey("Doc", "k" + i).encode(), new byte[valueBytes])));
+      }
+    }
+
+    List<StoreEntry> entries = new ArrayList<>();
+    try (Segments segments = new Segments(folder, FILE_BITS, new ReadLock());
+        EntryFormat format = new EntryFormat(segments)) {
+      EntryFormat.Expander expander = format.new Expander(IndexTables.ALL_PARTITIONS);
+      segments.visitSound(
+          segments.mapAll()[0], (address, record) -> expander.expand(address, record, entries));
+    }
+
+    assertThat(entries)
+        .hasSize(90)
+        .extracting("change.bytes", byte[].class)
+        .allMatch(buffer -> buffer.length < 3 * valueBytes);
+  }
+
   private void hold(int bytes) {
     if (bytes >= LARGE_BYTES / 2) {
       visited.incrementAndGet();

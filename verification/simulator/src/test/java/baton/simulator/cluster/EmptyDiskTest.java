@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.layout.PlacementPlanner;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +68,40 @@ class EmptyDiskTest extends ClusterFixture {
     BitSet fetched = (BitSet) assignmentOf(oracle.roster().orElseThrow(), standby).owned().clone();
     fetched.and(uncopied);
     assertThat(fetched.cardinality()).isLessThan(uncopied.cardinality());
+  }
+
+  @Test
+  void aWorkerThatStartsEarlyStopsFetchingWhatTheOthersBring() {
+    form(4);
+    serveFor(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+    Roster before = oracle.roster().orElseThrow();
+    SimulatedMachine early = cluster.machines.getFirst();
+    cluster.machines.forEach(SimulatedMachine::stop);
+    List<Roster> rosters = new ArrayList<>();
+    oracle.rosterObserver =
+        () -> {
+          rosters.add(oracle.roster().orElseThrow());
+          early.diskLagMicros = rosters.getLast().size() < 4 ? 3 * SECOND : 0;
+        };
+    notices.clear();
+    early.start();
+    assertThat(eventLoop.runUntil(() -> memberNames().size() == 1, 20 * SECOND)).isTrue();
+
+    cluster.machines.stream().skip(1).forEach(SimulatedMachine::start);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isTrue();
+
+    assertThat(count(LifecycleEvent.SERVING)).as("only the last generation served").isEqualTo(4);
+    Roster after = rosters.getLast();
+    assertThat(PlacementPlanner.isUnbalanced(after)).isFalse();
+    for (SimulatedMachine machine : cluster.machines) {
+      assertThat(assignmentOf(after, machine).owned().stream())
+          .allMatch(assignmentOf(before, machine).kept()::get);
+    }
+    clients.repeatAll();
+    eventLoop.runFor(60 * SECOND);
+    assertThat(clients.openCount()).isZero();
+    DiskAudit.checkDisks(cluster, oracle);
   }
 
   private static long keyCount(SimulatedMachine machine, BitSet partitions) {

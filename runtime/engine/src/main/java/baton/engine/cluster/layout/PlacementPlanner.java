@@ -61,8 +61,10 @@ public final class PlacementPlanner {
       Optional<Roster> previous, List<ClusterMember> members, Map<ClusterMember, BitSet> onDisks) {
     PlacementPlanner planner = new PlacementPlanner(previous, members);
     planner.promoteStandbys();
-    planner.followDisks(
-        members.stream().map(member -> onDisks.getOrDefault(member, new BitSet())).toList());
+    List<BitSet> disks =
+        members.stream().map(member -> onDisks.getOrDefault(member, new BitSet())).toList();
+    planner.followDisks(disks);
+    planner.evenOutWithStandbys(disks);
     planner.shareOrphansEqually();
     return planner.finish();
   }
@@ -184,20 +186,48 @@ public final class PlacementPlanner {
     }
   }
 
-  /** A standby is preferred, since its copy is the most recent. */
+  /**
+   * Both roles go to disks that have the partition. A standby is preferred as the owner, since its
+   * copy is the most recent.
+   */
   private void followDisks(List<BitSet> onDisks) {
     BitSet anywhere = new BitSet();
     onDisks.forEach(anywhere::or);
     for (int partition : anywhere.stream().toArray()) {
-      IntPredicate hasIt = worker -> worker != NOBODY && onDisks.get(worker).get(partition);
       int owner = owners[partition];
-      if (!hasIt.test(owner)) {
-        owners[partition] =
-            IntStream.concat(IntStream.of(standbys[partition]), IntStream.range(0, members.size()))
-                .filter(hasIt)
-                .findFirst()
-                .orElseThrow();
+      int[] holders =
+          IntStream.concat(
+                  IntStream.of(owner, standbys[partition]), IntStream.range(0, members.size()))
+              .filter(worker -> worker != NOBODY && onDisks.get(worker).get(partition))
+              .distinct()
+              .limit(2)
+              .toArray();
+      owners[partition] = holders[0];
+      if (holders.length == 2) {
+        standbys[partition] = holders[1];
+      } else if (holders[0] != owner) {
         standbys[partition] = owner;
+      }
+    }
+  }
+
+  /** An owner with over its share hands partitions to standbys that have them and own fewer. */
+  private void evenOutWithStandbys(List<BitSet> onDisks) {
+    int[] loads = loads();
+    for (boolean hasMoved = true; hasMoved; ) {
+      hasMoved = false;
+      for (int partition = 0; partition < Partitions.COUNT; partition++) {
+        int owner = owners[partition];
+        int standby = standbys[partition];
+        if (standby != NOBODY
+            && onDisks.get(standby).get(partition)
+            && loads[owner] > Math.max(targets[owner], loads[standby]) + 1) {
+          owners[partition] = standby;
+          standbys[partition] = owner;
+          loads[owner]--;
+          loads[standby]++;
+          hasMoved = true;
+        }
       }
     }
   }

@@ -378,6 +378,7 @@ public final class FailoverHandler implements Links.Trouble {
 
   /** The answers that come while the claim goes through the log are used. None is waited for. */
   private void askStandbys() {
+    onDisks.clear();
     BitSet lost = new BitSet();
     accusations.culprits(self).forEach(worker -> lost.or(roster.assignments().get(worker).owned()));
     for (PartitionAssignment each : roster.assignments()) {

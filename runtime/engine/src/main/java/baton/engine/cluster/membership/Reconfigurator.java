@@ -17,6 +17,7 @@ import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.WireFrame;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class Reconfigurator {
   private final Periodic turn;
   private final Map<String, PendingJoin> pendingJoins = new TreeMap<>();
   private final Set<ClusterMember> leavers = new HashSet<>();
+  private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
 
   /**
    * What each worker must fetch. One that is warm early is still told of each new snapshot, or
@@ -152,9 +154,7 @@ public final class Reconfigurator {
     if (readyPlan().isPresent() || !turn.isDue(timeouts.heartbeatMillis())) {
       return;
     }
-    pendingJoins
-        .values()
-        .removeIf(pendingJoin -> clock.now() - pendingJoin.heardAt() > timeouts.timeoutMillis());
+    forgetSilentJoins();
     measureLoad(openedCount);
     replan(latest);
     gains.forEach(
@@ -163,6 +163,58 @@ public final class Reconfigurator {
                 member,
                 new WireFrame.WarmUp(
                     roster.generation(), planNumber, catchUp.partitions(), latest, plan.code())));
+  }
+
+  public void told(WireFrame.OnDisk answer) {
+    onDisks.put(roster.member(answer.from()), answer.partitions());
+  }
+
+  /**
+   * Takes the place of {@link #tick} until every member has restored its partitions. Nobody should
+   * wait for the log to supply what a live worker holds. So if one that wants to join has a
+   * partition that its owner lacks, this returns a roster to change to at once.
+   */
+  public Optional<Roster> planWhileRestoring() {
+    if (pendingJoins.isEmpty() || !turn.isDue(timeouts.heartbeatMillis())) {
+      return Optional.empty();
+    }
+    forgetSilentJoins();
+    BitSet lacking = new BitSet();
+    for (PartitionAssignment each : roster.assignments()) {
+      BitSet unconfirmed = (BitSet) each.owned().clone();
+      if (onDisks.get(each.member()) instanceof BitSet onDisk) {
+        unconfirmed.andNot(onDisk);
+        lacking.or(unconfirmed);
+      }
+      if (isOffered(unconfirmed)) {
+        frameSender.send(
+            each.member(), new WireFrame.DiskQuery(roster.generation(), roster.indexOf(self)));
+      }
+    }
+    return isOffered(lacking) ? Optional.of(withJoiningDisks()) : Optional.empty();
+  }
+
+  private boolean isOffered(BitSet partitions) {
+    return pendingJoins.values().stream()
+        .anyMatch(join -> join.candidate().onDisk().intersects(partitions));
+  }
+
+  /** A member that has not answered is taken to have its partitions, and so keeps them. */
+  private Roster withJoiningDisks() {
+    Map<ClusterMember, BitSet> disks = new LinkedHashMap<>();
+    for (PartitionAssignment each : roster.assignments()) {
+      disks.put(each.member(), onDisks.getOrDefault(each.member(), each.kept()));
+    }
+    pendingJoins.values().forEach(join -> disks.put(join.member(), join.candidate().onDisk()));
+    List<PartitionAssignment> assignments =
+        PlacementPlanner.afterFailure(Optional.of(roster), List.copyOf(disks.keySet()), disks);
+    return new Roster(roster.generation(), assignments, roster.code(), roster.version());
+  }
+
+  private void forgetSilentJoins() {
+    pendingJoins
+        .values()
+        .removeIf(pendingJoin -> clock.now() - pendingJoin.heardAt() > timeouts.timeoutMillis());
   }
 
   private void measureLoad(long openedCount) {

@@ -121,6 +121,8 @@ public final class LocalSnapshotStore {
     if (wanted.isEmpty()) {
       restoringOwned.forgetTrouble();
       restoringOthers.forgetTrouble();
+    } else {
+      restoringOwned.narrowTo(owned);
     }
     mayHaveWork = true;
   }
@@ -362,7 +364,9 @@ public final class LocalSnapshotStore {
     if (runner == restoringOwned || owned.isEmpty()) {
       return Effort.ALL_CORES;
     }
-    return restore.isFromNothing() && !areOthersAwaited ? Effort.THIRD_OF_A_CORE : Effort.ONE_CORE;
+    return restore.fromNothing.isEmpty() || areOthersAwaited
+        ? Effort.ONE_CORE
+        : Effort.THIRD_OF_A_CORE;
   }
 
   private boolean isWorthResuming(Restore restore, BitSet lanePartitions) {

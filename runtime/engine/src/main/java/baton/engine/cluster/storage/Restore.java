@@ -59,9 +59,12 @@ final class Restore {
 
   final Snapshot target;
   final BitSet partitions;
+
+  /** Those of which the disk holds nothing yet. */
+  final BitSet fromNothing = new BitSet();
+
   private final BitSet fromBase = new BitSet();
   private final long[] startNumbers;
-  private final boolean isFromNothing;
 
   private long readBytes;
 
@@ -69,12 +72,12 @@ final class Restore {
     this.target = target;
     this.partitions = partitions;
     startNumbers = watermarks.clone();
-    isFromNothing = partitions.stream().anyMatch(partition -> watermarks[partition] == 0);
     for (int partition : partitions.stream().toArray()) {
       long watermark = watermarks[partition];
       if (watermark > 0 && watermark < target.spare().number()) {
         throw new IllegalStateException("a partition is too old for deltas, but has a watermark");
       }
+      fromNothing.set(partition, watermark == 0);
       if (watermark == 0 && target.base().number() > 0) {
         fromBase.set(partition);
         startNumbers[partition] = target.base().number();
@@ -84,11 +87,6 @@ final class Restore {
 
   boolean usesBase() {
     return !fromBase.isEmpty();
-  }
-
-  /** Whether the disk holds nothing yet of some of the partitions. */
-  boolean isFromNothing() {
-    return isFromNothing;
   }
 
   long readBytes() {

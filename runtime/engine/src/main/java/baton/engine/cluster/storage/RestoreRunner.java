@@ -136,6 +136,18 @@ final class RestoreRunner {
     }
   }
 
+  /**
+   * Only these partitions are still awaited. The present restore is dropped if they are under half
+   * of what it fetches from nothing, since its other partitions cannot be used before it ends.
+   */
+  void narrowTo(BitSet awaited) {
+    if (restore != null) {
+      BitSet kept = (BitSet) restore.fromNothing.clone();
+      kept.and(awaited);
+      isUnwanted = 2 * kept.cardinality() < restore.fromNothing.cardinality();
+    }
+  }
+
   void tick(Predicate<Restore> isWorthResuming) {
     if (isUnwanted && readCount == 0 && !isWriting) {
       end(dropped);

@@ -1,0 +1,29 @@
+package baton.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CacheFolderTest {
+  @ParameterizedTest
+  @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
+  void aStoreIsEmptiedOnlyIfItFailedToWriteAndStillHasNoRoom(
+      boolean hasFailed, boolean hasRoom, boolean isKept, @TempDir Path path) throws IOException {
+    CacheFolder folder = new CacheFolder(path);
+    Path file = Files.createFile(path.resolve("0.entries"));
+    if (hasFailed) {
+      assertThat(folder.unusable(new IOException("No space left")))
+          .hasMessageContaining("No space");
+    }
+
+    folder.<Closeable>openOrEmpty(() -> () -> {}, hasRoom ? 1 : Long.MAX_VALUE).close();
+
+    assertThat(Files.exists(file)).isEqualTo(isKept);
+  }
+}
