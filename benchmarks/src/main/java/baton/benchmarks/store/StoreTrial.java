@@ -1,5 +1,7 @@
 package baton.benchmarks.store;
 
+import baton.engine.cluster.storage.PackedDelta;
+import java.util.concurrent.atomic.AtomicReference;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.storage.BaseReader;
 import baton.engine.cluster.storage.Chunk;
@@ -180,32 +182,26 @@ public final class StoreTrial implements Callable<Integer> {
   /** A cut stays in the overlay until the next, as it does while its snapshot is under way. */
   private void cut() {
     List<Change> changes = overlay.cut();
-    List<byte[]> chunks = new ArrayList<>();
+    AtomicReference<PackedDelta> delta = new AtomicReference<>();
     time(
         Stage.PACK,
-        () -> {
-          Chunk.Packer packer = new Chunk.Packer();
-          ColdChanges.separate(changes, owner.hashSeed(), packer::addHot, packer::addCold);
-          packer.take().forEach(chunk -> chunks.add(chunk.bytes()));
-        });
+        () -> delta.set(new PackedDelta(changes, owner.hashSeed(), new int[Partitions.COUNT])));
+    List<byte[]> chunks = delta.get().chunksOf(0).stream().map(Chunk::bytes).toList();
     chunks.forEach(chunk -> deltaBytes += chunk.length);
     long horizonMillis = horizonMillis();
     unapplied.add(
         () -> {
-          time(Stage.OWNER, () -> apply(chunks, horizonMillis, owner));
+          owner.expireBefore(horizonMillis);
+          time(Stage.OWNER, () -> delta.get().writeTo(owner));
           if (standby != null) {
-            time(Stage.STANDBY, () -> apply(chunks, horizonMillis, standby));
+            standby.expireBefore(horizonMillis);
+            time(Stage.STANDBY, () -> Chunk.writeAll(chunks, all, standby));
           }
           overlay.dropOldestCut();
         });
     if (unapplied.size() > 1) {
       unapplied.remove().run();
     }
-  }
-
-  private void apply(List<byte[]> chunks, long horizonMillis, Disk disk) {
-    disk.expireBefore(horizonMillis);
-    Chunk.writeAll(chunks, all, disk);
   }
 
   private long horizonMillis() {

@@ -76,29 +76,75 @@ public record Block(byte[] compressed, List<Change> changes) {
 
   /** Whoever decodes the blocks finds these changes marked as cold. */
   public static List<Block> pack(List<Change> changes, Compressor compressor) {
-    List<Block> blocks = new ArrayList<>();
-    ByteWriter plain = new ByteWriter(changes.isEmpty() ? 0 : PLAIN_BYTES);
-    ByteWriter fingerprints = new ByteWriter();
-    for (int from = 0, to = 0; from < changes.size(); from = to) {
-      plain.clear();
-      fingerprints.clear();
-      Change named = null;
-      do {
-        Change change = changes.get(to++);
-        if (change.isDeletion() || !change.hasShortName()) {
-          change.writeAsCold(plain.writeByte(VERBATIM));
-        } else {
-          writeShortened(change, named, plain, fingerprints);
-          named = change;
-        }
-      } while (to < changes.size() && fits(changes.get(to), named, plain.size()));
-      byte[] frame = compressor.compress(plain);
-      ByteWriter out = new ByteWriter(Long.BYTES * 2 + fingerprints.size() + frame.length);
-      out.writeUnsigned(fingerprints.size()).writeRaw(fingerprints.array(), 0, fingerprints.size());
-      out.writeRaw(frame, 0, frame.length);
-      blocks.add(new Block(out.toByteArray(), List.copyOf(changes.subList(from, to))));
+    Builder builder = new Builder();
+    changes.forEach(builder::add);
+    return of(builder.take(compressor), changes);
+  }
+
+  /** Joins packed blocks with the changes that they were made of, so that none must be decoded. */
+  public static List<Block> of(List<Packed> packed, List<Change> changes) {
+    List<Block> blocks = new ArrayList<>(packed.size());
+    int from = 0;
+    for (Packed each : packed) {
+      blocks.add(new Block(each.compressed(), changes.subList(from, from + each.changeCount())));
+      from += each.changeCount();
     }
     return blocks;
+  }
+
+  /** A block without its changes. */
+  public record Packed(byte[] compressed, int changeCount) {}
+
+  /** Shortens each change as it comes, while it is in the processor's cache. */
+  public static final class Builder {
+    private record Draft(ByteWriter plain, ByteWriter fingerprints, int changeCount) {}
+
+    private final List<Draft> drafts = new ArrayList<>();
+    private ByteWriter plain = new ByteWriter(0);
+    private ByteWriter fingerprints = new ByteWriter(0);
+    private int changeCount;
+
+    /** The last change of the open block that was shortened, or null. */
+    private Change named;
+
+    public void add(Change change) {
+      if (changeCount > 0 && !fits(change, named, plain.size())) {
+        endBlock(PLAIN_BYTES + PLAIN_BYTES / 16);
+      }
+      changeCount++;
+      if (change.isDeletion() || !change.hasShortName()) {
+        change.writeAsCold(plain.writeByte(VERBATIM));
+      } else {
+        writeShortened(change, named, plain, fingerprints);
+        named = change;
+      }
+    }
+
+    /** Compresses and hands over everything so far. */
+    public List<Packed> take(Compressor compressor) {
+      if (changeCount > 0) {
+        endBlock(0);
+      }
+      List<Packed> blocks = new ArrayList<>();
+      for (Draft draft : drafts) {
+        ByteWriter hashes = draft.fingerprints();
+        byte[] frame = compressor.compress(draft.plain());
+        ByteWriter out = new ByteWriter(Long.BYTES * 2 + hashes.size() + frame.length);
+        out.writeUnsigned(hashes.size()).writeRaw(hashes.array(), 0, hashes.size());
+        out.writeRaw(frame, 0, frame.length);
+        blocks.add(new Packed(out.toByteArray(), draft.changeCount()));
+      }
+      drafts.clear();
+      return blocks;
+    }
+
+    private void endBlock(int nextCapacityBytes) {
+      drafts.add(new Draft(plain, fingerprints, changeCount));
+      plain = new ByteWriter(nextCapacityBytes);
+      fingerprints = new ByteWriter(nextCapacityBytes / 16);
+      changeCount = 0;
+      named = null;
+    }
   }
 
   /** A request's entities stay with its record unless they are large, to share its index slot. */

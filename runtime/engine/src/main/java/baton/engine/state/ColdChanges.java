@@ -1,5 +1,6 @@
 package baton.engine.state;
 
+import java.util.function.IntConsumer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,13 +26,20 @@ public final class ColdChanges {
    */
   public static void separate(
       List<Change> changes, long seed, Consumer<Change> hot, Consumer<Change> cold) {
+    separateByIndex(
+        changes, seed, i -> hot.accept(changes.get(i)), i -> cold.accept(changes.get(i)));
+  }
+
+  /** Likewise, but hands over each change's index in the list. */
+  public static void separateByIndex(
+      List<Change> changes, long seed, IntConsumer hot, IntConsumer cold) {
     long[] names = new long[changes.size()];
     BitSet records = new BitSet(names.length);
     BitSet entities = new BitSet(names.length);
     for (int i = 0; i < names.length; i++) {
       Change change = changes.get(i);
       if (change.isDeletion()) {
-        hot.accept(change);
+        hot.accept(i);
       } else {
         names[i] = change.nameHash(seed);
         (change.isRequest() ? records : entities).set(i);
@@ -46,7 +54,7 @@ public final class ColdChanges {
     for (int i = entities.nextSetBit(0); i >= 0; i = entities.nextSetBit(i + 1)) {
       int record = recordsByName.get(names[i]);
       if (record == NONE) {
-        hot.accept(changes.get(i));
+        hot.accept(i);
       } else {
         nextWithName[i] = nextWithName[record];
         nextWithName[record] = i;
@@ -54,7 +62,7 @@ public final class ColdChanges {
     }
     for (int record = records.nextSetBit(0); record >= 0; record = records.nextSetBit(record + 1)) {
       for (int i = record; i != NONE; i = nextWithName[i]) {
-        cold.accept(changes.get(i));
+        cold.accept(i);
       }
     }
   }

@@ -1,5 +1,7 @@
 package baton.engine.state;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import java.util.UUID;
 
 /**
@@ -15,6 +17,10 @@ public final class DatedIds {
   /** Each t is a digit of the time, x is any digit, and v is a digit of the variant. */
   private static final String FORM = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
 
+  /** Each character's value as a digit, or -1. Branches on random digits would be mispredicted. */
+  private static final int[] DIGITS =
+      IntStream.range(0, 256).map("0123456789abcdef"::indexOf).toArray();
+
   private DatedIds() {}
 
   /** An ID with that date, and with the other bits of a random UUID. */
@@ -28,11 +34,20 @@ public final class DatedIds {
     if (id.length() != LENGTH) {
       return UNDATED;
     }
+    return millisOf(id.getBytes(StandardCharsets.ISO_8859_1), 0);
+  }
+
+  /** The same for the {@link #LENGTH} characters of Latin-1 from that index on. */
+  static long millisOf(byte[] bytes, int from) {
+    // A pair of surrogates has become one byte.
+    if (bytes.length - from < LENGTH) {
+      return UNDATED;
+    }
     long millis = 0;
     for (int i = 0; i < LENGTH; i++) {
       char wanted = FORM.charAt(i);
-      char found = id.charAt(i);
-      int digit = digitOf(found);
+      int found = bytes[from + i] & 0xFF;
+      int digit = DIGITS[found];
       boolean fits =
           switch (wanted) {
             case 't', 'x' -> digit >= 0;
@@ -45,11 +60,5 @@ public final class DatedIds {
       millis = wanted == 't' ? millis << 4 | digit : millis;
     }
     return millis;
-  }
-
-  private static int digitOf(char character) {
-    return character > 'f' || (character >= 'A' && character <= 'F')
-        ? -1
-        : Character.digit(character, 16);
   }
 }

@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HashedKey(byte[] bytes, long hash) {
-  private static final VarHandle LONG =
+  static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ODD = 0x9E3779B97F4A7C15L;
   private static final long OTHER_ODD = 0xD6E8FEB86659FD93L;

@@ -20,6 +20,7 @@ final class NameReferences {
   private static final int LONGEST_GAP = 255;
 
   private static final int SHORTEST_NAME = 3;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private NameReferences() {}
 
@@ -52,11 +53,25 @@ final class NameReferences {
     }
   }
 
-  /** Names mostly differ at the end, so the last byte is tested with the first. */
+  /**
+   * Names mostly differ at the end, so the last byte is tested with the first. The first loop skips
+   * eight places at a time, for as long as none of them has both.
+   */
   private static int find(byte[] bytes, int from, int last, int nameStart, int length) {
     byte head = bytes[nameStart];
     byte tail = bytes[nameStart + length - 1];
-    for (int at = from; at <= last; at++) {
+    int at = from;
+    for (int end = Math.min(last, bytes.length - length - Long.BYTES); at <= end; at += Long.BYTES) {
+      long differences =
+          ((long) HashedKey.LONG.get(bytes, at) ^ (head & 0xFF) * EACH_BYTE)
+              | ((long) HashedKey.LONG.get(bytes, at + length - 1) ^ (tail & 0xFF) * EACH_BYTE);
+      long zeros = (differences - EACH_BYTE) & ~differences & (EACH_BYTE << 7);
+      if (zeros != 0) {
+        at += Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+        break;
+      }
+    }
+    for (; at <= last; at++) {
       if (((bytes[at] ^ head) | (bytes[at + length - 1] ^ tail)) == 0
           && Arrays.equals(bytes, at, at + length, bytes, nameStart, nameStart + length)) {
         return at;

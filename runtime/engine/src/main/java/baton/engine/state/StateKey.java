@@ -103,7 +103,7 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
             && isRequest(bytes, from, to)
             && bytes[idStart - 1] == DatedIds.LENGTH << 1;
     return fits
-        ? DatedIds.millisOf(new String(bytes, idStart, DatedIds.LENGTH, ISO_8859_1))
+        ? DatedIds.millisOf(bytes, idStart)
         : DatedIds.UNDATED;
   }
 

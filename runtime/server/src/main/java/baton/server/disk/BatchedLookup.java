@@ -95,10 +95,10 @@ final class BatchedLookup {
   void findNewest() throws StoreCorrupted {
     long startNanos = System.nanoTime();
     prefetchRecent();
-    prefetchOlder();
     for (int i = 0; i < count; i++) {
-      newest[i] = tables[i] == null ? NO_ADDRESS : tables[i].newestWith(tags[i]);
+      newest[i] = tables[i] == null ? NO_ADDRESS : tables[i].newestRecentWith(tags[i]);
     }
+    findOlder();
     for (int i = 0; i < count; i++) {
       if (newest[i] != NO_ADDRESS) {
         segments.prefetch(newest[i], mapped);
@@ -125,13 +125,20 @@ final class BatchedLookup {
     prefetched = sum;
   }
 
-  private void prefetchOlder() {
+  /** For the keys that have no recent slot. A request's record and its entities share a tag. */
+  private void findOlder() throws StoreCorrupted {
     for (int i = 0; i < count; i++) {
-      if (older[i] != null) {
+      if (newest[i] == NO_ADDRESS && older[i] != null) {
         older[i].prefetch(tags[i], mapped);
       }
     }
     prefetchMapped();
+    for (int i = 0; i < count; i++) {
+      if (newest[i] == NO_ADDRESS && older[i] != null) {
+        boolean repeats = i > 0 && tags[i] == tags[i - 1] && tables[i] == tables[i - 1];
+        newest[i] = repeats ? newest[i - 1] : older[i].newestWith(tags[i], segments.start());
+      }
+    }
   }
 
   private void prefetchMapped() {

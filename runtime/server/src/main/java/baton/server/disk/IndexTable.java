@@ -45,6 +45,7 @@ final class IndexTable {
 
   private int outdatedCount;
   private int recentCount;
+  private int countedSlots;
   private long startAtLastMerge;
   private long liveBytes;
 
@@ -67,7 +68,7 @@ final class IndexTable {
     return recent;
   }
 
-  /** Only to bring into the processor's cache. It may be null. */
+  /** Null until the first merge. */
   SlotFile olderSlots() {
     return older;
   }
@@ -77,6 +78,14 @@ final class IndexTable {
    * IndexSlot#NO_ADDRESS} if no key has that tag.
    */
   long newestWith(int tag) throws StoreCorrupted {
+    long newest = newestRecentWith(tag);
+    return newest != NO_ADDRESS || older == null
+        ? newest
+        : older.newestWith(tag, shared.segments().start());
+  }
+
+  /** Likewise among the recent slots. */
+  long newestRecentWith(int tag) {
     long start = shared.segments().start();
     long newest = NO_ADDRESS;
     long[] slots = recent;
@@ -89,7 +98,7 @@ final class IndexTable {
       }
     }
     VarHandle.acquireFence();
-    return newest != NO_ADDRESS || older == null ? newest : older.newestWith(tag, start);
+    return newest;
   }
 
   /** The key's latest entry, which may be a deletion, or null. */
@@ -111,10 +120,11 @@ final class IndexTable {
   /** Gives an empty table its slots, which are in order. */
   void fill(LongList slots, long theirLiveBytes) throws IOException {
     liveBytes = theirLiveBytes;
-    if (slots.size() < shared.space().recentSlotsFor(slots.size()) / 2) {
+    if (slots.size() < shared.space().slotsWithoutFile() / 2) {
       recent = new long[recent.length + 2 * slots.size()];
       slots.forEach(slot -> insert(recent, slot));
       recentCount = slots.size();
+      countAsWithoutFile(recent.length);
       return;
     }
     try (SlotFileWriter writer = shared.space().newFile(slots.size())) {
@@ -167,6 +177,7 @@ final class IndexTable {
     if (older != null) {
       older.words().close();
     }
+    countAsWithoutFile(0);
     shared.space().tableRemoved();
     return liveBytes;
   }
@@ -242,12 +253,14 @@ final class IndexTable {
   }
 
   private void makeRoom() throws IOException {
-    if (older != null || 2 * recent.length > shared.space().recentSlotsFor(recentCount)) {
+    int maxSlots = shared.space().slotsWithoutFile();
+    int length = Math.min(2 * recent.length, maxSlots - ThreadLocalRandom.current().nextInt(maxSlots / 4));
+    if (older != null || length < recent.length / 3 * 4 || !shared.space().hasRoomFor(length - recent.length)) {
       merge();
       return;
     }
     long start = shared.segments().start();
-    long[] larger = new long[2 * recent.length];
+    long[] larger = new long[length];
     recentCount = 0;
     for (long slot : recent) {
       if (slot != IndexSlot.EMPTY
@@ -257,6 +270,12 @@ final class IndexTable {
       }
     }
     recent = larger;
+    countAsWithoutFile(length);
+  }
+
+  private void countAsWithoutFile(int slotCount) {
+    shared.space().countSlotsWithoutFile(slotCount - countedSlots);
+    countedSlots = slotCount;
   }
 
   private void merge() throws IOException {
@@ -264,6 +283,7 @@ final class IndexTable {
   }
 
   private void replaceAllWith(SlotFile merged) {
+    countAsWithoutFile(0);
     SlotFile previous = older;
     long[] emptied = recent;
     shared

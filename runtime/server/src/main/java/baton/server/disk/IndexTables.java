@@ -34,6 +34,7 @@ final class IndexTables {
   private final ThreadLocal<BatchedLookup> forReaders;
   private final BatchedLookup forWriter;
   private final OutdatedRegions outdated;
+  private final long[] replacedAddresses = new long[MAX_KEYS];
   private long liveBytes;
 
   /** For each partition. It has one writer, so it needs no fences. */
@@ -121,6 +122,7 @@ final class IndexTables {
       BatchedLookup group = groupOf(entries, from);
       group.findNewest();
       boolean isNew = false;
+      int replacedCount = 0;
       for (int i = 0; i < group.count(); i++) {
         StoreEntry entry = entries.get(from + i);
         IndexTable table = group.table(i);
@@ -139,12 +141,16 @@ final class IndexTables {
           table.addNew(tag, entry);
         } else if (table.put(tag, entry) instanceof LookupResult replaced) {
           liveBytes -= replaced.liveBytes();
-          outdated.add(replaced.address());
+          replacedAddresses[replacedCount++] = replaced.address();
           if (replaced.value() != null) {
             gainedBytes -= entry.change().lastingBytesWith(replaced.value().length);
           }
         }
         addLasting(entry.change().partition(), gainedBytes);
+      }
+      // They have a loop of their own, so that the cache misses overlap.
+      for (int i = 0; i < replacedCount; i++) {
+        outdated.add(replacedAddresses[i]);
       }
     }
   }

@@ -1,5 +1,6 @@
 package baton.server.disk;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -22,8 +23,13 @@ final class TableSpace {
   /** A merge copies every slot, so a huge table gets more than usual, to make merges rarer. */
   private static final int MAX_KEYS_FOR_A_SLOT = 16;
 
+  /** Beyond this, growing a table would hold up a snapshot for long. */
+  private static final int MAX_SLOTS_WITHOUT_FILE = 1 << 20;
+
   private final Path folder;
   private final long maxSlots;
+  private final long maxSlotsWithoutFiles;
+  private final AtomicLong slotsWithoutFiles = new AtomicLong();
   private final ThreadLocal<ByteBuffer> buffers =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(64 << 10));
   private final AtomicInteger tableCount = new AtomicInteger();
@@ -31,6 +37,7 @@ final class TableSpace {
   TableSpace(Path folder, long maxHeapBytes) {
     this.folder = folder;
     maxSlots = maxHeapBytes / HEAP_BYTES_FOR_A_SLOT;
+    maxSlotsWithoutFiles = maxHeapBytes / 2 / Long.BYTES;
   }
 
   void tableAdded() {
@@ -41,12 +48,29 @@ final class TableSpace {
     tableCount.decrementAndGet();
   }
 
-  /** The most that a table of that size may have on the heap. */
+  /** The most that a table with a file of that size may have on the heap. */
   int recentSlotsFor(int keyCount) {
     long share = maxSlots / tableCount.get();
     long usual = Math.min(USUAL_SLOTS, share / 2);
     long allowed = Math.clamp(keyCount / MAX_KEYS_FOR_A_SLOT, usual, share);
     return (int) Math.max(MIN_SLOTS, allowed);
+  }
+
+  /**
+   * The most for a table that has no file, and so notes no outdated places. It may fill half of its
+   * share, since a file would add a miss of the TLB to most look-ups.
+   */
+  int slotsWithoutFile() {
+    return Math.clamp(maxSlotsWithoutFiles / tableCount.get(), MIN_SLOTS, MAX_SLOTS_WITHOUT_FILE);
+  }
+
+  /** Shares shrink as a restore adds tables, so the earlier ones may have taken all the room. */
+  boolean hasRoomFor(int moreSlots) {
+    return slotsWithoutFiles.get() + moreSlots <= maxSlotsWithoutFiles;
+  }
+
+  void countSlotsWithoutFile(int change) {
+    slotsWithoutFiles.addAndGet(change);
   }
 
   SlotFileWriter newFile(int slotCount) throws IOException {

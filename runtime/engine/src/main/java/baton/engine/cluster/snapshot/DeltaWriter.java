@@ -49,7 +49,7 @@ public final class DeltaWriter {
   /** A delta that waits for its turn at the log. */
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
 
-  private record Packed(List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
+  private record Packed(PackedDelta delta, List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
 
   private final long snapshotPeriodMillis;
   private final WorkerClock clock;
@@ -151,7 +151,7 @@ public final class DeltaWriter {
             (standby, frame) -> platform.send(channel.roster().member(standby).address(), frame));
     List<Chunk> chunks = packed.chunks();
     localStore.hold(
-        new HeldDelta(generation, number, owned, chunks.stream().map(Chunk::bytes).toList()));
+        new HeldDelta(generation, number, owned, chunks.stream().map(Chunk::bytes).toList(), packed.delta()));
     long bytes = bytesOf(chunks);
     telemetry.count("delta_bytes", bytes);
     turn = new Turn(clock.realMillis() + waitMillis(bytes), number, chunks);
@@ -182,26 +182,18 @@ public final class DeltaWriter {
 
   /** Runs in a job. */
   private Packed pack(long number, List<Change> changes) {
-    Int2ObjectMap<Chunk.Packer> packers = new Int2ObjectLinkedOpenHashMap<>();
-    partitionsByStandby
-        .keySet()
-        .forEach(standby -> packers.put(standby.intValue(), new Chunk.Packer()));
-    ColdChanges.separate(
-        changes,
-        disk.hashSeed(),
-        hot -> packers.get(standbys[hot.partition()]).addHot(hot),
-        cold -> packers.get(standbys[cold.partition()]).addCold(cold));
-    Packed packed = new Packed(new ArrayList<>(), new TreeMap<>());
-    packers.forEach(
-        (standby, packer) -> {
-          List<Chunk> chunks = packer.take();
+    PackedDelta delta = new PackedDelta(changes, disk.hashSeed(), standbys);
+    Packed packed = new Packed(delta, new ArrayList<>(), new TreeMap<>());
+    partitionsByStandby.forEach(
+        (standby, partitions) -> {
+          List<Chunk> chunks = delta.chunksOf(standby);
           packed.chunks().addAll(chunks);
           if (standby != Roster.NOBODY && bytesOf(chunks) <= MAX_COPY_BYTES) {
             WireFrame copy =
                 new WireFrame.StandbyDelta(
                     generation,
                     number,
-                    partitionsByStandby.get(standby),
+partitions,
                     chunks.stream().map(Chunk::bytes).toList());
             packed.copiesByStandby().put(standby, WireFrame.CODEC.encode(copy));
           }

@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import java.util.function.Consumer;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Disk;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  */
 public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int plainBytes) {
   /** Leaves room for the last change, so that most chunks are one record of the log. */
-  private static final int FULL_BYTES = Log.MAX_RECORD_BYTES - 200_000;
+  static final int FULL_BYTES = Log.MAX_RECORD_BYTES - 200_000;
 
   /** A chunk's changes, decoded. */
   record Contents(List<Change> hot, List<Block> cold) {
@@ -111,7 +112,9 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
     private final int fullBytes;
     private final List<Chunk> chunks = new ArrayList<>();
     private ByteWriter hot = new ByteWriter();
-    private ByteWriter cold = new ByteWriter();
+    private final Block.Builder cold = new Block.Builder();
+    private final Consumer<Block.Packed> blockListener;
+    private int plainBytes;
     private BitSet partitions = new BitSet();
 
     public Packer() {
@@ -119,15 +122,22 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
     }
 
     Packer(int fullBytes) {
+      this(fullBytes, _ -> {});
+    }
+
+    Packer(int fullBytes, Consumer<Block.Packed> blockListener) {
       this.fullBytes = fullBytes;
+      this.blockListener = blockListener;
     }
 
     public void addHot(Change change) {
-      add(change, hot);
+      change.writeTo(hot);
+      count(change);
     }
 
     public void addCold(Change change) {
-      add(change, cold);
+      cold.add(change);
+      count(change);
     }
 
     /** Hands over everything so far. */
@@ -144,20 +154,20 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
       return taken;
     }
 
-    private void add(Change change, ByteWriter out) {
-      change.writeTo(out);
+    private void count(Change change) {
+      plainBytes += change.sizeBytes();
       partitions.set(change.partition());
-      if (hot.size() + cold.size() >= fullBytes) {
+      if (plainBytes >= fullBytes) {
         seal();
       }
     }
 
     private void seal() {
-      int plainBytes = hot.size() + cold.size();
-      ByteWriter out = new ByteWriter(plainBytes / 2);
+      ByteWriter out = new ByteWriter(plainBytes / 3);
       try (Compressor compressor = new Compressor()) {
         out.writeBytes(compressor.compress(hot));
-        for (Block block : Block.pack(Change.allIn(cold.array(), cold.size()), compressor)) {
+        for (Block.Packed block : cold.take(compressor)) {
+          blockListener.accept(block);
           out.writeBytes(block.compressed());
         }
       }
@@ -166,7 +176,7 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
       // A base has many packers, and each would keep the room that its largest change took.
       boolean hasOutgrown = plainBytes > 2 * fullBytes;
       hot = hasOutgrown ? new ByteWriter() : hot.clear();
-      cold = hasOutgrown ? new ByteWriter() : cold.clear();
+      plainBytes = 0;
     }
   }
 }

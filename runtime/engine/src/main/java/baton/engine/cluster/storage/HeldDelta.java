@@ -8,5 +8,21 @@ import java.util.List;
  * that the snapshot of that number is committed in that generation.
  *
  * @param chunks the bytes of each {@link Chunk}
+ * @param own null unless this worker packed them
  */
-public record HeldDelta(long generation, long number, BitSet partitions, List<byte[]> chunks) {}
+public record HeldDelta(
+    long generation, long number, BitSet partitions, List<byte[]> chunks, PackedDelta own) {
+  /** One that another worker has sent. */
+  public HeldDelta(long generation, long number, BitSet partitions, List<byte[]> chunks) {
+    this(generation, number, partitions, chunks, null);
+  }
+
+  /** Blocks while it writes the changes to those of its partitions. */
+  void writeTo(Disk disk, BitSet wanted) {
+    if (own != null && wanted.equals(partitions)) {
+      own.writeTo(disk);
+    } else {
+      Chunk.writeAll(chunks, wanted, disk);
+    }
+  }
+}

@@ -36,6 +36,11 @@ final class HeldDeltas {
     deltas.removeIf(delta -> delta.number() < snapshot.number() - REACH);
   }
 
+  /** Keeps only the compressed form, so that an ended generation's overlay can be collected. */
+  void dropUncompressed() {
+    deltas.replaceAll(it -> new HeldDelta(it.generation(), it.number(), it.partitions(), it.chunks()));
+  }
+
   void dropThoseIn(PartitionWatermarks watermarks) {
     deltas.removeIf(delta -> watermarks.lowestOf(delta.partitions()) >= delta.number());
   }

@@ -117,6 +117,7 @@ public final class LocalSnapshotStore {
     this.owned = owned;
     wanted = (BitSet) owned.clone();
     wanted.or(others);
+    held.dropUncompressed();
     restoringOthers.makeWayFor(owned);
     if (wanted.isEmpty()) {
       restoringOwned.forgetTrouble();
@@ -335,7 +336,7 @@ public final class LocalSnapshotStore {
         _ -> {
           witness.stamp(latest);
           applications.forEach(
-              each -> Chunk.writeAll(each.delta().chunks(), each.partitions(), disk));
+              each -> each.delta().writeTo(disk, each.partitions()));
           return applications;
         },
         applied -> {
