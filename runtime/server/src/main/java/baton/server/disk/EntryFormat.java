@@ -40,8 +40,6 @@ final class EntryFormat implements AutoCloseable {
   /** The partitions from the first up to, but without, the second. */
   record Erasure(int fromPartition, int toPartition) {}
 
-  private record DecodedBlock(long address, List<Change> changes) {}
-
   private final Segments segments;
 
   /**
@@ -57,11 +55,11 @@ final class EntryFormat implements AutoCloseable {
   /** The template that each summary of a type last had. It saves most searches. */
   private final int[] likelyTemplates = new int[Change.TYPE_SUMMARIES];
 
-  /** Retries and replays go through a block's keys one after another. */
-  private volatile DecodedBlock lastBlock = new DecodedBlock(-1, List.of());
+  private final BlockCache blocks;
 
-  EntryFormat(Segments segments) {
+  EntryFormat(Segments segments, BlockCache blocks) {
     this.segments = segments;
+    this.blocks = blocks;
   }
 
   /** Returns null, and reads nothing, if it is another kind of record. */
@@ -231,15 +229,15 @@ final class EntryFormat implements AutoCloseable {
       return null;
     }
     record.moveTo(start);
-    DecodedBlock block = lastBlock;
-    if (block.address() != address) {
-      block = new DecodedBlock(address, decompress(record));
-      lastBlock = block;
+    List<Change> block = blocks.get(address);
+    if (block == null) {
+      block = decompress(record);
+      blocks.put(address, block);
     }
-    for (Change change : block.changes()) {
+    for (Change change : block) {
       if (change.hasKey(key)) {
         return LookupResult.of(
-            new StoreEntry(change, address, shareOf(length, block.changes()), true));
+            new StoreEntry(change, address, shareOf(length, block), true));
       }
     }
     return null;

@@ -64,7 +64,7 @@ public final class HashDisk implements Disk, Closeable {
     fileBytes = 1L << fileBits;
     ReadLock readLock = new ReadLock();
     segments = new Segments(folder.path(), fileBits, readLock);
-    entries = new EntryFormat(segments);
+    entries = new EntryFormat(segments, new BlockCache(heapBytes / 16));
     TableSpace space = new TableSpace(folder.path(), heapBytes);
     tables =
         new IndexTables(

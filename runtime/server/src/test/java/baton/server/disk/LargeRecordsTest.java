@@ -65,7 +65,7 @@ class LargeRecordsTest {
 
     List<StoreEntry> entries = new ArrayList<>();
     try (Segments segments = new Segments(folder, FILE_BITS, new ReadLock());
-        EntryFormat format = new EntryFormat(segments)) {
+        EntryFormat format = new EntryFormat(segments, new BlockCache(0))) {
       EntryFormat.Expander expander = format.new Expander(IndexTables.ALL_PARTITIONS);
       segments.visitSound(
           segments.mapAll()[0], (address, record) -> expander.expand(address, record, entries));
