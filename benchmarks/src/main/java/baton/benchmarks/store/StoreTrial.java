@@ -1,12 +1,10 @@
 package baton.benchmarks.store;
 
-import baton.engine.cluster.storage.PackedDelta;
-import java.util.concurrent.atomic.AtomicReference;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.storage.BaseReader;
 import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.PackedDelta;
 import baton.engine.state.Change;
-import baton.engine.state.ColdChanges;
 import baton.engine.state.Overlay;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
@@ -18,13 +16,13 @@ import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -34,6 +34,7 @@ class FaultCampaignTest {
   private static final String RARE_PATHS_OF_ASYNC =
       """
       stands struck_on_the_way struck_at_deadline duplicate_requests answers_out_of_order
+      cold_reads
       read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
       struck_for_later_stamp struck_as_heavy overdue_attempts appends_hedged replay_slices
       stretches_replayed_side_by_side stretches_replayed_again

@@ -4,6 +4,7 @@ import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.origin.RequestOrigin;
+import baton.engine.async.owner.ColdReads;
 import baton.engine.async.owner.ObjectOwner;
 import baton.engine.async.owner.Visits;
 import baton.engine.async.wire.AsyncCodec;
@@ -43,6 +44,7 @@ public final class Shard {
   private static final int MESSAGES_IN_A_GROUP = 32;
 
   private final AsyncCounters counters = new AsyncCounters();
+  private final ColdReads coldReads = new ColdReads();
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
   private final ObjectOwner owner;
@@ -75,14 +77,30 @@ public final class Shard {
   }
 
   public void receive(Envelope envelope, long nowNanos) {
-    List<AsyncMessage> messages = codec.decode(envelope);
+    handle(envelope.from(), codec.decode(envelope), coldReads, nowNanos);
+  }
+
+  /**
+   * Returns null, or keys for the caller to fetch from the disk on another thread, before it calls
+   * {@link #fetched}.
+   */
+  public ColdReads.Fetch nextFetch() {
+    return coldReads.begin();
+  }
+
+  /** Its messages are not set aside again, and none of them depends on who sent it. */
+  public void fetched(ColdReads.Fetch fetch, long nowNanos) {
+    coldReads.ended();
+    handle(outbox.self(), fetch.messages(), null, nowNanos);
+  }
+
+  private void handle(int sender, List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
     for (int from = 0; from < messages.size(); from += MESSAGES_IN_A_GROUP) {
       List<AsyncMessage> group =
           messages.subList(from, Math.min(messages.size(), from + MESSAGES_IN_A_GROUP));
-      owner.prepareFor(group, nowNanos);
-      for (AsyncMessage message : group) {
+      for (AsyncMessage message : owner.prepareFor(group, cold, nowNanos)) {
         switch (message) {
-          case AsyncMessage.ToOwner each -> owner.receive(envelope.from(), each);
+          case AsyncMessage.ToOwner each -> owner.receive(sender, each);
           case AsyncMessage.ToVisits each -> visits.receive(each);
           case AsyncMessage.ToOrigin each -> origin.receive(each, nowNanos);
           default -> throw new IllegalStateException("not for a shard: " + message);

@@ -1,11 +1,11 @@
 package baton.engine.state;
 
-import java.util.function.IntConsumer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Picks out the changes in a snapshot that are unlikely to be read again, so that they can be

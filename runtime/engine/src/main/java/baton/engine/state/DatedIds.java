@@ -1,8 +1,8 @@
 package baton.engine.state;
 
 import java.nio.charset.StandardCharsets;
-import java.util.stream.IntStream;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * A request ID in the canonical lower-case form of a UUIDv7 has a date. Its record may be dropped

@@ -61,7 +61,9 @@ final class NameReferences {
     byte head = bytes[nameStart];
     byte tail = bytes[nameStart + length - 1];
     int at = from;
-    for (int end = Math.min(last, bytes.length - length - Long.BYTES); at <= end; at += Long.BYTES) {
+    for (int end = Math.min(last, bytes.length - length - Long.BYTES);
+        at <= end;
+        at += Long.BYTES) {
       long differences =
           ((long) HashedKey.LONG.get(bytes, at) ^ (head & 0xFF) * EACH_BYTE)
               | ((long) HashedKey.LONG.get(bytes, at + length - 1) ^ (tail & 0xFF) * EACH_BYTE);

@@ -69,6 +69,11 @@ public final class Overlay {
     return change == null ? store.read(hashed) : change.value();
   }
 
+  /** As {@link Store#isInMemory}. */
+  public boolean isInMemory(HashedKey key) {
+    return store.isInMemory(key) || latestChangeTo(key) != null;
+  }
+
   /** Much quicker for each key than {@link #read}, since the cache misses of a group overlap. */
   public byte[][] readAll(List<HashedKey> keys) {
     layersNewestFirst[0].index();

@@ -1,7 +1,5 @@
 package baton.engine.state;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
@@ -102,9 +100,7 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
         idStart == from + PARTITION_BYTES + 2
             && isRequest(bytes, from, to)
             && bytes[idStart - 1] == DatedIds.LENGTH << 1;
-    return fits
-        ? DatedIds.millisOf(bytes, idStart)
-        : DatedIds.UNDATED;
+    return fits ? DatedIds.millisOf(bytes, idStart) : DatedIds.UNDATED;
   }
 
   /** Every read and write comes here, so it fills an array of the right size at once. */

@@ -1,5 +1,7 @@
 package baton.engine.state;
 
+import java.util.List;
+
 /**
  * Read access to this worker's disk, which holds entities and request records as of the last
  * snapshot that it has applied.
@@ -28,4 +30,15 @@ public interface Store {
     }
     return values;
   }
+
+  /**
+   * Whether reading that key is unlikely to wait for the disk. It does not wait itself. The answer
+   * is only a guess, on which no result may depend.
+   */
+  default boolean isInMemory(HashedKey key) {
+    return true;
+  }
+
+  /** Blocks while it brings those keys into memory. Any thread may call it. */
+  default void fetch(List<HashedKey> keys) {}
 }

@@ -236,8 +236,7 @@ final class EntryFormat implements AutoCloseable {
     }
     for (Change change : block) {
       if (change.hasKey(key)) {
-        return LookupResult.of(
-            new StoreEntry(change, address, shareOf(length, block), true));
+        return LookupResult.of(new StoreEntry(change, address, shareOf(length, block), true));
       }
     }
     return null;

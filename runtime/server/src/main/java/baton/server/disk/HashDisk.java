@@ -51,6 +51,7 @@ public final class HashDisk implements Disk, Closeable {
   private final Segments segments;
   private final EntryFormat entries;
   private final IndexTables tables;
+  private final Paging paging;
   private final ExpiringBytes expiring;
   private final long fileBytes;
   private volatile long horizonMillis;
@@ -70,6 +71,7 @@ public final class HashDisk implements Disk, Closeable {
         new IndexTables(
             new IndexTable.Shared(segments, entries, readLock, space),
             new OutdatedRegions(heapBytes / 8));
+    paging = new Paging(tables);
     expiring = new ExpiringBytes(fileBytes);
     try {
       new IndexRebuild(folder.path(), segments, entries, tables, heapBytes).run(expiring);
@@ -125,6 +127,24 @@ public final class HashDisk implements Disk, Closeable {
   public byte[][] readAll(HashedKey[] keys) {
     try {
       return tables.readAll(keys);
+    } catch (StoreCorrupted corruption) {
+      throw folder.damaged(corruption);
+    }
+  }
+
+  @Override
+  public boolean isInMemory(HashedKey key) {
+    try {
+      return paging.isInMemory(key);
+    } catch (StoreCorrupted corruption) {
+      throw folder.damaged(corruption);
+    }
+  }
+
+  @Override
+  public void fetch(List<HashedKey> keys) {
+    try {
+      paging.fetch(keys);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
     }

@@ -254,8 +254,11 @@ final class IndexTable {
 
   private void makeRoom() throws IOException {
     int maxSlots = shared.space().slotsWithoutFile();
-    int length = Math.min(2 * recent.length, maxSlots - ThreadLocalRandom.current().nextInt(maxSlots / 4));
-    if (older != null || length < recent.length / 3 * 4 || !shared.space().hasRoomFor(length - recent.length)) {
+    int length =
+        Math.min(2 * recent.length, maxSlots - ThreadLocalRandom.current().nextInt(maxSlots / 4));
+    if (older != null
+        || length < recent.length / 3 * 4
+        || !shared.space().hasRoomFor(length - recent.length)) {
       merge();
       return;
     }

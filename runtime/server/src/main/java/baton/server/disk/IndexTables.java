@@ -4,6 +4,7 @@ import static baton.server.disk.BatchedLookup.MAX_KEYS;
 import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
 import baton.engine.state.HashedKey;
+import baton.server.memory.PageRange;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -114,6 +115,27 @@ final class IndexTables {
       }
     }
     return values;
+  }
+
+  /** The pages that reading that key would wait for next, or null if there are none. */
+  PageRange missingPagesOf(HashedKey key) throws StoreCorrupted {
+    long stamp = shared.readLock().acquire();
+    try {
+      IndexTable table = tables.get(key.partition());
+      if (table == null) {
+        return null;
+      }
+      int tag = tags.of(key);
+      if (table.newestRecentWith(tag) == NO_ADDRESS
+          && table.olderSlots() instanceof SlotFile older
+          && !older.pagesOf(tag).isInMemory()) {
+        return older.pagesOf(tag);
+      }
+      long newest = table.newestWith(tag);
+      return newest == NO_ADDRESS ? null : shared.segments().missingPagesAt(newest);
+    } finally {
+      shared.readLock().release(stamp);
+    }
   }
 
   /** Makes each the latest of its key, in order. */

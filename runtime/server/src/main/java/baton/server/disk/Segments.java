@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import baton.server.memory.HugePages;
 import baton.server.memory.MappedFile;
+import baton.server.memory.PageRange;
 import baton.server.memory.Prefetch;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -201,6 +202,17 @@ final class Segments implements Closeable {
       throw corruptionAt(next);
     }
     return next;
+  }
+
+  /** The pages that reading that record would wait for next, or null if there are none. */
+  PageRange missingPagesAt(long address) {
+    PageRange first = fileAt(address).pagesOf(positionOf(address), Long.BYTES);
+    if (!first.isInMemory()) {
+      return first;
+    }
+    PageRange all =
+        fileAt(address).pagesOf(positionOf(address), sizeOf(Math.max(0, lengthAt(address))));
+    return all.equals(first) || all.isInMemory() ? null : all;
   }
 
   /** Adds two places, which cover most records. */

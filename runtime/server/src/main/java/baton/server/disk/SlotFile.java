@@ -1,6 +1,7 @@
 package baton.server.disk;
 
 import baton.server.memory.MappedFile;
+import baton.server.memory.PageRange;
 import baton.server.memory.Prefetch;
 import java.io.IOException;
 import java.util.BitSet;
@@ -88,6 +89,12 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
   /** Only for a place that {@link #placeOf} or {@link #after} gave. */
   long uncheckedSlotAt(int place) {
     return wordAt(wordOf(place));
+  }
+
+  /** The pages that most searches for that tag read. */
+  PageRange pagesOf(int tag) {
+    long position = (long) wordOf(IndexSlot.homeOf(tag, homeCount)) * Long.BYTES;
+    return words.pagesOf(position, WORDS_IN_A_LINE * Long.BYTES);
   }
 
   /** Adds two places, which cover most searches for that tag. */

@@ -1,10 +1,10 @@
 package baton.server.disk;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Divides the index's share of the heap among the partitions' {@link IndexTable}s, and creates the

@@ -16,7 +16,8 @@ enum Madvise {
   POPULATE_FOR_READING(22),
   POPULATE_FOR_WRITING(23);
 
-  private static final MethodHandle MADVISE = findMadvise();
+  private static final MethodHandle MADVISE =
+      findOnLinux("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private final int number;
 
@@ -33,13 +34,13 @@ enum Madvise {
     }
   }
 
+  /** Returns null on any other system. */
   @SuppressWarnings("restricted")
-  private static MethodHandle findMadvise() {
+  static MethodHandle findOnLinux(String name, FunctionDescriptor type, Linker.Option... options) {
     if (!System.getProperty("os.name").equals("Linux")) {
       return null;
     }
     Linker linker = Linker.nativeLinker();
-    FunctionDescriptor type = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow("madvise"), type);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
 }

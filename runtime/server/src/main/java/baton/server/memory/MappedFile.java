@@ -57,6 +57,13 @@ public final class MappedFile implements AutoCloseable {
     advise(Madvise.WILL_NEED, position, length);
   }
 
+  /** The pages that hold those bytes, as far as the file has them. */
+  public PageRange pagesOf(long position, long length) {
+    long from = position & -PAGE_BYTES;
+    long to = Math.min(sizeBytes, position + length);
+    return new PageRange(address + from, (int) Math.ceilDiv(to - from, PAGE_BYTES));
+  }
+
   /** Saves later readers their page faults. */
   public void load() {
     requestPages(0, sizeBytes);

@@ -97,6 +97,7 @@ public final class FaultSimulation {
                       "budgetBytes", 2 * cluster.settings.tuning().budgetBytes())
                   : cluster.settings;
     }
+    cluster.machines.forEach(machine -> machine.disk.isPagedOut = seed % 5 == 3);
   }
 
   /**

@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
+import baton.engine.state.HashedKey;
 import baton.engine.state.Partitions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,16 @@ final class SimulatedDisk implements Disk {
   final Map<Long, Copy> setAside = new TreeMap<>();
 
   boolean full;
+
+  /** Whether it claims that every third read would wait. */
+  boolean isPagedOut;
+
+  private int askedCount;
+
+  @Override
+  public boolean isInMemory(HashedKey key) {
+    return !isPagedOut || ++askedCount % 3 != 0;
+  }
 
   @Override
   public byte[] read(byte[] key) {

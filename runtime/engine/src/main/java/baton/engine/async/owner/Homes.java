@@ -68,7 +68,15 @@ final class Homes {
 
   /** It has a value, unless it is known to be large. */
   Home get(EntityType type, String key) {
-    Home home = open(type, key);
+    return withValueUnlessLarge(open(type, key));
+  }
+
+  /** Whether reading its value would wait for the disk. */
+  boolean isOnDisk(Home home) {
+    return isWorthReading(home) && !overlay.isInMemory(home.storedKey);
+  }
+
+  Home withValueUnlessLarge(Home home) {
     return isWorthReading(home) ? withValue(home) : home;
   }
 
@@ -102,8 +110,7 @@ final class Homes {
   }
 
   /** Notes a key for {@link #readExpected}. */
-  void expect(EntityType type, String key) {
-    Home home = open(type, key);
+  void expect(Home home) {
     if (isWorthReading(home)) {
       unread.add(home);
     }
@@ -192,7 +199,8 @@ final class Homes {
     return home.used < settledPosition;
   }
 
-  private Home open(EntityType type, String key) {
+  /** It may have no value yet. */
+  Home open(EntityType type, String key) {
     int hash = SlotTable.hashOf(type, key);
     if (table.find(type, key, hash) instanceof Home known) {
       return known;

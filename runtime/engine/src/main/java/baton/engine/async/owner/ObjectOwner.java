@@ -75,23 +75,29 @@ public final class ObjectOwner {
     heat = new Heat(tuning.heatSlotBits());
   }
 
-  /** Reads the objects that those messages are about, before they are handled one by one. */
-  public void prepareFor(List<AsyncMessage> messages, long nowNanos) {
+  /**
+   * Reads the objects that those messages are about, before they are handled one by one. It sets
+   * aside those that would wait for the disk, and returns the others. A host's ask is never set
+   * aside, since it must keep its order with that host's returns.
+   *
+   * @param cold null if none may be set aside
+   */
+  public List<AsyncMessage> prepareFor(List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
     heat.advance(nowNanos);
     homes.dropValues();
+    List<AsyncMessage> ready = new ArrayList<>(messages.size());
     for (AsyncMessage message : messages) {
-      switch (message) {
-        case AsyncMessage.Take take -> homes.expect(take.type(), take.key());
-        case AsyncMessage.Ask ask -> homes.expect(ask.type(), ask.key());
-        case AsyncMessage.Visit visit when visit.key() != null ->
-            homes.expect(visit.type(), visit.key());
-        case AsyncMessage.Start start
-            when RequestRules.firstKeyOf(start.submission(), types) instanceof Need first ->
-            homes.expect(first.type(), first.key());
-        default -> {}
+      if (firstHomeOf(message) instanceof Home home) {
+        if (cold != null && !(message instanceof AsyncMessage.Ask) && homes.isOnDisk(home)) {
+          cold.add(home.storedKey, message);
+          continue;
+        }
+        homes.expect(home);
       }
+      ready.add(message);
     }
     homes.readExpected();
+    return ready;
   }
 
   public void receive(int from, AsyncMessage.ToOwner message) {
@@ -139,6 +145,12 @@ public final class ObjectOwner {
     return homes.get(type, key);
   }
 
+  /** Like {@link #homeOf}, but returns null rather than wait for the disk. */
+  Home homeInMemory(EntityType type, String key) {
+    Home home = homes.open(type, key);
+    return homes.isOnDisk(home) ? null : homes.withValueUnlessLarge(home);
+  }
+
   /** Whether it is hot or large, and so belongs with a host. */
   boolean isBusy(Home home) {
     return isLarge(home) || isHot(home);
@@ -182,6 +194,20 @@ public final class ObjectOwner {
     home.raiseUsed(used);
     home.holder = Home.NOBODY;
     serve(home);
+  }
+
+  /** Returns null if the message names no key to read. */
+  private Home firstHomeOf(AsyncMessage message) {
+    return switch (message) {
+      case AsyncMessage.Take take -> homes.open(take.type(), take.key());
+      case AsyncMessage.Ask ask -> homes.open(ask.type(), ask.key());
+      case AsyncMessage.Visit visit when visit.key() != null ->
+          homes.open(visit.type(), visit.key());
+      case AsyncMessage.Start start
+          when RequestRules.firstKeyOf(start.submission(), types) instanceof Need first ->
+          homes.open(first.type(), first.key());
+      default -> null;
+    };
   }
 
   private void take(AsyncMessage.Take take) {

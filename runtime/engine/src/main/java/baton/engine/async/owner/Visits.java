@@ -117,7 +117,8 @@ public final class Visits {
     // A continuation cannot be turned away from its target once it has resumed.
     boolean runs =
         !isStopped
-            && (visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null);
+            && (visit.key() == null
+                || scope.reach(visit.type(), visit.key(), /* mayWait= */ true) != null);
     follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
   }
 
@@ -272,12 +273,20 @@ public final class Visits {
   private final class Scope implements StepExecutor.Scope<Stay.Copy> {
     @Override
     public Stay.Copy enter(EntityType type, String key, boolean creates) {
+      return reach(type, key, /* mayWait= */ false);
+    }
+
+    /** An object that is on the disk counts as remote, so the traveller waits in a message. */
+    Stay.Copy reach(EntityType type, String key, boolean mayWait) {
       if (stay.copies.find(type, key) instanceof Stay.Copy copy) {
         return copy;
       } else if (isStopped || context.topology().ownerOf(key) != outbox.self()) {
         return null;
       }
-      Home home = owner.homeOf(type, key);
+      Home home = mayWait ? owner.homeOf(type, key) : owner.homeInMemory(type, key);
+      if (home == null) {
+        return null;
+      }
       isStopped = luggage.size() > context.tuning().maxLuggageBytes() || !admit(home);
       return isStopped ? null : stay.copies.add(new Stay.Copy(home));
     }

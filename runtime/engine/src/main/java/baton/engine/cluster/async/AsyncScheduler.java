@@ -261,7 +261,9 @@ public final class AsyncScheduler implements Scheduler {
     if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
       own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
     }
-    actors = new MemberActors(context, own, packets, overlay, pending, this::cut, this::fail);
+    actors =
+        new MemberActors(
+            context, own, packets, overlay, pending, this::cut, this::fail, this::runUnlessEnded);
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
   }
@@ -282,6 +284,16 @@ public final class AsyncScheduler implements Scheduler {
         ordering.receive(envelope);
       } else {
         actors.receive(envelope);
+      }
+    } catch (VisitFailure failure) {
+      fail(failure);
+    }
+  }
+
+  private void runUnlessEnded(Runnable event) {
+    try {
+      if (!hasEnded) {
+        event.run();
       }
     } catch (VisitFailure failure) {
       fail(failure);

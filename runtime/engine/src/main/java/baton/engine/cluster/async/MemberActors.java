@@ -4,9 +4,11 @@ import baton.engine.async.Shard;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostEncoder;
+import baton.engine.async.owner.ColdReads;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
 import baton.engine.cluster.port.CrashMarkers;
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.SchedulerContext;
@@ -29,6 +31,7 @@ final class MemberActors implements HostLane.Results {
   private final Topology topology;
   private final Consumer<List<Change>> cut;
   private final Consumer<VisitFailure> failed;
+  private final Consumer<Runnable> unlessEnded;
   private final BatchAppender appender;
   private final Shard shard;
   private final Intake intake;
@@ -45,7 +48,9 @@ final class MemberActors implements HostLane.Results {
       Overlay overlay,
       PendingIndex pending,
       Consumer<List<Change>> cut,
-      Consumer<VisitFailure> failed) {
+      Consumer<VisitFailure> failed,
+      Consumer<Runnable> unlessEnded) {
+    this.unlessEnded = unlessEnded;
     this.context = context;
     this.packets = packets;
     this.cut = cut;
@@ -83,6 +88,9 @@ final class MemberActors implements HostLane.Results {
     shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
     output.reports().forEach(appender::add);
+    while (shard.nextFetch() instanceof ColdReads.Fetch fetch) {
+      startFetching(fetch);
+    }
     if (output.part() != null) {
       cut.accept(output.part().changes());
     }
@@ -133,6 +141,23 @@ final class MemberActors implements HostLane.Results {
   @Override
   public void failed(VisitFailure failure) {
     failed.accept(failure);
+  }
+
+  private void startFetching(ColdReads.Fetch fetch) {
+    context.telemetry().count("cold_reads", fetch.keys().size());
+    Disk disk = context.ports().disk();
+    context
+        .jobs()
+        .insist(
+            _ -> {
+              disk.fetch(fetch.keys());
+              return fetch;
+            },
+            this::fetched);
+  }
+
+  private void fetched(ColdReads.Fetch fetch) {
+    unlessEnded.accept(() -> shard.fetched(fetch, context.clock().monotonicNanos()));
   }
 
   /** The worker flushes after any event, so the timer's own has nothing to do. */

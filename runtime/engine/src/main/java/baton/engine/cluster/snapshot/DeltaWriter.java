@@ -11,6 +11,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.PackedDelta;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
@@ -19,9 +20,6 @@ import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.state.Change;
-import baton.engine.state.ColdChanges;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +47,8 @@ public final class DeltaWriter {
   /** A delta that waits for its turn at the log. */
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
 
-  private record Packed(PackedDelta delta, List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
+  private record Packed(
+      PackedDelta delta, List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
 
   private final long snapshotPeriodMillis;
   private final WorkerClock clock;
@@ -151,7 +150,8 @@ public final class DeltaWriter {
             (standby, frame) -> platform.send(channel.roster().member(standby).address(), frame));
     List<Chunk> chunks = packed.chunks();
     localStore.hold(
-        new HeldDelta(generation, number, owned, chunks.stream().map(Chunk::bytes).toList(), packed.delta()));
+        new HeldDelta(
+            generation, number, owned, chunks.stream().map(Chunk::bytes).toList(), packed.delta()));
     long bytes = bytesOf(chunks);
     telemetry.count("delta_bytes", bytes);
     turn = new Turn(clock.realMillis() + waitMillis(bytes), number, chunks);
@@ -191,10 +191,7 @@ public final class DeltaWriter {
           if (standby != Roster.NOBODY && bytesOf(chunks) <= MAX_COPY_BYTES) {
             WireFrame copy =
                 new WireFrame.StandbyDelta(
-                    generation,
-                    number,
-partitions,
-                    chunks.stream().map(Chunk::bytes).toList());
+                    generation, number, partitions, chunks.stream().map(Chunk::bytes).toList());
             packed.copiesByStandby().put(standby, WireFrame.CODEC.encode(copy));
           }
         });

@@ -1,6 +1,5 @@
 package baton.engine.cluster.storage;
 
-import java.util.function.Consumer;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Disk;
@@ -14,6 +13,7 @@ import baton.steps.bytes.Tag;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**

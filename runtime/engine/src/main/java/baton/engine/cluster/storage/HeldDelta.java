@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.port.Disk;
 import java.util.BitSet;
 import java.util.List;
 

@@ -38,7 +38,8 @@ final class HeldDeltas {
 
   /** Keeps only the compressed form, so that an ended generation's overlay can be collected. */
   void dropUncompressed() {
-    deltas.replaceAll(it -> new HeldDelta(it.generation(), it.number(), it.partitions(), it.chunks()));
+    deltas.replaceAll(
+        it -> new HeldDelta(it.generation(), it.number(), it.partitions(), it.chunks()));
   }
 
   void dropThoseIn(PartitionWatermarks watermarks) {

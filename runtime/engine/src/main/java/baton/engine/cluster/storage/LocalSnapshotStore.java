@@ -335,8 +335,7 @@ public final class LocalSnapshotStore {
     jobs.insist(
         _ -> {
           witness.stamp(latest);
-          applications.forEach(
-              each -> each.delta().writeTo(disk, each.partitions()));
+          applications.forEach(each -> each.delta().writeTo(disk, each.partitions()));
           return applications;
         },
         applied -> {

@@ -55,7 +55,9 @@ public final class PackedDelta {
   /** Blocks while it writes what all the chunks decode to. */
   public void writeTo(Disk disk) {
     disk.write(changesAt(hot));
-    shares.values().forEach(share -> disk.writeBlocks(Block.of(share.blocks, changesAt(share.cold))));
+    shares
+        .values()
+        .forEach(share -> disk.writeBlocks(Block.of(share.blocks, changesAt(share.cold))));
   }
 
   private void addHot(int index) {

@@ -1,0 +1,57 @@
+package baton.server.disk;
+
+import baton.engine.state.HashedKey;
+import baton.server.memory.PageRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells which keys the system has paged out, and brings them back. Asking the system costs more
+ * than a read from memory, so only a sample of keys is checked until one is found to be missing.
+ */
+final class Paging {
+  static final int KEYS_FOR_A_SAMPLE = 128;
+
+  /** Checking this many keys takes about as long as a dozen waits for a quick disk. */
+  private static final int CHECKS_AFTER_A_MISS = 4_096;
+
+  /** A look-up reads the index, then the start of a record, and then its rest. */
+  private static final int DEPENDENT_READS = 3;
+
+  private final IndexTables tables;
+
+  // A race on these only changes which keys are checked.
+  private int askedCount;
+  private int dueChecks;
+
+  Paging(IndexTables tables) {
+    this.tables = tables;
+  }
+
+  boolean isInMemory(HashedKey key) throws StoreCorrupted {
+    if (dueChecks <= 0 && ++askedCount % KEYS_FOR_A_SAMPLE != 0) {
+      return true;
+    }
+    boolean isInMemory = tables.missingPagesOf(key) == null;
+    dueChecks = isInMemory ? Math.max(0, dueChecks - 1) : CHECKS_AFTER_A_MISS;
+    return isInMemory;
+  }
+
+  /** The disk gets the reads of all the keys at once, and no lock is held while they wait. */
+  void fetch(List<HashedKey> keys) throws StoreCorrupted {
+    List<HashedKey> left = keys;
+    for (int round = 0; round < DEPENDENT_READS; round++) {
+      List<HashedKey> missing = new ArrayList<>();
+      List<PageRange> pages = new ArrayList<>();
+      for (HashedKey key : left) {
+        if (tables.missingPagesOf(key) instanceof PageRange range) {
+          range.request();
+          pages.add(range);
+          missing.add(key);
+        }
+      }
+      pages.forEach(PageRange::await);
+      left = missing;
+    }
+  }
+}
