@@ -1,6 +1,8 @@
 package baton.engine.state;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -96,6 +98,16 @@ public final class Overlay {
     cutBytesOldestFirst.add(openBytes);
     openBytes = 0;
     return closed;
+  }
+
+  /** Picks some changes of a cut, with their cache misses overlapped. Any thread may call it. */
+  public static List<Change> changesAt(List<Change> cut, IntList indexes) {
+    if (cut instanceof OverlayLayer layer) {
+      layer.prefetch(indexes);
+    }
+    List<Change> picked = new ArrayList<>(indexes.size());
+    indexes.forEach(index -> picked.add(cut.get(index)));
+    return picked;
   }
 
   public void dropOldestCut() {

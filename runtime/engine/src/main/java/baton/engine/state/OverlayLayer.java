@@ -2,6 +2,7 @@ package baton.engine.state;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
   private static final int FIRST_PAGE_BYTES = 1 << 10;
   private static final int PAGE_BYTES = 128 << 10;
   private static final int MAX_WAITING = 64;
+  private static final int USUAL_KEY_BYTES = 32;
 
   private final List<byte[]> pages = new ArrayList<>();
 
@@ -88,6 +90,17 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
   /** Brings the key's slot into the processor's cache. The result is of no other use. */
   long prefetch(HashedKey key) {
     return slots[(int) key.hash() & (slots.length - 1)];
+  }
+
+  /** Likewise for the keys of those changes. */
+  void prefetch(IntList indexes) {
+    long sum = 0;
+    for (int i = 0; i < indexes.size(); i++) {
+      long address = addresses.getLong(indexes.getInt(i));
+      byte[] page = pages.get((int) (address >>> Integer.SIZE));
+      sum += page[(int) address] + page[Math.min((int) address + USUAL_KEY_BYTES, page.length - 1)];
+    }
+    prefetched = sum;
   }
 
   @Override

@@ -83,9 +83,7 @@ final class EntryFormat implements AutoCloseable {
       encode(change, templatesAt(segments.end()), out);
       entries.add(new StoreEntry(change, segments.append(out), Segments.sizeOf(out.size()), false));
     }
-    for (Block view : cold) {
-      // The changes may lie far apart, and one short loop lets their cache misses overlap.
-      Block block = new Block(view.compressed(), new ArrayList<>(view.changes()));
+    for (Block block : cold) {
       ByteWriter out = writerFor(block.compressed().length);
       encode(block, out);
       addAll(block.changes(), segments.append(out), out.size(), entries);

@@ -4,11 +4,11 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.state.Block;
 import baton.engine.state.Change;
 import baton.engine.state.ColdChanges;
+import baton.engine.state.Overlay;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +18,10 @@ import java.util.List;
  * anything. The overlay holds those changes until then anyway.
  */
 public final class PackedDelta {
+  // A group stays in the processor's cache while the disk appends and indexes it.
+  private static final int CHANGES_IN_A_GROUP = 2_048;
+  private static final int BLOCKS_IN_A_GROUP = 32;
+
   /** What one standby gets. */
   private static final class Share {
     final IntList cold = new IntArrayList();
@@ -54,10 +58,22 @@ public final class PackedDelta {
 
   /** Blocks while it writes what all the chunks decode to. */
   public void writeTo(Disk disk) {
-    disk.write(changesAt(hot));
-    shares
-        .values()
-        .forEach(share -> disk.writeBlocks(Block.of(share.blocks, changesAt(share.cold))));
+    for (int from = 0; from < hot.size(); from += CHANGES_IN_A_GROUP) {
+      IntList group = hot.subList(from, Math.min(hot.size(), from + CHANGES_IN_A_GROUP));
+      disk.write(Overlay.changesAt(changes, group));
+    }
+    shares.values().forEach(share -> writeBlocks(share, disk));
+  }
+
+  private void writeBlocks(Share share, Disk disk) {
+    int first = 0;
+    for (int from = 0; from < share.blocks.size(); from += BLOCKS_IN_A_GROUP) {
+      List<Block.Packed> group =
+          share.blocks.subList(from, Math.min(share.blocks.size(), from + BLOCKS_IN_A_GROUP));
+      int end = first + group.stream().mapToInt(Block.Packed::changeCount).sum();
+      disk.writeBlocks(Block.of(group, Overlay.changesAt(changes, share.cold.subList(first, end))));
+      first = end;
+    }
   }
 
   private void addHot(int index) {
@@ -75,20 +91,5 @@ public final class PackedDelta {
 
   private Share shareOf(Change change) {
     return shares.computeIfAbsent(standbys[change.partition()], _ -> new Share());
-  }
-
-  /** A view, since an object for each change would live long enough for the collector to copy. */
-  private List<Change> changesAt(IntList indexes) {
-    return new AbstractList<>() {
-      @Override
-      public Change get(int index) {
-        return changes.get(indexes.getInt(index));
-      }
-
-      @Override
-      public int size() {
-        return indexes.size();
-      }
-    };
   }
 }
