@@ -98,10 +98,11 @@ public final class Shard {
     for (int from = 0; from < messages.size(); from += MESSAGES_IN_A_GROUP) {
       List<AsyncMessage> group =
           messages.subList(from, Math.min(messages.size(), from + MESSAGES_IN_A_GROUP));
-      for (AsyncMessage message : owner.prepareFor(group, cold, nowNanos)) {
+      for (ObjectOwner.Prepared prepared : owner.prepareFor(group, cold, nowNanos)) {
+        AsyncMessage message = prepared.message();
         switch (message) {
-          case AsyncMessage.ToOwner each -> owner.receive(sender, each);
-          case AsyncMessage.ToVisits each -> visits.receive(each);
+          case AsyncMessage.ToOwner each -> owner.receive(sender, each, prepared.named());
+          case AsyncMessage.ToVisits each -> visits.receive(each, prepared.named());
           case AsyncMessage.ToOrigin each -> origin.receive(each, nowNanos);
           default -> throw new IllegalStateException("not for a shard: " + message);
         }

@@ -61,6 +61,15 @@ final class Heat {
         && writes <= MAX_SHARED_WRITES / (1 + name.sizeBytes() / BYTES_FOR_A_WRITE);
   }
 
+  /** Brings its slot into the processor's cache. The result is of no other use. */
+  int prefetch(ValueSlot name) {
+    return slots[slotOf(tagOf(name))];
+  }
+
+  private int slotOf(int tag) {
+    return SLOT_LENGTH * tag & (slots.length - 1);
+  }
+
   private int countOf(ValueSlot name, int field) {
     int tag = tagOf(name);
     int at = cooled(tag);
@@ -68,7 +77,7 @@ final class Heat {
   }
 
   private int cooled(int tag) {
-    int at = SLOT_LENGTH * tag & (slots.length - 1);
+    int at = slotOf(tag);
     if (slots[at + PERIOD] != period) {
       int halvings = Math.clamp(Math.abs((long) period - slots[at + PERIOD]), 1, Integer.SIZE - 1);
       slots[at + PERIOD] = period;

@@ -7,8 +7,11 @@ import baton.engine.state.HashedKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
-/** What an owner knows of one key while it is lent, or its stamps are not yet settled. */
-final class Home extends ValueSlot {
+/**
+ * What an owner knows of one key while it is lent, or its stamps are not yet settled. Other
+ * packages only pass it on.
+ */
+public final class Home extends ValueSlot {
   // In place of the host that holds it.
   static final int NOBODY = -1;
   static final int LUGGAGE = -2;
@@ -17,7 +20,12 @@ final class Home extends ValueSlot {
   record Waiter(int host, boolean writes, long age) {}
 
   final HashedKey storedKey;
-  final int handle;
+
+  // For the table.
+  final int hash;
+  int handle;
+  Home nextInBucket;
+
   long written = Loan.NO_STAMP;
   long used = Loan.NO_STAMP;
   int holder = NOBODY;
@@ -42,13 +50,10 @@ final class Home extends ValueSlot {
 
   boolean isQueuedToForget;
 
-  /** Its place in that queue is due once this stamp is settled. */
-  long usedWhenQueued;
-
-  Home(EntityType type, String key, HashedKey storedKey, int handle, int preferredHost) {
+  Home(EntityType type, String key, HashedKey storedKey, int preferredHost) {
     super(type, key);
     this.storedKey = storedKey;
-    this.handle = handle;
+    hash = (int) storedKey.hash();
     this.preferredHost = preferredHost;
   }
 

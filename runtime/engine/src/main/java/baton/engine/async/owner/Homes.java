@@ -5,16 +5,15 @@ import static baton.engine.async.common.Invariants.require;
 import baton.abi.EntityType;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.pending.PendingIndex;
-import baton.engine.run.SlotTable;
 import baton.engine.run.ValueSlot;
 import baton.engine.state.Change;
 import baton.engine.state.HashedKey;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.PendingSummary;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,22 +30,31 @@ final class Homes {
   private static final int MAX_KEPT_BYTES = 1 << 10;
   private static final int KEPT_LARGE_VALUES = 64;
 
+  /** Idle homes that are looked at again once the latest of their stamps is settled. */
+  private record Unsettled(List<Home> homes, long used) {}
+
   private final Overlay overlay;
   private final PendingIndex pending;
   private final AsyncCounters counters;
   private final int homeHost;
   private final int largeBytes;
   private final LargeReads largeReads;
-  private final SlotTable<Home> table = new SlotTable<>();
-  private final List<Home> byHandle = new ArrayList<>();
-  private final IntArrayList freeHandles = new IntArrayList();
-  private final ArrayDeque<Home> toForget = new ArrayDeque<>();
+  private final HomeTable table = new HomeTable();
+
+  /** Those that have been opened or freed since the last {@link #forgetSettled}. */
+  private final List<Home> recent = new ArrayList<>();
+
+  private final ArrayDeque<Unsettled> toForget = new ArrayDeque<>();
   private final List<Home> heldBack = new ArrayList<>();
   private final List<Home> unread = new ArrayList<>();
   private final List<Home> bulky = new ArrayList<>();
 
   /** That of the versions which go into the overlay's open layer. */
   private int epoch;
+
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
 
   Homes(
       Overlay overlay, PendingIndex pending, int homeHost, int largeBytes, AsyncCounters counters) {
@@ -68,7 +76,26 @@ final class Homes {
 
   /** It has a value, unless it is known to be large. */
   Home get(EntityType type, String key) {
-    return withValueUnlessLarge(open(type, key));
+    return withValueUnlessLarge(open(newHome(type, key)));
+  }
+
+  /** It only names a key, until it is opened. */
+  Home newHome(EntityType type, String key) {
+    return new Home(type, key, overlay.hash(new StateKey(type.name(), key)), homeHost);
+  }
+
+  /** Replaces each new home by the one that its key has from now on. Entries may be null. */
+  void openAll(Home[] named) {
+    long sum = 0;
+    for (Home home : named) {
+      sum += home == null ? 0 : table.prefetch(home);
+    }
+    prefetched = sum;
+    for (int i = 0; i < named.length; i++) {
+      if (named[i] != null) {
+        named[i] = open(named[i]);
+      }
+    }
   }
 
   /** Whether reading its value would wait for the disk. */
@@ -104,9 +131,18 @@ final class Homes {
   }
 
   Home withHandle(int handle) {
-    Home home = byHandle.get(handle);
+    Home home = table.withHandle(handle);
     require(home != null && !home.isFree(), "only what is lent is named by its handle", home);
     return home;
+  }
+
+  /** Brings a lent home into the processor's cache. The result is of no other use. */
+  long prefetch(int handle) {
+    if (table.withHandle(handle) instanceof Home home) {
+      byte[] key = home.storedKey.bytes();
+      return home.sizeBytes() + home.used + key[key.length - 1];
+    }
+    return 0;
   }
 
   /** Notes a key for {@link #readExpected}. */
@@ -165,29 +201,43 @@ final class Homes {
   void mayForget(Home home) {
     if (!home.isQueuedToForget) {
       home.isQueuedToForget = true;
-      home.usedWhenQueued = home.used;
-      toForget.add(home);
+      recent.add(home);
     }
   }
 
   /** It also ends a run of changes to the index of timers and effects. */
   void forgetSettled(long settledPosition) {
     pending.flush();
-    while (!toForget.isEmpty()) {
-      Home home = toForget.getFirst();
-      boolean isIdle = home.isFree() && !home.isHeldBack;
-      if (isIdle && home.usedWhenQueued >= settledPosition) {
-        return;
+    while (!toForget.isEmpty() && toForget.getFirst().used < settledPosition) {
+      List<Home> due = toForget.remove().homes;
+      long sum = 0;
+      for (Home home : due) {
+        sum += home.used + table.prefetch(home) + (home.hasCopies() ? 1 : 0);
       }
-      toForget.remove().isQueuedToForget = false;
-      if (isIdle && !isSettled(home, settledPosition)) {
-        mayForget(home); // It goes to the back, or one that is read all the time would hold up all.
-      } else if (isIdle) {
+      prefetched = sum;
+      forgetOrQueue(due, settledPosition);
+    }
+    forgetOrQueue(recent, settledPosition);
+    recent.clear();
+  }
+
+  /** An unsettled home goes to the back, or one that is read all the time would hold up all. */
+  private void forgetOrQueue(List<Home> homes, long settledPosition) {
+    List<Home> unsettled = new ArrayList<>();
+    long used = Loan.NO_STAMP;
+    for (Home home : homes) {
+      if (!home.isFree() || home.isHeldBack) {
+        home.isQueuedToForget = false;
+      } else if (isSettled(home, settledPosition)) {
         require(!home.hasWaiters(), "nobody waits for a free object", home);
-        table.remove(home.type, home.key);
-        byHandle.set(home.handle, null);
-        freeHandles.add(home.handle);
+        table.remove(home);
+      } else {
+        unsettled.add(home);
+        used = Math.max(used, home.used);
       }
+    }
+    if (!unsettled.isEmpty()) {
+      toForget.add(new Unsettled(unsettled, used));
     }
   }
 
@@ -199,23 +249,16 @@ final class Homes {
     return home.used < settledPosition;
   }
 
-  /** It may have no value yet. */
-  Home open(EntityType type, String key) {
-    int hash = SlotTable.hashOf(type, key);
-    if (table.find(type, key, hash) instanceof Home known) {
-      return known;
-    } else if (freeHandles.isEmpty()) {
-      freeHandles.add(byHandle.size());
-      byHandle.add(null);
+  /** Returns the home of that new one's key, which may have no value yet. */
+  Home open(Home named) {
+    Home home = table.findOrAdd(named);
+    if (home == named) {
+      if (largeReads.take(home) instanceof byte[] known) {
+        load(home, known);
+      }
+      mayForget(home);
     }
-    HashedKey storedKey = overlay.hash(new StateKey(type.name(), key));
-    Home home = new Home(type, key, storedKey, freeHandles.popInt(), homeHost);
-    byHandle.set(home.handle, home);
-    if (largeReads.take(home) instanceof byte[] known) {
-      load(home, known);
-    }
-    mayForget(home);
-    return table.add(home, hash);
+    return home;
   }
 
   private boolean isWorthReading(Home home) {

@@ -33,6 +33,13 @@ public final class ObjectOwner {
   /** This shard's part of the snapshot that ends the epochs before that one. */
   public record Part(int epoch, List<Change> changes) {}
 
+  /**
+   * A message that must be handled before the next {@link #prepareFor} or {@link #advance}.
+   *
+   * @param named the home of the key that it names, or null
+   */
+  public record Prepared(AsyncMessage message, Home named) {}
+
   /** A larger value costs more to send and decode than it usually tells a scout. */
   private static final int MAX_STALE_BYTES = 8 << 10;
 
@@ -56,6 +63,10 @@ public final class ObjectOwner {
 
   private Part part;
 
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
+
   public ObjectOwner(
       AsyncContext context,
       Overlay overlay,
@@ -76,41 +87,52 @@ public final class ObjectOwner {
   }
 
   /**
-   * Reads the objects that those messages are about, before they are handled one by one. It sets
-   * aside those that would wait for the disk, and returns the others. A host's ask is never set
-   * aside, since it must keep its order with that host's returns.
+   * Reads the objects that those messages are about, before they are handled one by one. Most of
+   * what they touch is out of the processor's cache, so each step is taken for all of them in turn,
+   * which lets the misses overlap.
+   *
+   * <p>It sets aside the messages that would wait for the disk, and returns the others. A host's
+   * ask is never set aside, since it must keep its order with that host's returns.
    *
    * @param cold null if none may be set aside
    */
-  public List<AsyncMessage> prepareFor(List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
+  public List<Prepared> prepareFor(List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
     heat.advance(nowNanos);
     homes.dropValues();
-    List<AsyncMessage> ready = new ArrayList<>(messages.size());
-    for (AsyncMessage message : messages) {
-      if (firstHomeOf(message) instanceof Home home) {
+    Home[] named = new Home[messages.size()];
+    for (int i = 0; i < named.length; i++) {
+      named[i] = newHomeFor(messages.get(i));
+    }
+    prefetch(messages, named);
+    homes.openAll(named);
+    List<Prepared> ready = new ArrayList<>(named.length);
+    for (int i = 0; i < named.length; i++) {
+      AsyncMessage message = messages.get(i);
+      if (named[i] instanceof Home home) {
         if (cold != null && !(message instanceof AsyncMessage.Ask) && homes.isOnDisk(home)) {
           cold.add(home.storedKey, message);
           continue;
         }
         homes.expect(home);
       }
-      ready.add(message);
+      ready.add(new Prepared(message, named[i]));
     }
     homes.readExpected();
     return ready;
   }
 
-  public void receive(int from, AsyncMessage.ToOwner message) {
+  /** The message and the home are those of one {@link Prepared}. */
+  public void receive(int from, AsyncMessage.ToOwner message, Home named) {
     switch (message) {
-      case AsyncMessage.Take take -> take(take);
-      case AsyncMessage.Ask ask -> ask(from, ask);
+      case AsyncMessage.Returned returned -> returned(from, returned);
+      case AsyncMessage.Take take -> take(take, named);
+      case AsyncMessage.Ask ask -> ask(from, ask, named);
       case AsyncMessage.Moved(int handle) -> moved(from, homes.withHandle(handle));
       case AsyncMessage.Saved(int handle, WrittenVersion version) -> {
         Home home = homes.withHandle(handle);
         require(home.holder == from, "only its holder saves an object", home);
         homes.store(home, version);
       }
-      case AsyncMessage.Returned returned -> returned(from, returned);
       case AsyncMessage.Mark(int epoch) -> mark(epoch);
       case AsyncMessage.MarksDue(int epoch, int count) -> {
         require(epoch == homes.epoch() + 1, "one snapshot is under way at a time");
@@ -141,13 +163,12 @@ public final class ObjectOwner {
   }
 
   Home homeOf(EntityType type, String key) {
-    require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
-    return homes.get(type, key);
+    return homes.get(type, owned(key));
   }
 
   /** Like {@link #homeOf}, but returns null rather than wait for the disk. */
   Home homeInMemory(EntityType type, String key) {
-    Home home = homes.open(type, key);
+    Home home = homes.open(homes.newHome(type, key));
     return homes.isOnDisk(home) ? null : homes.withValueUnlessLarge(home);
   }
 
@@ -197,21 +218,37 @@ public final class ObjectOwner {
   }
 
   /** Returns null if the message names no key to read. */
-  private Home firstHomeOf(AsyncMessage message) {
+  private Home newHomeFor(AsyncMessage message) {
     return switch (message) {
-      case AsyncMessage.Take take -> homes.open(take.type(), take.key());
-      case AsyncMessage.Ask ask -> homes.open(ask.type(), ask.key());
+      case AsyncMessage.Take take -> homes.newHome(take.type(), owned(take.key()));
+      case AsyncMessage.Ask ask -> homes.newHome(ask.type(), owned(ask.key()));
       case AsyncMessage.Visit visit when visit.key() != null ->
-          homes.open(visit.type(), visit.key());
+          homes.newHome(visit.type(), owned(visit.key()));
       case AsyncMessage.Start start
           when RequestRules.firstKeyOf(start.submission(), types) instanceof Need first ->
-          homes.open(first.type(), first.key());
+          homes.newHome(first.type(), owned(first.key()));
       default -> null;
     };
   }
 
-  private void take(AsyncMessage.Take take) {
-    Home home = homeOf(take.type(), take.key());
+  private String owned(String key) {
+    require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
+    return key;
+  }
+
+  private void prefetch(List<AsyncMessage> messages, Home[] named) {
+    long sum = 0;
+    for (int i = 0; i < named.length; i++) {
+      if (named[i] != null) {
+        sum += types.isRecord(named[i].type) ? 0 : heat.prefetch(named[i]);
+      } else if (messages.get(i) instanceof AsyncMessage.Returned returned) {
+        sum += homes.prefetch(returned.handle());
+      }
+    }
+    prefetched = sum;
+  }
+
+  private void take(AsyncMessage.Take take, Home home) {
     countUses(home, take.uses(), take.writes());
     AsyncMessage answer =
         home.isFree() && isPortable(home)
@@ -272,8 +309,7 @@ public final class ObjectOwner {
     outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED, MAX_STALE_BYTES));
   }
 
-  private void ask(int host, AsyncMessage.Ask ask) {
-    Home home = homeOf(ask.type(), ask.key());
+  private void ask(int host, AsyncMessage.Ask ask, Home home) {
     if (isOnItsWayTo(host, home, ask.writes())) {
       return;
     }

@@ -6,12 +6,10 @@ import baton.abi.EntityType;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
-import baton.engine.async.common.RequestRules;
 import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
-import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.batch.Batch;
@@ -50,6 +48,10 @@ public final class Visits {
   private final ByteWriter luggage = new ByteWriter();
   private Ticket ticket;
   private Stay stay;
+
+  /** The home that the message names, or null. */
+  private Home target;
+
   private boolean isStopped;
 
   public Visits(
@@ -75,7 +77,9 @@ public final class Visits {
             });
   }
 
-  public void receive(AsyncMessage.ToVisits message) {
+  /** The message and the home are those of one {@link ObjectOwner.Prepared}. */
+  public void receive(AsyncMessage.ToVisits message, Home named) {
+    target = named;
     switch (message) {
       case AsyncMessage.Start start -> start(start);
       case AsyncMessage.Visit visit -> resume(visit);
@@ -97,10 +101,9 @@ public final class Visits {
   private void start(AsyncMessage.Start start) {
     begin(start.ticket());
     boolean runs = start.mayRun();
-    if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
-      Home home = owner.homeOf(first.type(), first.key());
-      runs &= home.storedOrNull() == ValueSlot.ABSENT;
-      isStopped = !(runs ? claim(home) : admit(home));
+    if (target != null) {
+      runs &= target.storedOrNull() == ValueSlot.ABSENT;
+      isStopped = !(runs ? claim(target) : admit(target));
     }
     isStopped |= runs && executors.isFull();
     Submission submission = start.submission();
@@ -117,8 +120,7 @@ public final class Visits {
     // A continuation cannot be turned away from its target once it has resumed.
     boolean runs =
         !isStopped
-            && (visit.key() == null
-                || scope.reach(visit.type(), visit.key(), /* mayWait= */ true) != null);
+            && (visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null);
     follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
   }
 
@@ -258,6 +260,10 @@ public final class Visits {
     home.raiseUsed(ticket.position());
   }
 
+  private boolean isTarget(EntityType type, String key) {
+    return target != null && target.hasName(type, key);
+  }
+
   private StepExecutor executor() {
     return stay.lease.executor();
   }
@@ -271,19 +277,15 @@ public final class Visits {
   }
 
   private final class Scope implements StepExecutor.Scope<Stay.Copy> {
+    /** An object that is on the disk counts as remote, so the traveller waits in a message. */
     @Override
     public Stay.Copy enter(EntityType type, String key, boolean creates) {
-      return reach(type, key, /* mayWait= */ false);
-    }
-
-    /** An object that is on the disk counts as remote, so the traveller waits in a message. */
-    Stay.Copy reach(EntityType type, String key, boolean mayWait) {
       if (stay.copies.find(type, key) instanceof Stay.Copy copy) {
         return copy;
       } else if (isStopped || context.topology().ownerOf(key) != outbox.self()) {
         return null;
       }
-      Home home = mayWait ? owner.homeOf(type, key) : owner.homeInMemory(type, key);
+      Home home = isTarget(type, key) ? target : owner.homeInMemory(type, key);
       if (home == null) {
         return null;
       }
@@ -299,7 +301,7 @@ public final class Visits {
         return;
       }
       copy.setChanged(true);
-      Home home = owner.homeOf(copy.type, copy.key);
+      Home home = isTarget(copy.type, copy.key) ? target : owner.homeOf(copy.type, copy.key);
       if (!ticket.hasPosition()) {
         owner.countUses(home, 0, 1);
       } else if (!isStopped && claim(home)) {
