@@ -89,6 +89,20 @@ class SecureLogTest {
   }
 
   @Test
+  void aNodeTellsItsNewAddressOverTls() throws Exception {
+    makeKeyStore();
+    try (LogNodes nodes = new LogNodes(folder)) {
+      nodes.flags.addAll(peerFlags());
+      nodes.startAll();
+      nodes.stop(2);
+      nodes.readdress(2);
+      nodes.start(2);
+      nodes.awaitReady(2);
+      assertThat(nodes.output()).contains("Log node 2 has moved");
+    }
+  }
+
+  @Test
   void thePeersCertificateAdmitsWorkersAndNobodyElse() throws Exception {
     makeKeyStore();
     List<String> flags = peerFlags();
