@@ -139,24 +139,28 @@ final class EngineThread {
       long polledNanos = System.nanoTime();
       watchdog.leftSockets();
       drainInbox(worker);
-      busyPoll.worked(polledNanos, System.nanoTime());
+      // A round waits for every worker, so under that scheduler the thread polls and never rests.
+      boolean hasRounds = !worker.settings().batches().asyncScheduler();
+      if (hasRounds) {
+        busyPoll.worked(polledNanos, System.nanoTime());
+      }
       if (polledNanos - tickDueNanos >= 0) {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
       }
       worker.flush();
       watchdog.backAtSockets();
-      rest(worker, pacer.restNanos(polledNanos, System.nanoTime()));
+      long restNanos = pacer.restNanos(polledNanos, System.nanoTime());
+      if (restNanos > 0 && !hasRounds) {
+        rest(restNanos);
+      }
     }
   }
 
-  /** A round waits for every worker, so under the round scheduler none may rest. */
-  private void rest(Worker worker, long nanos) {
-    if (nanos > 0 && worker.settings().batches().asyncScheduler()) {
-      long fromNanos = System.nanoTime();
-      LockSupport.parkNanos(nanos);
-      timeMeter.waited(nanos, System.nanoTime() - fromNanos);
-    }
+  private void rest(long nanos) {
+    long fromNanos = System.nanoTime();
+    LockSupport.parkNanos(nanos);
+    timeMeter.waited(nanos, System.nanoTime() - fromNanos);
   }
 
   private void pollSockets(long deadlineNanos) {

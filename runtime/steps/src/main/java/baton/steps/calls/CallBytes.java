@@ -78,6 +78,34 @@ public final class CallBytes {
     }
   }
 
+  /**
+   * The target's key, and then the strings and whole numbers among the arguments in their order, up
+   * to that many. Of bytes that are no client's call, it gives whatever can be read.
+   */
+  public static List<String> textsIn(byte[] call, int maxCount) {
+    List<String> texts = new ArrayList<>();
+    try {
+      ByteReader in = new ByteReader(call);
+      boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
+      in.skipString();
+      if (hasTarget) {
+        texts.add(in.readString());
+      }
+      while (in.hasMore() && texts.size() < maxCount) {
+        switch (in.readByte()) {
+          case STRING -> texts.add(in.readString());
+          case INTEGER -> texts.add(Long.toString(in.readSigned()));
+          case DECIMAL -> in.skipString();
+          case DOUBLE -> in.skip(Long.BYTES);
+          default -> {}
+        }
+      }
+    } catch (MalformedBytes _) {
+      // The texts before that are the result.
+    }
+    return texts;
+  }
+
   /** A read has no ID, so one that crashes a worker is known by its workflow. */
   public static String nameOfRead(byte[] call) {
     ByteReader in = new ByteReader(call);

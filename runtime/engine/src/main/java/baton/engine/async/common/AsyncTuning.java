@@ -16,6 +16,7 @@ import java.util.Map;
  * @param maxLuggageBytes or once it carries this much
  * @param maxTrials how often a scout runs a request to find its keys
  * @param uselessGuesses scouts stop guessing the keys of a class after half this many in vain
+ * @param patternSamples where keys are predicted, one request in this many is still scouted
  * @param hotUses an object is hot at this count of uses, which halves every second
  * @param sharedUses readers get copies of an object from this count of uses
  * @param usesForAWrite and if at most one in this many is a write. A write costs what so many save
@@ -44,6 +45,7 @@ public record AsyncTuning(
     @Range(min = 0) int maxLuggageBytes,
     @Range(min = 0) int maxTrials,
     @Range(min = 1) int uselessGuesses,
+    @Range(min = 1) int patternSamples,
     @Range(min = 1) int hotUses,
     @Range(min = 0) int sharedUses,
     @Range(min = 1) int usesForAWrite,
@@ -73,6 +75,7 @@ public record AsyncTuning(
           /* maxLuggageBytes= */ 128 << 10,
           /* maxTrials= */ 4,
           /* uselessGuesses= */ 128,
+          /* patternSamples= */ 64,
           /* hotUses= */ 12,
           /* sharedUses= */ 12,
           /* usesForAWrite= */ 16,

@@ -13,7 +13,7 @@ import java.util.List;
 public final class SlotList<S extends ValueSlot> {
   private static final int MAX_SCANNED = 12;
 
-  private final ArrayList<S> slots = new ArrayList<>(4);
+  private final ArrayList<S> slots = new ArrayList<>(6);
   private SlotTable<S> table;
 
   /** Returns null if there is none. */

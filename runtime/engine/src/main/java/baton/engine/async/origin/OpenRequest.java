@@ -23,6 +23,10 @@ final class OpenRequest {
   /** Null except while it is scouted. */
   SlotList<ScoutedKey> keys;
 
+  /** Null unless that is to learn from the keys that the scout finds. */
+  KeyPredictor learner;
+
+  boolean isPredicted;
   int awaitedCount;
   int trialCount;
 

@@ -31,7 +31,9 @@ import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Admits one shard's requests, and answers them. Each first travels as a continuation, most with a
@@ -45,6 +47,7 @@ public final class RequestOrigin {
   private final AsyncCounters counters;
   private final StandingPolicy policy;
   private final Scout scout;
+  private final Map<String, KeyPredictor> predictors = new HashMap<>();
   private final HeldAnswers answers;
   private final AdmissionWindow window = new AdmissionWindow();
   private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
@@ -70,7 +73,7 @@ public final class RequestOrigin {
     this.outbox = outbox;
     this.counters = counters;
     codec = new AsyncCodec(context.types());
-    policy = new StandingPolicy(context.program());
+    policy = new StandingPolicy();
     scout = new Scout(context, outbox, marker, counters);
     answers = new HeldAnswers(context.first().firstPosition(), counters);
     timeMillis = context.first().timeMillis();
@@ -116,16 +119,23 @@ public final class RequestOrigin {
   public void submit(ClientRequest client, long monotonicNanos) {
     counters.increment(AsyncCounter.SUBMISSIONS);
     Submission submission = client.submission();
+    String workflow =
+        submission instanceof Submission.Call call
+            ? context.program().workflowOf(call.call())
+            : null;
     OpenRequest request =
         new OpenRequest(
             client,
             nextAge(),
             RequestRules.fingerprintOf(submission, context.fingerprintKey()),
-            submission instanceof Submission.Call call ? policy.scoreOf(call) : null);
+            workflow == null ? null : policy.scoreOf(workflow));
     byAge.put(request.age, request);
     request.admittedNanos = monotonicNanos;
     request.underWayCount = byAge.size();
-    if (request.score == null || request.score.deservesPosition()) {
+    scout.setClocks(monotonicNanos, timeMillis);
+    if (workflow != null && predict(request, workflow)) {
+      return;
+    } else if (request.score == null || request.score.deservesPosition()) {
       unsealed.add(request);
     } else {
       counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
@@ -202,6 +212,21 @@ public final class RequestOrigin {
   private long nextAge() {
     lastTurn = Math.max(lastTurn + 1, settledPosition() - context.first().firstPosition());
     return lastTurn * context.topology().shardCount() + outbox.self();
+  }
+
+  /** Returns false if the request must travel. */
+  private boolean predict(OpenRequest request, String workflow) {
+    Submission.Call call = (Submission.Call) request.submission();
+    KeyPredictor predictor =
+        predictors.computeIfAbsent(
+            workflow, _ -> new KeyPredictor(context.tuning().patternSamples()));
+    if (predictor.samplesNext()) {
+      request.learner = predictor;
+      return false;
+    }
+    return !predictor.predictions().isEmpty()
+        && KeyPredictor.isSmall(call)
+        && scout.beginAsPredicted(request, call, predictor.predictions());
   }
 
   private OpenRequest requestOf(long age) {

@@ -92,13 +92,47 @@ final class Scout {
     joinUnlessAwaiting(request);
   }
 
+  /**
+   * Takes the predicted objects, in place of a journey and trials. Returns false, having done
+   * nothing, if the request could stand and none of them is known to be busy.
+   */
+  boolean beginAsPredicted(
+      OpenRequest request, Submission.Call call, List<KeyPredictor.Prediction> predictions) {
+    List<String> texts = KeyPredictor.textsOf(call);
+    boolean mayStand = request.score.deservesPosition();
+    request.keys = new SlotList<>();
+    for (KeyPredictor.Prediction each : predictions) {
+      ScoutedKey key = keyOf(request, each.pattern().type(), each.pattern().keyFor(texts));
+      key.writes |= each.writes();
+      key.isPresumedCold = !each.mayBeBusy();
+      mayStand = mayStand && (key.isPresumedCold || !isKnownBusy(key.type, key.key));
+    }
+    if (mayStand) {
+      request.keys = null;
+      return false;
+    }
+    counters.increment(AsyncCounter.PREDICTED_REQUESTS);
+    request.isPredicted = true;
+    for (ScoutedKey key : request.keys.inOrder()) {
+      if (key.isPresumedCold || !remember(key)) {
+        take(request, key);
+      }
+    }
+    joinUnlessAwaiting(request);
+    return true;
+  }
+
   void lent(OpenRequest request, Loan loan) {
     ScoutedKey key = request.keys.find(loan.type(), loan.key());
     require(!key.isLuggage(), "a request takes each object once", key);
     boolean isAsGuessed = key.isGuessedAbsent && loan.stored() == ValueSlot.ABSENT;
     request.hasNews |= key.loan == null && !isAsGuessed && !context.types().isRecord(key.type);
-    noteLoan(key, loan);
-    hints.forget(key.type, key.key);
+    if (key.isPresumedCold) {
+      key.loan = loan;
+    } else {
+      noteLoan(key, loan);
+      hints.forget(key.type, key.key);
+    }
     answered(request);
   }
 
@@ -131,6 +165,7 @@ final class Scout {
 
   private void tryIfWorthwhile(OpenRequest request) {
     if (request.hasNews
+        && !request.isPredicted
         && request.trialCount++ < context.tuning().maxTrials()
         && request.submission() instanceof Submission.Call call) {
       request.hasNews = false;
@@ -157,11 +192,27 @@ final class Scout {
     return count;
   }
 
+  /**
+   * Gives the key its hint, or returns false if its owner must be asked. Of the requests that find
+   * a hint expired, the first asks again for all.
+   */
+  private boolean remember(ScoutedKey key) {
+    if (hints.find(key.type, key.key) instanceof BusyHints.Hint hint
+        && (nowNanos < hint.expiresNanos || hint.isBeingRenewed)) {
+      counters.increment(AsyncCounter.HINT_HITS);
+      key.hint = hint;
+      key.isRemembered = true;
+    }
+    return key.isRemembered;
+  }
+
   private void take(OpenRequest request, ScoutedKey key) {
     int uses = 1;
     boolean needsStale = false;
     int writes = key.writes ? 1 : 0;
-    if (hints.find(key.type, key.key) instanceof BusyHints.Hint hint && !hint.isBeingRenewed) {
+    if (!key.isPresumedCold
+        && hints.find(key.type, key.key) instanceof BusyHints.Hint hint
+        && !hint.isBeingRenewed) {
       hint.isBeingRenewed = true;
       uses += hint.uses;
       needsStale = hint.needsStale;
@@ -189,6 +240,9 @@ final class Scout {
         key.hint.writes += key.writes ? 1 : 0;
         needs.add(key == anchor ? 0 : needs.size(), new Need(key.type, key.key, key.writes));
       }
+    }
+    if (request.learner != null) {
+      request.learner.learn((Submission.Call) request.submission(), keys, anchor);
     }
     counters.increment(AsyncCounter.JOINS);
     request.keys = null;
@@ -315,15 +369,9 @@ final class Scout {
       return standIns.standIn(type, key, creates, 0, executor);
     }
 
-    /** Of the requests that find a hint expired, the first asks again for all. */
     private ScoutedKey discover(EntityType type, String key, boolean creates) {
       ScoutedKey found = request.keys.add(new ScoutedKey(type, key));
-      if (hints.find(type, key) instanceof BusyHints.Hint hint
-          && (nowNanos < hint.expiresNanos || hint.isBeingRenewed)) {
-        counters.increment(AsyncCounter.HINT_HITS);
-        found.hint = hint;
-        found.isRemembered = true;
-      } else {
+      if (!remember(found)) {
         found.isGuessedAbsent = creates;
         unasked.add(found);
       }

@@ -18,6 +18,9 @@ final class ScoutedKey extends ValueSlot {
   boolean writes;
   boolean isGuessedAbsent;
 
+  /** Whether it was predicted to be cold, and taken without a look at the hints. */
+  boolean isPresumedCold;
+
   ScoutedKey(EntityType type, String key) {
     super(type, key);
   }

@@ -1,7 +1,5 @@
 package baton.engine.async.origin;
 
-import baton.engine.batch.Submission;
-import baton.steps.program.Program;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -26,14 +24,9 @@ final class StandingPolicy {
     }
   }
 
-  private final Program program;
   private final Map<String, Score> scores = new HashMap<>();
 
-  StandingPolicy(Program program) {
-    this.program = program;
-  }
-
-  Score scoreOf(Submission.Call call) {
-    return scores.computeIfAbsent(program.workflowOf(call.call()), _ -> new Score());
+  Score scoreOf(String workflow) {
+    return scores.computeIfAbsent(workflow, _ -> new Score());
   }
 }
