@@ -23,7 +23,7 @@ public enum AsyncCounter {
   STRUCK_AT_DEADLINE,
   /** Runs among stand-ins and stale copies, which only find keys. */
   TRIALS,
-  /** Requests whose keys were predicted from their arguments, with no journey or trial. */
+  /** Requests whose keys were predicted from their arguments, with no trial. */
   PREDICTED_REQUESTS,
   HINT_HITS,
   /** Keys that a scout did not name, since those of their class seldom help. */

@@ -10,16 +10,24 @@ import java.util.Map;
 
 /**
  * A heuristic: learns how one workflow's keys are made of its ID and its arguments. A request that
- * will run on a host anyway can then take all its luggage at once, without a journey or a trial. It
- * predicts only while that names all the luggage and the anchor of nearly every scouted request. A
- * wrong prediction costs one strike on the host. Its gain is in journal page 195.
+ * meets a busy object then needs no trial. It predicts only while that names all the luggage and
+ * the anchor of nearly every scouted request. A wrong prediction costs one strike on the host. Its
+ * gain is in journal page 195.
  */
 final class KeyPredictor {
-  /** A pattern, in how many samples it was found, and how any of them used its object. */
-  record Prediction(KeyPattern pattern, int count, boolean writes, boolean mayBeBusy) {
+  /**
+   * A pattern, in how many samples it was found, how any of them used its object, and whether all
+   * their travellers reached that.
+   */
+  record Prediction(
+      KeyPattern pattern, int count, boolean writes, boolean mayBeBusy, boolean isOnTheJourney) {
     Prediction plus(Prediction other) {
       return new Prediction(
-          pattern, count + other.count, writes || other.writes, mayBeBusy || other.mayBeBusy);
+          pattern,
+          count + other.count,
+          writes || other.writes,
+          mayBeBusy || other.mayBeBusy,
+          isOnTheJourney && other.isOnTheJourney);
     }
   }
 
@@ -79,7 +87,9 @@ final class KeyPredictor {
       for (ScoutedKey key : keys) {
         KeyPattern pattern = KeyPattern.of(key.type, key.key, sample.texts);
         found.merge(
-            pattern, new Prediction(pattern, 1, key.writes, !key.isLuggage()), Prediction::plus);
+            pattern,
+            new Prediction(pattern, 1, key.writes, !key.isLuggage(), key.isOnTheJourney),
+            Prediction::plus);
         if (key.isLuggage() || key == anchor) {
           sample.needed.add(new Name(key.type, key.key));
         }

@@ -3,6 +3,7 @@ package baton.engine.async.origin;
 import baton.engine.async.common.SlotList;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
+import java.util.List;
 
 /** A request that its origin has admitted, and that has not run yet as far as the origin knows. */
 final class OpenRequest {
@@ -26,7 +27,9 @@ final class OpenRequest {
   /** Null unless that is to learn from the keys that the scout finds. */
   KeyPredictor learner;
 
-  boolean isPredicted;
+  /** Empty if its keys must be found by trials. */
+  List<KeyPredictor.Prediction> predictions = List.of();
+
   int awaitedCount;
   int trialCount;
 
@@ -49,6 +52,10 @@ final class OpenRequest {
     this.age = age;
     this.fingerprint = fingerprint;
     this.score = score;
+  }
+
+  boolean isPredicted() {
+    return !predictions.isEmpty();
   }
 
   Submission submission() {

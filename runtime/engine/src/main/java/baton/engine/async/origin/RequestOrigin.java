@@ -132,14 +132,18 @@ public final class RequestOrigin {
     byAge.put(request.age, request);
     request.admittedNanos = monotonicNanos;
     request.underWayCount = byAge.size();
-    scout.setClocks(monotonicNanos, timeMillis);
-    if (workflow != null && predict(request, workflow)) {
-      return;
-    } else if (request.score == null || request.score.deservesPosition()) {
+    if (workflow != null) {
+      predict(request, workflow);
+    }
+    if (request.score == null || request.score.deservesPosition()) {
       unsealed.add(request);
     } else {
       counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
       depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE);
+      if (request.isPredicted()) {
+        scout.setClocks(monotonicNanos, timeMillis);
+        scout.takeAhead(request);
+      }
     }
   }
 
@@ -214,19 +218,16 @@ public final class RequestOrigin {
     return lastTurn * context.topology().shardCount() + outbox.self();
   }
 
-  /** Returns false if the request must travel. */
-  private boolean predict(OpenRequest request, String workflow) {
+  private void predict(OpenRequest request, String workflow) {
     Submission.Call call = (Submission.Call) request.submission();
     KeyPredictor predictor =
         predictors.computeIfAbsent(
             workflow, _ -> new KeyPredictor(context.tuning().patternSamples()));
     if (predictor.samplesNext()) {
       request.learner = predictor;
-      return false;
+    } else if (KeyPredictor.isSmall(call)) {
+      request.predictions = predictor.predictions();
     }
-    return !predictor.predictions().isEmpty()
-        && KeyPredictor.isSmall(call)
-        && scout.beginAsPredicted(request, call, predictor.predictions());
   }
 
   private OpenRequest requestOf(long age) {

@@ -71,6 +71,10 @@ final class Scout {
 
   /** {@code hasAllKeys} if its traveller came to the end. */
   void begin(OpenRequest request, List<Loan> luggage, boolean hasAllKeys) {
+    if (request.keys != null || (request.isPredicted() && !hasAllKeys)) {
+      completePrediction(request, luggage);
+      return;
+    }
     request.keys = new SlotList<>();
     request.hasNews = !hasAllKeys && request.submission() instanceof Submission.Call;
     for (Loan loan : luggage) {
@@ -83,6 +87,7 @@ final class Scout {
       keyOf(request, first.type(), first.key()).writes = first.writes();
     }
     int foundCount = request.keys.inOrder().size();
+    request.keys.inOrder().forEach(key -> key.isOnTheJourney = true);
     tryIfWorthwhile(request);
     for (int i = 0; i < foundCount; i++) {
       if (request.keys.inOrder().get(i) instanceof ScoutedKey key && !key.isLuggage()) {
@@ -93,33 +98,17 @@ final class Scout {
   }
 
   /**
-   * Takes the predicted objects, in place of a journey and trials. Returns false, having done
-   * nothing, if the request could stand and none of them is known to be busy.
+   * The request sets out with no position, so it will run on a host. This takes, meanwhile, the
+   * predicted objects that its traveller is not expected to reach.
    */
-  boolean beginAsPredicted(
-      OpenRequest request, Submission.Call call, List<KeyPredictor.Prediction> predictions) {
-    List<String> texts = KeyPredictor.textsOf(call);
-    boolean mayStand = request.score.deservesPosition();
-    request.keys = new SlotList<>();
-    for (KeyPredictor.Prediction each : predictions) {
-      ScoutedKey key = keyOf(request, each.pattern().type(), each.pattern().keyFor(texts));
-      key.writes |= each.writes();
-      key.isPresumedCold = !each.mayBeBusy();
-      mayStand = mayStand && (key.isPresumedCold || !isKnownBusy(key.type, key.key));
-    }
-    if (mayStand) {
-      request.keys = null;
-      return false;
-    }
-    counters.increment(AsyncCounter.PREDICTED_REQUESTS);
-    request.isPredicted = true;
+  void takeAhead(OpenRequest request) {
+    namePredicted(request);
+    request.awaitedCount++; // The traveller.
     for (ScoutedKey key : request.keys.inOrder()) {
-      if (key.isPresumedCold || !remember(key)) {
-        take(request, key);
+      if (!key.isOnTheJourney) {
+        obtainPredicted(request, key);
       }
     }
-    joinUnlessAwaiting(request);
-    return true;
   }
 
   void lent(OpenRequest request, Loan loan) {
@@ -145,7 +134,7 @@ final class Scout {
     if (request != null) {
       ScoutedKey key = request.keys.find(busy.type(), busy.key());
       request.hasNews |= key.loan == null && hint.hasValue() && !context.types().isRecord(key.type);
-      key.hint = hint;
+      key.hint = key.isLuggage() ? null : hint; // Its own traveller may have been quicker.
       answered(request);
     }
   }
@@ -153,6 +142,47 @@ final class Scout {
   /** The request has run on a host. */
   void ran(OpenRequest request, long usefulClasses) {
     guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
+  }
+
+  private void namePredicted(OpenRequest request) {
+    counters.increment(AsyncCounter.PREDICTED_REQUESTS);
+    List<String> texts = KeyPredictor.textsOf((Submission.Call) request.submission());
+    request.keys = new SlotList<>();
+    for (KeyPredictor.Prediction each : request.predictions) {
+      ScoutedKey key = keyOf(request, each.pattern().type(), each.pattern().keyFor(texts));
+      key.writes |= each.writes();
+      key.isPresumedCold = !each.mayBeBusy();
+      key.isOnTheJourney = each.isOnTheJourney();
+    }
+  }
+
+  /** The traveller is back, and the prediction takes the place of trials. */
+  private void completePrediction(OpenRequest request, List<Loan> luggage) {
+    if (request.keys == null) {
+      namePredicted(request);
+    } else {
+      request.awaitedCount--;
+    }
+    for (Loan loan : luggage) {
+      ScoutedKey key = keyOf(request, loan.type(), loan.key());
+      if (!key.isLuggage()) {
+        key.loan = loan;
+        key.hint = null;
+      }
+    }
+    for (ScoutedKey key : request.keys.inOrder()) {
+      obtainPredicted(request, key);
+    }
+    joinUnlessAwaiting(request);
+  }
+
+  private void obtainPredicted(OpenRequest request, ScoutedKey key) {
+    if (!key.isLuggage()
+        && !key.isAsked
+        && key.hint == null
+        && (key.isPresumedCold || !remember(key))) {
+      take(request, key);
+    }
   }
 
   private void answered(OpenRequest request) {
@@ -165,7 +195,7 @@ final class Scout {
 
   private void tryIfWorthwhile(OpenRequest request) {
     if (request.hasNews
-        && !request.isPredicted
+        && !request.isPredicted()
         && request.trialCount++ < context.tuning().maxTrials()
         && request.submission() instanceof Submission.Call call) {
       request.hasNews = false;
@@ -219,6 +249,7 @@ final class Scout {
       writes += hint.writes;
     }
     request.awaitedCount++;
+    key.isAsked = true;
     outbox.sendToOwner(
         key.key, new AsyncMessage.Take(request.age, key.type, key.key, uses, writes, needsStale));
   }

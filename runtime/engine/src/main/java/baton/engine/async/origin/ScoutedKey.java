@@ -21,6 +21,11 @@ final class ScoutedKey extends ValueSlot {
   /** Whether it was predicted to be cold, and taken without a look at the hints. */
   boolean isPresumedCold;
 
+  /** Whether the traveller has found it, or is expected to. */
+  boolean isOnTheJourney;
+
+  boolean isAsked;
+
   ScoutedKey(EntityType type, String key) {
     super(type, key);
   }
