@@ -143,7 +143,7 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
   public static BatchPart decode(byte[] bytes) {
     BatchPart part = new BatchPart(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     long firstPosition = 0;
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(PartCompression.expand(bytes)); in.hasMore(); ) {
       int tag = in.readBelow(Integer.MAX_VALUE);
       if (tag == HEADER) {
         firstPosition = in.readUnsigned();

@@ -44,7 +44,12 @@ public final class InputReader {
       inputBytes +=
           part instanceof Payload.InlinePayload(byte[] bytes) ? bytes.length : bytesInTheLog(part);
     }
-    return Math.max(logged.memoryBytes(), OBJECT_BYTES_FOR_AN_INPUT_BYTE * inputBytes);
+    return Math.max(logged.memoryBytes(), memoryBytesFor(inputBytes));
+  }
+
+  /** Likewise for a batch whose input is that large when it is not compressed. */
+  public static long memoryBytesFor(long plainBytes) {
+    return OBJECT_BYTES_FOR_AN_INPUT_BYTE * plainBytes;
   }
 
   public static long bytesInTheLog(Payload part) {

@@ -50,7 +50,7 @@ public final class Compressor implements AutoCloseable {
   }
 
   /** Reads to the reader's end, and returns the bytes that {@link #compress} was given. */
-  byte[] expand(ByteReader in) {
+  public byte[] expand(ByteReader in) {
     byte[] compressed = in.array();
     int size = in.readInt();
     int start = in.position();

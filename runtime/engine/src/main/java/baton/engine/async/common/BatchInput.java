@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.OutcomeDigest;
+import baton.engine.batch.PartCompression;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.bytes.ByteWriter;
@@ -45,6 +46,7 @@ public final class BatchInput {
   }
 
   public BatchReport close(BatchSources sources) {
-    return new BatchReport(firstPosition, sources.toArray(), part.takePart(), digest);
+    return new BatchReport(
+        firstPosition, sources.toArray(), PartCompression.compress(part.takePart()), digest);
   }
 }

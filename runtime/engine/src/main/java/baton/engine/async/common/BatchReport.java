@@ -5,7 +5,7 @@ package baton.engine.async.common;
  * or pass it along, and then report it to the sequencer. Even an empty one must be reported.
  *
  * @param sources positions within the batches that wrote what it read, which must commit first
- * @param input one {@link BatchPart}, which may be empty
+ * @param input one {@link BatchPart}, which may be empty or compressed
  * @param digest the sum of its outcomes' hashes
  */
 public record BatchReport(long firstPosition, long[] sources, byte[] input, long digest) {}

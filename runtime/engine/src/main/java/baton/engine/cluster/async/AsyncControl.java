@@ -34,7 +34,8 @@ public sealed interface AsyncControl {
       @Tag(1) long firstPosition,
       @Tag(2) List<Long> sources,
       @Tag(3) List<Payload> parts,
-      @Tag(4) long digest)
+      @Tag(4) long digest,
+      @Tag(5) int plainBytes)
       implements AsyncControl {}
 
   /** The sender holds so many changes that the snapshot of that number should be cut at once. */

@@ -26,6 +26,7 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Message;
+import baton.engine.replay.InputReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -284,7 +285,12 @@ final class AsyncOrdering implements Ordering {
     sendOutput();
     long[] sources = closed.sources().stream().mapToLong(Long::longValue).toArray();
     manifests.reported(
-        closed.firstPosition(), sources, closed.parts(), closed.digest(), 0, 1 + worker);
+        closed.firstPosition(),
+        sources,
+        closed.parts(),
+        closed.digest(),
+        InputReader.memoryBytesFor(closed.plainBytes()),
+        1 + worker);
     if (wasReserving) {
       context
           .ready()

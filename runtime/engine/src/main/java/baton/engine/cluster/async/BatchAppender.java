@@ -1,6 +1,7 @@
 package baton.engine.cluster.async;
 
 import baton.engine.async.common.BatchReport;
+import baton.engine.batch.PartCompression;
 import baton.engine.cluster.commit.HedgedAppends;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
@@ -37,7 +38,7 @@ final class BatchAppender {
 
   void add(BatchReport report) {
     byte[] input = report.input();
-    if (input.length > maxInlineBytes) {
+    if (PartCompression.plainBytesOf(input) > maxInlineBytes) {
       waiting.add(report);
       appendIfIdle();
     } else {
@@ -70,6 +71,12 @@ final class BatchAppender {
 
   private void tellLeader(BatchReport report, List<Payload> parts) {
     List<Long> sources = Arrays.stream(report.sources()).boxed().toList();
-    leader.accept(new AsyncControl.Closed(report.firstPosition(), sources, parts, report.digest()));
+    leader.accept(
+        new AsyncControl.Closed(
+            report.firstPosition(),
+            sources,
+            parts,
+            report.digest(),
+            PartCompression.plainBytesOf(report.input())));
   }
 }

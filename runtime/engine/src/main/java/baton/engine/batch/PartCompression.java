@@ -1,0 +1,56 @@
+package baton.engine.batch;
+
+import baton.engine.state.Compressor;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+
+/**
+ * Compresses a whole {@link BatchPart} where it is written. Small parts go through the leader and
+ * into manifests, which are appended one at a time, so their size bounds the cluster's rate. A
+ * compressed part cannot be joined to another.
+ */
+public final class PartCompression {
+  /** A plain part begins with zero. */
+  private static final int COMPRESSED = 1;
+
+  /** Less is not worth setting up a compressor for. */
+  private static final int MIN_BYTES = 512;
+
+  /** More goes in an append of its own, which the log's client compresses. */
+  private static final int MAX_BYTES = 256 << 10;
+
+  private PartCompression() {}
+
+  /** Returns the same array unless that pays. */
+  public static byte[] compress(byte[] plain) {
+    if (plain.length < MIN_BYTES || plain.length > MAX_BYTES) {
+      return plain;
+    }
+    try (Compressor compressor = new Compressor()) {
+      byte[] frame =
+          compressor.compress(new ByteWriter(plain.length).writeRaw(plain, 0, plain.length));
+      return frame.length >= plain.length
+          ? plain
+          : new ByteWriter(1 + frame.length)
+              .writeByte(COMPRESSED)
+              .writeRaw(frame, 0, frame.length)
+              .array();
+    }
+  }
+
+  /** The part may be plain already, as may that of {@link #expand}. */
+  public static int plainBytesOf(byte[] part) {
+    ByteReader in = new ByteReader(part);
+    return in.skipIf(COMPRESSED) ? in.readInt() : part.length;
+  }
+
+  static byte[] expand(byte[] part) {
+    ByteReader in = new ByteReader(part);
+    if (!in.skipIf(COMPRESSED)) {
+      return part;
+    }
+    try (Compressor compressor = new Compressor()) {
+      return compressor.expand(in);
+    }
+  }
+}
