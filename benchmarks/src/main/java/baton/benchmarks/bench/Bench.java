@@ -51,7 +51,7 @@ final class Bench {
   }
 
   static int usualThreads() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
   }
 
   BenchReport run() throws IOException, InterruptedException {

@@ -138,7 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The driver's threads (default: half the cores, and at most 4).")
+      description = "The driver's threads (default: half the cores, and at most 8).")
   int threads = Bench.usualThreads();
 
   @Mixin ClusterOptions where;

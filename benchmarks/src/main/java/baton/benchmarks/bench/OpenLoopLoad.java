@@ -12,7 +12,10 @@ import baton.workloads.Auditor;
 import baton.workloads.DriverShare;
 import baton.workloads.Workload;
 import baton.workloads.WorkloadCall;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +38,7 @@ final class OpenLoopLoad {
   private static final long GRACE_NANOS = 3 * SECOND_NANOS;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final int RATE_FOR_EACH_LANE = 60_000;
+  private static final int RATE_FOR_EACH_LANE = 100_000;
 
   // At low rates calls are cheap, and waiting for company would be most of the latency.
   private static final int LINGER_FROM_RATE = 10_000;
@@ -188,15 +191,42 @@ final class OpenLoopLoad {
       return call;
     }
 
+    /** Nearly every reply is a commit, whose result goes to the auditor as it streams by. */
+    @Override
+    public boolean read(JsonParser json, long now) throws IOException {
+      String id = null;
+      String status = null;
+      JsonNode error = null;
+      Boolean sold = null;
+      for (String field; (field = json.nextFieldName()) != null; json.skipChildren()) {
+        json.nextToken();
+        switch (field) {
+          case "id" -> id = json.getText();
+          case "status" -> status = json.getText();
+          case "error" -> error = HttpEncoding.JSON.readTree(json);
+          case "result" -> {
+            if ("committed".equals(status)) {
+              sold = auditor.committed(index, call, json);
+            }
+          }
+          default -> {}
+        }
+      }
+      if (sold != null && call.id().equals(id)) {
+        samples.answered(call.hot(), true, sold, dueNanos, now - zeroNanos);
+        return true;
+      }
+      ObjectNode reply = HttpEncoding.JSON.createObjectNode().put("id", id).put("status", status);
+      return take(reply.set("error", error), now);
+    }
+
+    /** Takes any reply but a commit with this request's ID and a result. */
     @Override
     public void answered(JsonNode reply, long now) {
-      boolean committed = HttpEncoding.isCommitted(reply);
-      boolean sold = committed && auditor.committed(index, call, reply.get("result"));
-      if (!call.id().equals(reply.path("id").textValue())
-          || !(committed || isExpectedAbort(reply))) {
+      if (!call.id().equals(reply.path("id").textValue()) || !isExpectedAbort(reply)) {
         wrongAnswer.compareAndSet(null, reply.toString());
       }
-      samples.answered(call.hot(), committed, sold, dueNanos, now - zeroNanos);
+      samples.answered(call.hot(), false, false, dueNanos, now - zeroNanos);
     }
 
     @Override
@@ -222,6 +252,11 @@ final class OpenLoopLoad {
   private final class SideRequest extends Arrival {
     SideRequest(WorkloadCall call, long dueNanos, RunSamples samples) {
       super(-1, call, dueNanos, samples);
+    }
+
+    @Override
+    public boolean read(JsonParser json, long now) throws IOException {
+      return take(HttpEncoding.JSON.readTree(json), now);
     }
 
     @Override

@@ -3,6 +3,8 @@ package baton.benchmarks.drive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.workloads.WorkloadCall;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +17,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The bytes of HTTP requests, and the replies in the bytes of responses. */
@@ -26,8 +28,6 @@ public final class HttpEncoding {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
-
-  private static final JsonNode RETRY = JSON.createObjectNode().put("status", "retry");
 
   private HttpEncoding() {}
 
@@ -110,25 +110,34 @@ public final class HttpEncoding {
     return buffer.writeBytes(content);
   }
 
-  /** Returns one reply for each request, and throws if the response breaks the API. */
-  static List<JsonNode> replies(HttpBatch batch, int status, ByteBuf body) {
-    int count = batch.requests().size();
+  /**
+   * Gives each request its reply, and throws if the response breaks the API.
+   *
+   * @return the requests that must be sent again
+   */
+  static List<DriverRequest> deliver(HttpBatch batch, int status, ByteBuf body, long nowNanos) {
     if (status >= 502 && status <= 504) {
-      return Collections.nCopies(count, RETRY);
+      return batch.requests();
     }
-    JsonNode json;
-    try {
-      json = JSON.readTree(ByteBufUtil.getBytes(body));
+    List<DriverRequest> refused = new ArrayList<>();
+    try (JsonParser json = JSON.createParser(ByteBufUtil.getBytes(body))) {
+      if (!batch.single() && (status != 200 || json.nextToken() != JsonToken.START_ARRAY)) {
+        throw unexpected(status, body);
+      }
+      for (DriverRequest request : batch.requests()) {
+        if (json.nextToken() != JsonToken.START_OBJECT) {
+          throw unexpected(status, body);
+        } else if (!request.read(json, nowNanos)) {
+          refused.add(request);
+        }
+      }
+      if (!batch.single() && json.nextToken() != JsonToken.END_ARRAY) {
+        throw unexpected(status, body);
+      }
     } catch (IOException malformed) {
       throw unexpected(status, body);
     }
-    if (batch.single() && json.has("status")) {
-      return List.of(json);
-    }
-    if (status != 200 || !json.isArray() || json.size() != count) {
-      throw unexpected(status, body);
-    }
-    return json.valueStream().toList();
+    return refused;
   }
 
   private static RuntimeException unexpected(int status, ByteBuf body) {

@@ -1,6 +1,6 @@
 package baton.benchmarks.drive;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.ArrayList;
@@ -93,23 +93,18 @@ final class Lane implements LoadBalancer.Listener {
   }
 
   @Override
-  public boolean replied(HttpBatch batch, List<JsonNode> replies) {
+  public boolean replied(HttpBatch batch, int status, ByteBuf body) {
     long now = System.nanoTime();
-    List<DriverRequest> refused = new ArrayList<>();
-    for (int i = 0; i < replies.size(); i++) {
-      DriverRequest request = batch.requests().get(i);
-      if (HttpEncoding.isRetry(replies.get(i))) {
-        refused.add(request);
-      } else {
-        inFlight--;
-        progressNanos = now;
-        request.answered(replies.get(i), now);
-      }
+    List<DriverRequest> refused = HttpEncoding.deliver(batch, status, body, now);
+    int answered = batch.requests().size() - refused.size();
+    inFlight -= answered;
+    if (answered > 0) {
+      progressNanos = now;
     }
     if (!refused.isEmpty()) {
       lost(batch.only(refused));
     }
-    return refused.size() < replies.size();
+    return answered > 0;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package baton.benchmarks.drive;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.URI;
@@ -19,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 final class LoadBalancer {
   interface Listener {
     /** Returns whether any reply was final. */
-    boolean replied(HttpBatch batch, List<JsonNode> replies);
+    boolean replied(HttpBatch batch, int status, ByteBuf body);
 
     void lost(HttpBatch batch);
 
@@ -166,7 +165,7 @@ final class LoadBalancer {
         return;
       }
       try {
-        if (listener.replied(batch, HttpEncoding.replies(batch, status, body))) {
+        if (listener.replied(batch, status, body)) {
           worker.answeredNanos = System.nanoTime();
           if (sentNanos - newestAnsweredSentNanos > 0) {
             newestAnsweredSentNanos = sentNanos;

@@ -5,11 +5,15 @@ import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * One line of a requests file: an entry of {@code /v1/batch}, and when to send it.
@@ -18,12 +22,16 @@ import java.util.Set;
  *     otherwise negative
  */
 public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double atSeconds) {
+  /** Millions of lines are held at once, and name a few classes and methods. */
+  private static final Map<String, String> NAMES = new ConcurrentHashMap<>();
+
   public static List<RequestLine> readAll(Path file) throws IOException {
-    List<RequestLine> lines =
-        Files.readAllLines(file).parallelStream()
-            .filter(text -> !text.isBlank())
-            .map(RequestLine::parse)
-            .toList();
+    List<RequestLine> lines;
+    try (Stream<String> texts = Files.lines(file)) {
+      lines = texts.parallel().filter(text -> !text.isBlank()).map(RequestLine::parse).toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     Set<String> ids = HashSet.newHashSet(lines.size());
     for (RequestLine line : lines) {
       if (!ids.add(line.call.id())) {
@@ -36,6 +44,10 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
 
   public boolean isTimed() {
     return atSeconds >= 0;
+  }
+
+  private static String shared(String name) {
+    return NAMES.computeIfAbsent(name, first -> first);
   }
 
   private static RequestLine parse(String text) {
@@ -52,9 +64,9 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
     WorkloadCall call =
         new WorkloadCall(
             entry.get("id").asText(),
-            entry.get("class").asText(),
+            shared(entry.get("class").asText()),
             entry.path("key").textValue(),
-            entry.get("method").asText(),
+            shared(entry.get("method").asText()),
             entry.has("args") ? entry.get("args").toString() : "[]",
             false);
     return new RequestLine(

@@ -37,7 +37,7 @@ record Measurement(
       MixSender.Span span, List<Outcome> outcomes, Metrics before, Metrics after) {
     LatencyStats overall = LatencyStats.of(outcomes, span.endNanos());
     Map<String, LatencyStats> workflows = new TreeMap<>();
-    outcomes.stream()
+    outcomes.parallelStream()
         .collect(groupingBy(outcome -> outcome.call().type() + "." + outcome.call().method()))
         .forEach((name, some) -> workflows.put(name, LatencyStats.of(some, span.endNanos())));
     double seconds = (span.endNanos() - span.startNanos()) / 1e9;

@@ -100,7 +100,7 @@ final class MixRun {
     Pacing flatOut = new Pacing(0, UNMEASURED_CLIENTS, size, pacing.limit());
     List<WorkloadCall> calls = lines.stream().map(RequestLine::call).toList();
     MixSender sender = new MixSender(client, flatOut, calls, List.of());
-    record(stage, sender.run(), sender.outcomes());
+    record(stage, sender.run(), sender.outcomes(checks));
   }
 
   private void sendLoad(BatchClient client, List<URI> workers, List<RequestLine> lines)
@@ -115,7 +115,7 @@ final class MixRun {
     int warmupCount = (int) (calls.size() * warmupShare);
     if (warmupCount > 0) {
       MixSender warmup = new MixSender(client, pacing, calls.subList(0, warmupCount), timed);
-      record("the warm-up", warmup.run(), warmup.outcomes());
+      record("the warm-up", warmup.run(), warmup.outcomes(checks));
       timed = timed.subList(warmup.timedSent(), timed.size());
     }
     if (problem != null) {
@@ -126,7 +126,7 @@ final class MixRun {
     Metrics before = Metrics.scrape(workers);
     MixSender.Span span = load.run();
     Metrics after = Metrics.scrape(workers);
-    List<Outcome> outcomes = load.outcomes();
+    List<Outcome> outcomes = load.outcomes(checks);
     measurement = Measurement.of(span, outcomes, before, after);
     record("the load", span, outcomes);
   }

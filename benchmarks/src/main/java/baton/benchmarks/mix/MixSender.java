@@ -11,9 +11,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +47,16 @@ final class MixSender {
   record Outcome(
       WorkloadCall call, long dueNanos, long sentNanos, long answeredNanos, JsonNode reply) {
     static final long NEVER = Long.MAX_VALUE;
+
+    private static final Map<String, JsonNode> BY_STATUS = new ConcurrentHashMap<>();
+
+    Outcome withStatusOnly() {
+      JsonNode shared =
+          BY_STATUS.computeIfAbsent(
+              reply.get("status").textValue(),
+              status -> HttpEncoding.JSON.createObjectNode().put("status", status));
+      return new Outcome(call, dueNanos, sentNanos, answeredNanos, shared);
+    }
 
     boolean isAnswered() {
       return HttpEncoding.isCommitted(reply)
@@ -135,9 +148,16 @@ final class MixSender {
     return timedSent;
   }
 
-  /** Parses the replies, which costs more than the run itself did. */
-  List<Outcome> outcomes() {
-    return sent().toList().parallelStream().flatMap(batch -> batch.outcomes().stream()).toList();
+  /**
+   * Parses the replies, which costs more than the run itself did.
+   *
+   * @param keepsReplies whether an answered request needs more of its reply than the status
+   */
+  List<Outcome> outcomes(boolean keepsReplies) {
+    return sent().toList().parallelStream()
+        .flatMap(batch -> batch.outcomes().stream())
+        .map(outcome -> keepsReplies || !outcome.isAnswered() ? outcome : outcome.withStatusOnly())
+        .toList();
   }
 
   private Stream<Batch> sent() {
@@ -174,10 +194,10 @@ final class MixSender {
     }
   }
 
-  private static JsonNode parse(BatchClient.Response response, int count) {
+  private static List<JsonNode> parse(BatchClient.Response response, int count) {
     try {
-      JsonNode replies = HttpEncoding.JSON.readTree(response.body());
-      if (!replies.isArray() || replies.size() != count) {
+      List<JsonNode> replies = KeptReplies.parse(response.body());
+      if (replies.size() != count) {
         throw unexpected(response);
       }
       return replies;
@@ -192,8 +212,24 @@ final class MixSender {
     return new UncheckedIOException(sentence, new IOException(sentence));
   }
 
-  /** A response of 200, and the places in its batch of the requests that it replies to. */
-  private record Received(int[] places, BatchClient.Response response) {}
+  /**
+   * A response of 200, and the places in its batch of the requests that it replies to. The body is
+   * kept outside the heap, or the pauses that copy it would pass for the cluster's latency.
+   */
+  private record Received(int[] places, ByteBuffer body, long receivedNanos) {
+    Received(int[] places, BatchClient.Response response) {
+      this(
+          places,
+          ByteBuffer.allocateDirect(response.body().length).put(0, response.body()),
+          response.receivedNanos());
+    }
+
+    BatchClient.Response response() {
+      byte[] bytes = new byte[body.capacity()];
+      body.get(0, bytes);
+      return new BatchClient.Response(200, bytes, receivedNanos);
+    }
+  }
 
   /** The requests that first go in one call. One thread has it during the run. */
   private final class Batch {
@@ -248,7 +284,7 @@ final class MixSender {
       if (!new String(response.body(), ISO_8859_1).contains("\"retry\"")) {
         return new int[0];
       }
-      JsonNode replies = parse(response, places.length);
+      List<JsonNode> replies = parse(response, places.length);
       return IntStream.range(0, places.length)
           .filter(i -> HttpEncoding.isRetry(replies.get(i)))
           .map(i -> places[i])
@@ -261,11 +297,11 @@ final class MixSender {
         outcomes.add(outcome(place, Outcome.NEVER, NullNode.getInstance()));
       }
       for (Received one : received) {
-        JsonNode replies = parse(one.response, one.places.length);
+        List<JsonNode> replies = parse(one.response(), one.places.length);
         for (int i = 0; i < one.places.length; i++) {
           if (!HttpEncoding.isRetry(replies.get(i))) {
             int place = one.places[i];
-            outcomes.set(place, outcome(place, one.response.receivedNanos(), replies.get(i)));
+            outcomes.set(place, outcome(place, one.receivedNanos, replies.get(i)));
           }
         }
       }

@@ -1,6 +1,8 @@
 package baton.workloads;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -16,6 +18,11 @@ public interface Auditor {
    * @return whether it counts as sold
    */
   boolean committed(long index, WorkloadCall call, JsonNode result);
+
+  /** The same, for the result that begins at the parser's current token. It reads all of that. */
+  default boolean committed(long index, WorkloadCall call, JsonParser result) throws IOException {
+    return committed(index, call, result.<JsonNode>readValueAsTree());
+  }
 
   /**
    * Enters what the receipts promise, and returns the readings that enter what is found. Call it

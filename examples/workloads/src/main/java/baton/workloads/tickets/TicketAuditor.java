@@ -6,9 +6,14 @@ import baton.workloads.DriverShare;
 import baton.workloads.JsonArguments;
 import baton.workloads.WorkloadCall;
 import baton.workloads.tickets.Events.Event;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -35,7 +40,10 @@ final class TicketAuditor implements Auditor {
   private final Tickets tickets;
   private final DriverShare share;
   private final int bulk;
-  private final BitSet sold = new BitSet();
+
+  /** Each thread has a set of its own, so that the driver's lanes share no lock. */
+  private final Map<Thread, BitSet> soldByThread = new ConcurrentHashMap<>();
+
   private final LongAdder cancellations = new LongAdder();
   private final LongAdder orders = new LongAdder();
   private final LongAdder seatFingerprints = new LongAdder();
@@ -50,33 +58,48 @@ final class TicketAuditor implements Auditor {
 
   @Override
   public boolean committed(long index, WorkloadCall call, JsonNode result) {
+    try (JsonParser json = result.traverse()) {
+      json.nextToken();
+      return committed(index, call, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean committed(long index, WorkloadCall call, JsonParser result) throws IOException {
     Tickets.Intent intent = tickets.intent(index);
     if (intent.kind() == Tickets.Kind.CANCEL) {
       cancellations.increment();
-      pay(intent, -result.longValue());
+      pay(intent, -result.getLongValue());
+      return false;
+    } else if (intent.kind() == Tickets.Kind.READ) {
+      result.skipChildren();
       return false;
     }
-    if (intent.kind() == Tickets.Kind.READ || result.hasNonNull("declined")) {
+    ReceiptFields receipt = ReceiptFields.read(result);
+    if (receipt.isDeclined) {
       return false;
     }
-    if (result.has("hold")) {
-      JsonNode hold = result.get("hold");
-      for (JsonNode seat : hold.get("seats")) {
-        seatFingerprints.add(
-            fingerprint(call, intent.event(), hold.get("section").intValue(), seat.intValue()));
+    long fingerprints = 0;
+    if (receipt.hasHold) {
+      for (int seat : receipt.seats) {
+        fingerprints += fingerprint(call, intent.event(), receipt.section, seat);
       }
-      pay(intent, hold.get("cents").longValue());
+      pay(intent, receipt.cents);
     } else {
       Tickets.Row row = tickets.chosenRow(index, intent);
-      row.seats()
-          .forEach(
-              seat -> seatFingerprints.add(fingerprint(call, intent.event(), row.section(), seat)));
+      fingerprints =
+          row.seats()
+              .mapToLong(seat -> fingerprint(call, intent.event(), row.section(), seat))
+              .sum();
       pay(intent, Events.SEATS_PER_ORDER * Events.centsPerSeat(row.section()));
     }
+    seatFingerprints.add(fingerprints);
     orders.increment();
-    synchronized (sold) {
-      sold.set(Math.toIntExact(index / share.count()));
-    }
+    soldByThread
+        .computeIfAbsent(Thread.currentThread(), _ -> new BitSet())
+        .set(Math.toIntExact(index / share.count()));
     return true;
   }
 
@@ -97,6 +120,8 @@ final class TicketAuditor implements Auditor {
     books.promised(EACH_WALLET, walletFingerprints.sum());
     List<Event> events =
         tickets.events.all().stream().filter(event -> share.owns(event.number())).toList();
+    BitSet sold = new BitSet();
+    soldByThread.values().forEach(sold::or);
     BitSet wallets = new BitSet();
     sent.mapToInt(index -> tickets.intent(index).wallet())
         .filter(share::owns)
@@ -151,11 +176,15 @@ final class TicketAuditor implements Auditor {
     return new Reading(
         balances(wallets.stream().map(tickets.buyers::walletKey).toList()),
         found -> {
+          long spent = 0;
+          long fingerprint = 0;
           for (int i = 0; i < wallets.size(); i++) {
             long change = found.get(i).longValue() - Buyers.openingCents(wallets.get(i));
-            books.found(SPENT, -change);
-            books.found(EACH_WALLET, change * AuditSums.weight(wallets.get(i)));
+            spent -= change;
+            fingerprint += change * AuditSums.weight(wallets.get(i));
           }
+          books.found(SPENT, spent);
+          books.found(EACH_WALLET, fingerprint);
         });
   }
 

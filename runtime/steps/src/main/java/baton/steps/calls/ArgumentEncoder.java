@@ -36,7 +36,10 @@ final class ArgumentEncoder {
 
   static byte[] encode(Endpoint endpoint, String key, JsonParser json) throws IOException {
     ArgumentEncoder encoder = new ArgumentEncoder(json);
-    encoder.out.writeByte(key == null ? 0 : CallBytes.HAS_TARGET).writeString(endpoint.signature);
+    encoder
+        .out
+        .writeByte(key == null ? 0 : CallBytes.HAS_TARGET)
+        .writeRaw(endpoint.encodedSignature, 0, endpoint.encodedSignature.length);
     if (key != null) {
       encoder.out.writeString(checkedKey(key));
     }

@@ -63,7 +63,8 @@ final class RetriesAcrossDeploys {
         doubts.add(i);
       }
     }
-    if (doubts.stream().noneMatch(i -> entries[i].isMismatch() || backend.hasRunOtherCode())) {
+    if (doubts.isEmpty()
+        || doubts.stream().noneMatch(i -> entries[i].isMismatch() || backend.hasRunOtherCode())) {
       done.run();
     } else if (!exchange.hasKeptBody()) {
       giveUp(doubts); // The first deploy came while it waited.

@@ -27,19 +27,35 @@ final class WorkflowMetrics {
 
   /** The call group must hold only calls, which that program has read. */
   void answered(CallGroup callGroup, Program program) {
+    // A batch mostly calls one workflow, so each run of calls to it is counted at once.
+    String current = null;
+    Counters counters = null;
+    int uncounted = 0;
     for (int i = 0; i < callGroup.submissions().size(); i++) {
       SubmissionReply reply = callGroup.reply(i);
       boolean hasAborted = reply != null && reply.status() == SubmissionReply.Status.ABORTED;
       if (hasAborted || (reply != null && reply.status() == SubmissionReply.Status.COMMITTED)) {
         Submission.Call call = (Submission.Call) callGroup.submissions().get(i);
         String workflow = program.workflowOf(call.call());
-        Counters counters = countersOf(workflow);
-        counters.answers.increment();
+        if (!workflow.equals(current)) {
+          count(counters, uncounted);
+          current = workflow;
+          counters = countersOf(workflow);
+          uncounted = 0;
+        }
+        uncounted++;
         if (hasAborted) {
           counters.aborts.increment();
           aborts.add(workflow, call, reply);
         }
       }
+    }
+    count(counters, uncounted);
+  }
+
+  private static void count(Counters counters, int answers) {
+    if (answers > 0) {
+      counters.answers.increment(answers);
     }
   }
 
