@@ -56,7 +56,8 @@ final class Bench {
 
   BenchReport run() throws IOException, InterruptedException {
     HttpGets.awaitReady(urls, START_TIMEOUT);
-    try (Driver driver = new Driver(urls, settings.driver().threads())) {
+    try (Driver driver =
+        new Driver(urls, settings.driver().threads(), settings.driver().usesHttp2())) {
       SetupCalls setupCalls = new SetupCalls(driver, urls, schedule, progress);
       double loadSeconds = load(setupCalls);
       warmUp(driver);

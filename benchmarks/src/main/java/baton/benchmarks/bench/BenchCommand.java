@@ -78,6 +78,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Requests in one HTTP call, at most 100; 1 makes single calls (default: 100).")
   int batchSize = SendOptions.LARGEST_BATCH;
 
+  // Single calls cost several times less in HTTP/2, so turn it on with --batch 1. It is off so that
+  // the same flags drive release 0.2.1, and since batches gain nothing. See journal/212-http2.md.
+  @Option(names = "--http2", description = "Send over HTTP/2, which suits --batch 1.")
+  boolean usesHttp2;
+
   @Option(
       names = "--fault",
       paramLabel = "WHAT:WHOM@S",
@@ -197,7 +202,7 @@ public final class BenchCommand implements Callable<Integer> {
         batchSize,
         fault,
         share.count(),
-        new BenchSettings.Driver(threads, inFlight, bulk, loadWindow, datesIds));
+        new BenchSettings.Driver(threads, inFlight, bulk, loadWindow, datesIds, usesHttp2));
   }
 
   private BenchReport merged() throws IOException {

@@ -91,6 +91,6 @@ public final class DemoCommand implements Callable<Integer> {
         SendOptions.LARGEST_BATCH,
         cluster ? "kill:hot@" + chosenSeconds / 2 : null,
         1,
-        new BenchSettings.Driver(1, 100_000, WorkloadSize.USUAL_BULK, 1_000, false));
+        new BenchSettings.Driver(1, 100_000, WorkloadSize.USUAL_BULK, 1_000, false, false));
   }
 }

@@ -56,8 +56,8 @@ public final class BatchClient implements AutoCloseable {
     DriverConnection connection =
         pool.idle.isEmpty() ? new DriverConnection(pool.loop, pool.worker) : pool.idle.pop();
     connection.send(
-        HttpEncoding.batchRequest(pool.worker, body),
-        new DriverConnection.Listener() {
+        HttpEncoding.batchRequest(body),
+        new CallCarrier.Listener() {
           @Override
           public void responded(int status, ByteBuf content) {
             pool.idle.push(connection);

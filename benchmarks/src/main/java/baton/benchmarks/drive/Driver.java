@@ -18,16 +18,21 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Driver implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4_096;
+  private static final int MAX_STREAMS_IN_A_LANE = 16_000;
 
   private final EventLoopGroup loops;
   private final List<Lane> lanes = new ArrayList<>();
 
   public Driver(List<URI> workers, int threads) {
+    this(workers, threads, false);
+  }
+
+  public Driver(List<URI> workers, int threads, boolean usesHttp2) {
+    int maxCalls = usesHttp2 ? MAX_STREAMS_IN_A_LANE : MAX_CONNECTIONS / threads;
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var daemons = new DefaultThreadFactory("lane", true);
     loops = new MultiThreadIoEventLoopGroup(threads, daemons, NioIoHandler.newFactory());
-    loops.forEach(
-        loop -> lanes.add(new Lane((EventLoop) loop, workers, MAX_CONNECTIONS / threads)));
+    loops.forEach(loop -> lanes.add(new Lane((EventLoop) loop, workers, maxCalls, usesHttp2)));
   }
 
   public int laneCount() {

@@ -1,9 +1,9 @@
 package baton.benchmarks.drive;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,72 +19,88 @@ import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 
-/** An HTTP/1.1 connection with at most one call on it. Each call ends in exactly one callback. */
-final class DriverConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
-  interface Listener {
-    void responded(int status, ByteBuf body);
-
-    void broken();
-  }
-
+/** An HTTP/1.1 connection with at most one call on it. */
+final class DriverConnection extends SimpleChannelInboundHandler<FullHttpResponse>
+    implements CallCarrier {
   private static final int LARGEST_RESPONSE_BYTES = 256 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
   private final ChannelFuture connected;
   private final EventLoop loop;
+  private final URI url;
   private Listener listener;
 
   DriverConnection(EventLoop loop, URI url) {
     this.loop = loop;
+    this.url = url;
+    connected =
+        connect(
+            loop,
+            url,
+            null,
+            new HttpResponseDecoder(),
+            new HttpObjectAggregator(LARGEST_RESPONSE_BYTES),
+            this);
+  }
+
+  /** The protocol is offered in the handshake of TLS, unless it is null. */
+  static ChannelFuture connect(
+      EventLoop loop, URI url, String protocol, ChannelHandler... handlers) {
     boolean isSecure = "https".equals(url.getScheme());
     int usualPort = isSecure ? 443 : 80;
-    connected =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
-                    if (isSecure) {
-                      channel.pipeline().addLast(tlsTo(url));
-                    }
-                    var aggregator = new HttpObjectAggregator(LARGEST_RESPONSE_BYTES);
-                    channel
-                        .pipeline()
-                        .addLast(new HttpResponseDecoder(), aggregator, DriverConnection.this);
-                  }
-                })
-            .connect(url.getHost(), url.getPort() < 0 ? usualPort : url.getPort());
+    return new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+                if (isSecure) {
+                  channel.pipeline().addLast(tlsTo(url, protocol));
+                }
+                channel.pipeline().addLast(handlers);
+              }
+            })
+        .connect(url.getHost(), url.getPort() < 0 ? usualPort : url.getPort());
   }
 
   /** It trusts what the JVM does, which {@code -Djavax.net.ssl.trustStore} can change. */
-  private static SslHandler tlsTo(URI url) throws NoSuchAlgorithmException {
+  private static SslHandler tlsTo(URI url, String protocol) throws NoSuchAlgorithmException {
     SSLEngine engine = SSLContext.getDefault().createSSLEngine(url.getHost(), url.getPort());
     engine.setUseClientMode(true);
+    if (protocol != null) {
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {protocol});
+      engine.setSSLParameters(parameters);
+    }
     return new SslHandler(engine);
   }
 
-  boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return connected.channel().isActive();
   }
 
-  void send(ByteBuf request, Listener newListener) {
+  @Override
+  public void send(HttpEncoding.Request request, Listener newListener) {
     listener = newListener;
     connected.addListener(
         outcome -> {
           if (outcome.isSuccess()) {
-            connected.channel().writeAndFlush(request, connected.channel().voidPromise());
+            connected
+                .channel()
+                .writeAndFlush(request.inHttp1(url), connected.channel().voidPromise());
           } else {
-            request.release();
             loop.execute(this::abort); // With no socket at all, Netty calls from another thread.
           }
         });
   }
 
-  void abort() {
+  @Override
+  public void abort() {
     Listener waiting = takeListener();
     if (connected.channel().isRegistered()) {
       connected.channel().close();

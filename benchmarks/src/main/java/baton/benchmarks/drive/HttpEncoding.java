@@ -29,6 +29,23 @@ public final class HttpEncoding {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
+  static final Request READINESS = new Request("GET", "/readyz", null, new byte[0]);
+
+  /** The ID is for the header {@code Idempotency-Key}, and may be null. */
+  record Request(String method, String path, String id, byte[] body) {
+    ByteBuf inHttp1(URI worker) {
+      String head =
+          (method + " " + path + " HTTP/1.1\r\nHost: " + worker.getAuthority())
+              + (id == null ? "" : "\r\nIdempotency-Key: " + id)
+              + ("\r\nContent-Type: application/json\r\nContent-Length: "
+                  + body.length
+                  + "\r\n\r\n");
+      ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(head.length() + body.length);
+      ByteBufUtil.writeAscii(buffer, head);
+      return buffer.writeBytes(body);
+    }
+  }
+
   private HttpEncoding() {}
 
   public static boolean isCommitted(JsonNode reply) {
@@ -47,23 +64,18 @@ public final class HttpEncoding {
     return "retry".equals(reply.path("status").textValue());
   }
 
-  static ByteBuf readiness(URI worker) {
-    return bytes(
-        "GET /readyz HTTP/1.1\r\nHost: " + worker.getAuthority() + "\r\n\r\n", new byte[0]);
-  }
-
-  static ByteBuf request(URI worker, HttpBatch batch) {
+  static Request request(HttpBatch batch) {
     if (batch.single()) {
       WorkloadCall call = batch.requests().getFirst().call();
       String key = call.key() == null ? "" : segment(call.key());
       String path = "/v1/call" + segment(call.type()) + key + segment(call.method());
-      return post(worker, path, "Idempotency-Key: " + call.id() + "\r\n", batch.body());
+      return new Request("POST", path, call.id(), batch.body());
     }
-    return batchRequest(worker, batch.body());
+    return batchRequest(batch.body());
   }
 
-  static ByteBuf batchRequest(URI worker, byte[] body) {
-    return post(worker, "/v1/batch", "", body);
+  static Request batchRequest(byte[] body) {
+    return new Request("POST", "/v1/batch", null, body);
   }
 
   static byte[] body(List<DriverRequest> requests, boolean single) {
@@ -95,19 +107,6 @@ public final class HttpEncoding {
 
   private static String segment(String text) {
     return "/" + URLEncoder.encode(text, UTF_8).replace("+", "%20");
-  }
-
-  private static ByteBuf post(URI worker, String path, String headers, byte[] content) {
-    String head = "POST " + path + " HTTP/1.1\r\nHost: " + worker.getAuthority() + "\r\n" + headers;
-    return bytes(
-        head + "Content-Type: application/json\r\nContent-Length: " + content.length + "\r\n\r\n",
-        content);
-  }
-
-  private static ByteBuf bytes(String head, byte[] content) {
-    ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(head.length() + content.length);
-    ByteBufUtil.writeAscii(buffer, head);
-    return buffer.writeBytes(content);
   }
 
   /**

@@ -33,9 +33,9 @@ final class Lane implements LoadBalancer.Listener {
   private Future<?> ticker;
   private CompletableFuture<Long> done;
 
-  Lane(EventLoop loop, List<URI> urls, int maxConnections) {
+  Lane(EventLoop loop, List<URI> urls, int maxCalls, boolean usesHttp2) {
     this.loop = loop;
-    workers = new LoadBalancer(loop, urls, maxConnections, this);
+    workers = new LoadBalancer(loop, urls, maxCalls, usesHttp2, this);
   }
 
   CompletableFuture<Long> start(RequestSource newSource, SendOptions newOptions) {

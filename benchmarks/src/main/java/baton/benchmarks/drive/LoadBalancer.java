@@ -33,6 +33,7 @@ final class LoadBalancer {
 
   private final EventLoop loop;
   private final int maxCalls;
+  private final boolean usesHttp2;
   private final Listener listener;
   private final List<Worker> all;
   private final List<Worker> healthy;
@@ -42,7 +43,8 @@ final class LoadBalancer {
   private long newestAnsweredSentNanos = System.nanoTime();
   private long newestAnsweredWaitNanos;
 
-  LoadBalancer(EventLoop loop, List<URI> urls, int maxCalls, Listener listener) {
+  LoadBalancer(EventLoop loop, List<URI> urls, int maxCalls, boolean usesHttp2, Listener listener) {
+    this.usesHttp2 = usesHttp2;
     this.loop = loop;
     this.maxCalls = maxCalls;
     this.listener = listener;
@@ -58,7 +60,7 @@ final class LoadBalancer {
   void send(HttpBatch batch, long now) {
     turn = (turn + 1) % healthy.size();
     Worker worker = healthy.get(turn);
-    new Exchange(worker, batch, now).send(HttpEncoding.request(worker.url, batch));
+    new Exchange(worker, batch, now).send(HttpEncoding.request(batch));
   }
 
   void watch(long now) {
@@ -75,7 +77,8 @@ final class LoadBalancer {
 
   private final class Worker {
     final URI url;
-    final ArrayDeque<DriverConnection> idle = new ArrayDeque<>();
+    final ArrayDeque<CallCarrier> idle = new ArrayDeque<>();
+    CallCarrier multiplexed;
     final Set<Exchange> open = new LinkedHashSet<>();
     boolean excluded;
     long answeredNanos = System.nanoTime();
@@ -87,7 +90,7 @@ final class LoadBalancer {
     void watch(long now) {
       if (open.isEmpty()) {
         if (excluded) {
-          new Exchange(this, null, now).send(HttpEncoding.readiness(url));
+          new Exchange(this, null, now).send(HttpEncoding.READINESS);
         }
       } else if (isStuck(open.iterator().next(), now)) {
         hangUp();
@@ -121,23 +124,37 @@ final class LoadBalancer {
       }
     }
 
-    DriverConnection connection() {
+    CallCarrier connection() {
+      if (usesHttp2) {
+        if (multiplexed == null || !multiplexed.isOpen()) {
+          multiplexed = new MultiplexedCarrier(loop, url);
+        }
+        return multiplexed;
+      }
       while (!idle.isEmpty()) {
-        DriverConnection connection = idle.pop();
+        CallCarrier connection = idle.pop();
         if (connection.isOpen()) {
           return connection;
         }
       }
       return new DriverConnection(loop, url);
     }
+
+    void keepOrClose(CallCarrier connection) {
+      if (idle.size() * all.size() < maxCalls) {
+        idle.push(connection);
+      } else {
+        connection.abort();
+      }
+    }
   }
 
   /** One HTTP call. Without a batch, it asks whether the worker is ready. */
-  private final class Exchange implements DriverConnection.Listener {
+  private final class Exchange implements CallCarrier.Listener {
     final Worker worker;
     final HttpBatch batch;
     final long sentNanos;
-    final DriverConnection connection;
+    final CallCarrier connection;
 
     Exchange(Worker worker, HttpBatch batch, long sentNanos) {
       this.worker = worker;
@@ -146,7 +163,7 @@ final class LoadBalancer {
       connection = worker.connection();
     }
 
-    void send(ByteBuf request) {
+    void send(HttpEncoding.Request request) {
       calls++;
       worker.open.add(this);
       connection.send(request, this);
@@ -155,10 +172,8 @@ final class LoadBalancer {
     @Override
     public void responded(int status, ByteBuf body) {
       end();
-      if (worker.idle.size() * all.size() < maxCalls) {
-        worker.idle.push(connection);
-      } else {
-        connection.abort();
+      if (!usesHttp2) {
+        worker.keepOrClose(connection);
       }
       if (batch == null) {
         worker.exclude(status != 200);

@@ -17,7 +17,8 @@ public record BenchSettings(
     String fault,
     int shares,
     Driver driver) {
-  public record Driver(int threads, int inFlight, int bulk, int loadWindow, boolean datesIds) {}
+  public record Driver(
+      int threads, int inFlight, int bulk, int loadWindow, boolean datesIds, boolean usesHttp2) {}
 
   /** Several faults are used in turn. */
   public Optional<String> faultOfRun(int number) {

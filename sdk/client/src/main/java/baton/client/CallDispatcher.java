@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -38,7 +39,7 @@ final class CallDispatcher {
   private static final String OLDEST_ID = "00000000-0001-7000-8000-000000000000";
 
   private final ClientSettings settings;
-  private final HttpClient http;
+  private volatile HttpClient http;
   private final WorkerRotation rotation;
   private final ExecutorService threads = Executors.newCachedThreadPool(CallDispatcher::daemon);
   private final ScheduledExecutorService timer =
@@ -55,7 +56,7 @@ final class CallDispatcher {
 
   CallDispatcher(ClientSettings settings) {
     this.settings = settings;
-    http = settings.newHttpClient();
+    http = settings.newHttpClient(HttpClient.Version.HTTP_2);
     rotation = new WorkerRotation(settings.workers);
   }
 
@@ -162,11 +163,28 @@ final class CallDispatcher {
 
   /** The HTTP client's own timeout would not cover a body that stops half-way. */
   private HttpResponse<byte[]> exchange(HttpRequest request, long timeoutMillis) {
-    var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    HttpClient client = http;
+    var response = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
       return response.copy().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        dropConnections(client);
+      }
+      throw e;
     } finally {
       response.cancel(true);
+    }
+  }
+
+  /**
+   * In HTTP/2 a cancelled request leaves its connection open, so every retry would take the same
+   * dead path, such as a load balancer's to a frozen worker. Only a new HTTP client is sure to
+   * connect afresh. The old one closes itself once its requests have ended and it is collected.
+   */
+  private synchronized void dropConnections(HttpClient suspect) {
+    if (http == suspect) {
+      http = settings.newHttpClient(HttpClient.Version.HTTP_2);
     }
   }
 

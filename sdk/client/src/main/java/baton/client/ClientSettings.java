@@ -96,10 +96,13 @@ public final class ClientSettings {
 
   /** An HTTP client with these settings, for routes that {@link BatonClient} does not cover. */
   public HttpClient newHttpClient() {
+    return newHttpClient(HttpClient.Version.HTTP_1_1);
+  }
+
+  /** One that prefers HTTP/2 still speaks HTTP/1.1 to a worker or a proxy that declines. */
+  HttpClient newHttpClient(HttpClient.Version version) {
     HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT);
+        HttpClient.newBuilder().version(version).connectTimeout(CONNECT_TIMEOUT);
     return (tls == null ? builder : builder.sslContext(tls)).build();
   }
 

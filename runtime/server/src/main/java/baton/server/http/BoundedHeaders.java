@@ -10,7 +10,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
  * thousands of tiny ones, each an object on the heap.
  */
 final class BoundedHeaders implements HttpHeadersFactory {
-  private static final int MAX_COUNT = 100;
+  static final int MAX_COUNT = 100;
 
   @Override
   public HttpHeaders newHeaders() {

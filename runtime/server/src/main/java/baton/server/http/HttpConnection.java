@@ -1,9 +1,12 @@
 package baton.server.http;
 
-import baton.server.http.exchange.AccessLevel;
+import static baton.server.http.ClientConnection.IDLE_NANOS;
+import static baton.server.http.ClientConnection.NANOS_PER_BYTE;
+import static baton.server.http.ClientConnection.memoryOf;
+import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME;
+import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_SETTINGS_HEADER;
+
 import baton.server.http.exchange.HttpExchange;
-import baton.server.http.exchange.HttpRoute;
-import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,64 +15,49 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2ServerUpgradeCodec;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One client's connection. Pipelined requests run side by side, and are answered in order. It stops
- * reading from a client that is far ahead, and hangs up on one that is too slow. It tells the
- * {@link ConnectionTable} how much memory it holds for its client.
+ * HTTP/1.1 on one connection, until its client asks for HTTP/2. Pipelined requests run side by
+ * side, and are answered in order. It stops reading from a client that is far ahead, and hangs up
+ * on one that is too slow.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
-    implements ConnectionTable.Member {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    implements ClientConnection.Protocol {
   private static final int MAX_PIPELINED = 128;
-  private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** Beyond the timeout, a client must keep up 250 KB a second. */
-  private static final long NANOS_PER_BYTE = 4_000;
-
-  /** Bounds what a client with no token can leave unread in the kernel's buffers. */
-  private static final int MAX_ANONYMOUS_REQUESTS = 16;
-
-  /** About what the objects around a response take until it has left. */
-  private static final int RESPONSE_OVERHEAD_BYTES = 512;
-
-  /** What all connections of a server share. */
-  record Shared(
-      HttpRouter router,
-      MemoryBudget budget,
-      ConnectionTable table,
-      Executor parsers,
-      HttpLimits limits) {}
-
-  private static final AtomicLong NUMBERS = new AtomicLong();
-
-  private final long number = NUMBERS.incrementAndGet();
-  private final Shared shared;
+  private final ClientConnection client;
   private final Channel channel;
-  private final MeteredTls tls;
-  private final RequestDecoder decoder = new RequestDecoder(this::demand);
+  private final RequestDecoder decoder = new RequestDecoder(this::demand, this::switchAtPreface);
   private final HttpLimits limits;
   private final ArrayDeque<HttpExchange> unanswered = new ArrayDeque<>();
   private ChannelHandlerContext context;
-  private Future<?> watch;
+
+  /** The arriving request's wish for HTTP/2, or null. */
+  private FullHttpRequest upgradeRequest;
+
+  /** Null before an upgrade. It then writes the last request's response in HTTP/2. */
+  private Runnable upgradedWriter;
 
   /** The request whose body is arriving, or null. */
   private HttpExchange arriving;
@@ -79,32 +67,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private boolean takesRequests = true;
   private boolean isClientDone;
   private boolean isFinished;
-  private boolean isAuthorized;
   private boolean isWriting;
   private boolean isStreaming;
-  private int anonymousRequests;
   private int unsentResponses;
 
   /** The responses that have been made and have not left, in whatever place of the pipeline. */
   private long responseBytes;
-
-  private long reportedBytes;
-  private boolean hasProgressed;
-  private volatile long progressNanos;
-  private volatile boolean awaitsWorker;
 
   /** When to give up on the client, if we are waiting for it to send or to read. */
   private long readDeadlineNanos;
 
   private long writeDeadlineNanos;
 
-  /** {@code tls} is null for plain HTTP. */
-  HttpConnection(Shared shared, Channel channel, MeteredTls tls, long acceptedNanos) {
-    progressNanos = acceptedNanos;
-    this.tls = tls;
-    this.shared = shared;
-    this.channel = channel;
-    limits = shared.limits();
+  HttpConnection(ClientConnection client) {
+    this.client = client;
+    channel = client.channel;
+    limits = client.limits;
   }
 
   /** It goes before this handler in the channel's pipeline. */
@@ -127,18 +105,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void handlerAdded(ChannelHandlerContext added) {
     context = added;
     readDeadlineNanos = System.nanoTime() + IDLE_NANOS;
-    long period = watchPeriodNanos();
-    watch =
-        added.executor().scheduleWithFixedDelay(this::watch, period, period, TimeUnit.NANOSECONDS);
+    client.speak(this);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext ignored, HttpObject part) {
     hasJustDecoded = true;
     if (part instanceof HttpRequest head && takesRequests) {
-      arriving =
-          new HttpExchange(
-              head, number, context.executor(), shared.parsers(), shared.budget(), this::responded);
+      arriving = client.newExchange(head, this::responded);
       unanswered.add(arriving);
       awaitRestOfRequest();
     }
@@ -148,9 +122,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (part.decoderResult().isFailure()) {
       boolean isLong = part.decoderResult().cause() instanceof TooLongFrameException;
       abandonArriving(
-          isLong
-              ? new Refusal(Refusal.Kind.TOO_LARGE, "the path or the headers are too long")
-              : Refusal.malformed("this is not HTTP"));
+          isLong ? RequestDecoder.HEAD_TOO_LONG : Refusal.malformed("this is not HTTP"));
     } else if (part instanceof HttpContent content) {
       receive(content);
     } else {
@@ -159,10 +131,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void begin() {
-    takesRequests = HttpUtil.isKeepAlive(arriving.head) && !shared.router().isDraining();
-    takesRequests &= isAuthorized || ++anonymousRequests < MAX_ANONYMOUS_REQUESTS;
+    takesRequests = client.countRequest() && HttpUtil.isKeepAlive(arriving.head);
+    upgradeRequest = client.isEncrypted() ? null : upgradeIn(arriving.head.headers());
     boolean expectsContinue = HttpUtil.is100ContinueExpected(arriving.head);
-    arriving.begin(this::admit);
+    arriving.begin(client::admit);
     if (!expectsContinue) {
       return;
     }
@@ -174,14 +146,56 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
   }
 
-  private HttpRoute admit(HttpExchange exchange) {
-    HttpRoute route = shared.router().admit(exchange, channel.remoteAddress());
-    if (!isAuthorized && route.accessLevel() != AccessLevel.ANYONE) {
-      isAuthorized = true;
-      shared.table().authorize(this);
-      reportedBytes = 0;
+  /** Null unless the headers ask for HTTP/2. They are dropped before the body has arrived. */
+  private static FullHttpRequest upgradeIn(HttpHeaders headers) {
+    if (!headers.containsValue(HttpHeaderNames.UPGRADE, HTTP_UPGRADE_PROTOCOL_NAME, true)) {
+      return null;
     }
-    return route;
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.GET, "/", Unpooled.EMPTY_BUFFER);
+    request
+        .headers()
+        .set(HTTP_UPGRADE_SETTINGS_HEADER, headers.getAll(HTTP_UPGRADE_SETTINGS_HEADER));
+    return request;
+  }
+
+  /** The request that has just arrived becomes the first stream, unless others are under way. */
+  private void upgradeIfAsked(HttpExchange exchange) {
+    if (upgradeRequest == null
+        || !takesRequests
+        || unanswered.peek() != exchange
+        || responseBytes > 0) {
+      return;
+    }
+    MultiplexedConnection next = new MultiplexedConnection(client);
+    var codec = new Http2ServerUpgradeCodec(next.handler());
+    var switching =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
+    switching.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE);
+    switching.headers().set(HttpHeaderNames.UPGRADE, HTTP_UPGRADE_PROTOCOL_NAME);
+    if (codec.prepareUpgradeResponse(context, upgradeRequest, switching.headers())) {
+      unanswered.clear();
+      context.write(switching);
+      channel.pipeline().remove(HttpResponseEncoder.class);
+      codec.upgradeTo(context, upgradeRequest);
+      next.takeOver();
+      upgradedWriter = next.adopt(exchange);
+      leavePipeline();
+    }
+  }
+
+  private void switchAtPreface() {
+    MultiplexedConnection next = new MultiplexedConnection(client);
+    channel.pipeline().remove(HttpResponseEncoder.class);
+    channel.pipeline().addLast(next.handler());
+    next.takeOver();
+    leavePipeline();
+  }
+
+  /** The decoder goes last, since it then passes on the bytes that it has not read. */
+  private void leavePipeline() {
+    channel.pipeline().remove(this).remove(decoder);
   }
 
   private void receive(HttpContent content) {
@@ -189,14 +203,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (exchange.response() == null) {
       readDeadlineNanos += NANOS_PER_BYTE * content.content().readableBytes();
     }
-    exchange.append(content.content());
+    exchange.append(content.content(), content instanceof LastHttpContent);
     if (content instanceof LastHttpContent) {
       arriving = null;
       isBetweenRequests = true;
       readDeadlineNanos = System.nanoTime() + IDLE_NANOS;
-      progressed();
+      client.progressed();
+      upgradeIfAsked(exchange);
       exchange.run();
-      writeResponses();
+      if (upgradedWriter == null) {
+        writeResponses();
+      }
     }
   }
 
@@ -226,14 +243,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void responded(HttpExchange exchange) {
+    if (upgradedWriter != null) {
+      upgradedWriter.run();
+      return;
+    }
     responseBytes += memoryOf(exchange);
     writeResponses();
-  }
-
-  private static long memoryOf(HttpExchange answered) {
-    return RESPONSE_OVERHEAD_BYTES
-        + answered.head.uri().length()
-        + (long) answered.response().length();
   }
 
   private void writeResponses() {
@@ -259,7 +274,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       isStreaming = true;
       takesRequests = false;
       responseBytes -= memoryOf(exchange);
-      ChunkedBody.begin(exchange, channel, limits.timeout(), this::close);
+      beginStream(exchange);
       closeIfStreamIsUnwanted();
       return;
     }
@@ -279,17 +294,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             _ -> {
               unsentResponses--;
               responseBytes -= memoryBytes;
-              progressed();
+              client.progressed();
               if (!isWriting) {
                 report();
               }
             });
   }
 
+  /** Sends the headers, and hands the body to the response's streamer. */
+  private void beginStream(HttpExchange exchange) {
+    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    exchange.response().forEachHeader(head.headers()::set);
+    HttpUtil.setKeepAlive(head, false);
+    HttpUtil.setTransferEncodingChunked(
+        head, exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_1));
+    var _ = channel.writeAndFlush(head);
+    exchange
+        .response()
+        .streamer()
+        .accept(
+            new ChunkedBody(
+                chunk -> channel.writeAndFlush(new DefaultHttpContent(chunk)),
+                channel::isActive,
+                client::close,
+                limits.timeout()));
+  }
+
   /** A quiet stream has no write that would fail, so the end of the client's input must end it. */
   private void closeIfStreamIsUnwanted() {
     if (isStreaming && isClientDone) {
-      close();
+      client.close();
     }
   }
 
@@ -309,79 +343,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             });
   }
 
-  private void progressed() {
-    hasProgressed = true;
-    progressNanos = System.nanoTime();
-  }
-
   private long heldBytes() {
-    return decoder.heldBytes()
-        + (arriving == null ? 0 : arriving.body().length)
-        + responseBytes
-        + (tls == null ? 0 : tls.heldBytes());
+    return decoder.heldBytes() + (arriving == null ? 0 : arriving.body().length) + responseBytes;
   }
 
-  /** A small call that arrives in one read, and is answered in one write, never takes the lock. */
   private void report() {
-    awaitsWorker = isStreaming || (!unanswered.isEmpty() && unanswered.peek() != arriving);
-    long bytes = heldBytes();
-    boolean isNews = bytes != reportedBytes || (bytes > 0 && hasProgressed);
-    boolean movesToTheBack = hasProgressed;
-    reportedBytes = bytes;
-    hasProgressed = false;
-    if (isNews) {
-      shared.table().hold(this, bytes, movesToTheBack);
-    }
-  }
-
-  @Override
-  public long progressNanos() {
-    return progressNanos;
-  }
-
-  @Override
-  public boolean awaitsWorker() {
-    return awaitsWorker;
+    client.report(
+        heldBytes(), isStreaming || (!unanswered.isEmpty() && unanswered.peek() != arriving));
   }
 
   @Override
   public void shed() {
-    if (!channel.eventLoop().inEventLoop()) {
-      channel.eventLoop().execute(this::shed);
-    } else if (arriving != null && arriving.body().length > 0 && responseBytes == 0) {
-      reportedBytes = 0;
+    if (arriving != null && arriving.body().length > 0 && responseBytes == 0) {
       arriving.refuse(Refusal.unavailable("this worker is overloaded"));
-    } else if (heldBytes() > 0) {
-      close();
+    } else if (client.heldBytes(heldBytes()) > 0) {
+      client.close();
     }
   }
 
-  /** Passes over TLS, which would wait for the client to read its last message. */
   @Override
-  public void close() {
-    ChannelHandlerContext first = channel.pipeline().firstContext();
-    var _ = first == null ? channel.close() : first.close();
-  }
-
-  private long watchPeriodNanos() {
-    return limits.timeout().toNanos() / 10;
-  }
-
-  private void watch() {
-    long now = System.nanoTime();
-    for (HttpExchange exchange : List.copyOf(unanswered)) {
-      if (now - exchange.arrivedNanos() > limits.answerTimeout().toNanos()) {
-        exchange.onTimeout.run();
-      }
-    }
+  public void watch(long now) {
+    List.copyOf(unanswered).forEach(exchange -> client.timeOutIfLate(exchange, now));
     if (decoder.isPaused()) {
-      readDeadlineNanos += watchPeriodNanos(); // The wait is of our own making.
+      readDeadlineNanos += client.watchPeriodNanos(); // The wait is of our own making.
     }
     boolean isReadLate = now - readDeadlineNanos > 0 && !decoder.isPaused() && !isStreaming;
     if (unsentResponses > 0 && now - writeDeadlineNanos > 0) {
-      close();
+      client.close();
     } else if (isReadLate && arriving != null) {
-      abandonArriving(new Refusal(Refusal.Kind.TOO_SLOW, "the request came too slowly"));
+      abandonArriving(ClientConnection.TOO_SLOW);
     } else if (isReadLate && unanswered.isEmpty() && unsentResponses == 0) {
       context.close();
     }
@@ -404,7 +394,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void channelInactive(ChannelHandlerContext ignored) {
-    watch.cancel(false);
     List<HttpExchange> orphans = List.copyOf(unanswered);
     unanswered.clear();
     orphans.forEach(exchange -> exchange.refuse(Refusal.unavailable("the connection closed")));
@@ -412,12 +401,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
-    if (cause instanceof Error) {
-      LOG.error("Dropped an HTTP connection.", cause);
-    } else {
-      // Only the class, since the message of a failed handshake quotes what the client sent.
-      LOG.debug("Dropped an HTTP connection after a {}.", cause.getClass().getName());
-    }
+    ClientConnection.logDrop(cause);
     context.close();
   }
 }

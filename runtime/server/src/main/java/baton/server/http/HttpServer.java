@@ -18,6 +18,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,7 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** Listens for clients, and gives each a {@link HttpConnection}. */
+/** Listens for clients, and gives each a {@link ClientConnection}. */
 public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup acceptor;
   private final EventLoopGroup threads;
@@ -90,14 +92,17 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    threads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());
+    // In HTTP/2 a reply's task leaves its flush to another, so the queues are emptied twice.
+    for (int pass = 0; pass < 2; pass++) {
+      threads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());
+    }
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     parsers.shutdown();
   }
 
   /** Sets up each new channel. */
   static final class Pipeline extends ChannelInitializer<Channel> {
-    private final HttpConnection.Shared shared;
+    private final ClientConnection.Shared shared;
     private final SslContext tls;
 
     Pipeline(
@@ -108,7 +113,7 @@ public final class HttpServer implements AutoCloseable {
       ConnectionTable table = new ConnectionTable(settings.limits());
       HttpRouter router =
           new HttpRouter(settings, backend, budget, new HttpMetrics(registry, budget));
-      shared = new HttpConnection.Shared(router, budget, table, parsers, settings.limits());
+      shared = new ClientConnection.Shared(router, budget, table, parsers, settings.limits());
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
       Gauge.builder("baton.http.connections", table::size)
           .description("Open HTTP connections")
@@ -125,8 +130,8 @@ public final class HttpServer implements AutoCloseable {
     @Override
     protected void initChannel(Channel channel) {
       MeteredTls encryption = tls == null ? null : new MeteredTls(tls.newEngine(channel.alloc()));
-      HttpConnection connection =
-          new HttpConnection(shared, channel, encryption, AcceptTimes.nanosOf(channel));
+      ClientConnection connection =
+          new ClientConnection(shared, channel, encryption, AcceptTimes.nanosOf(channel));
       if (!shared.table().add(connection)) {
         channel.close();
         return;
@@ -135,7 +140,8 @@ public final class HttpServer implements AutoCloseable {
       if (encryption != null) {
         HandshakeGate.addWith(encryption, channel);
       }
-      channel.pipeline().addLast(connection.decoder(), new HttpResponseEncoder(), connection);
+      HttpConnection http = new HttpConnection(connection);
+      channel.pipeline().addLast(http.decoder(), new HttpResponseEncoder(), http);
     }
 
     private static SslContext load(HttpSettings.Tls files) throws IOException {
@@ -143,6 +149,13 @@ public final class HttpServer implements AutoCloseable {
         return SslContextBuilder.forServer(
                 PemFiles.open(files.certificates()), PemFiles.open(files.key()))
             .protocols("TLSv1.3", "TLSv1.2")
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    ApplicationProtocolNames.HTTP_2,
+                    ApplicationProtocolNames.HTTP_1_1))
             .build();
       } catch (IllegalArgumentException e) {
         throw new IOException(

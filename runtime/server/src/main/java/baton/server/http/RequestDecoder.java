@@ -1,6 +1,8 @@
 package baton.server.http;
 
+import baton.server.http.exchange.Refusal;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
@@ -8,6 +10,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,11 +27,16 @@ final class RequestDecoder extends HttpRequestDecoder {
     DISCARD
   }
 
-  private static final int MAX_LINE_BYTES = 32 << 10;
+  static final int MAX_LINE_BYTES = 32 << 10;
+  static final int MAX_HEADER_BYTES = 16 << 10;
+  static final Refusal HEAD_TOO_LONG =
+      new Refusal(Refusal.Kind.TOO_LARGE, "the path or the headers are too long");
+
+  private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
   private static final HttpDecoderConfig CONFIG =
       new HttpDecoderConfig()
           .setMaxInitialLineLength(MAX_LINE_BYTES)
-          .setMaxHeaderSize(16 << 10)
+          .setMaxHeaderSize(MAX_HEADER_BYTES)
           .setHeadersFactory(new BoundedHeaders())
           .setTrailersFactory(new BoundedHeaders())
           .setMaxChunkSize(1 << 20);
@@ -39,7 +47,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int USUAL_LINE_BYTES = 1 << 10;
 
   private final Supplier<Demand> demand;
+  private final Runnable onPreface;
   private ChannelHandlerContext context;
+  private boolean mayBePreface = true;
   private boolean isInTimeSlice;
   private long timeSliceEndNanos;
   private boolean isPaused;
@@ -53,8 +63,10 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private long maxFramingBytes;
 
-  RequestDecoder(Supplier<Demand> demand) {
+  /** {@code onPreface} runs if the connection begins as HTTP/2, and must remove this decoder. */
+  RequestDecoder(Supplier<Demand> demand, Runnable onPreface) {
     super(CONFIG);
+    this.onPreface = onPreface;
     this.demand = demand;
   }
 
@@ -106,6 +118,16 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext ignored, ByteBuf input, List<Object> parts)
       throws Exception {
+    if (mayBePreface) {
+      int length = Math.min(input.readableBytes(), HTTP2_PREFACE.readableBytes());
+      mayBePreface = ByteBufUtil.equals(input, input.readerIndex(), HTTP2_PREFACE, 0, length);
+      if (mayBePreface) {
+        if (length == HTTP2_PREFACE.readableBytes()) {
+          onPreface.run();
+        }
+        return;
+      }
+    }
     Demand wanted = demand.get();
     if (wanted == Demand.DISCARD) {
       input.skipBytes(input.readableBytes());

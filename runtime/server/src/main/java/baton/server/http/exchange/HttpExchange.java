@@ -113,7 +113,7 @@ public final class HttpExchange {
   }
 
   /** Once there is a response, the rest of the body is read only to be dropped. */
-  public void append(ByteBuf chunk) {
+  public void append(ByteBuf chunk, boolean isLast) {
     if (response != null) {
       return;
     }
@@ -121,7 +121,7 @@ public final class HttpExchange {
       int length = bodyLength + chunk.readableBytes();
       checkLength(length);
       if (length > body.length) {
-        long roomy = Math.max(MAX_FIRST_BUFFER_BYTES, 2L * length);
+        long roomy = isLast ? length : Math.max(MAX_FIRST_BUFFER_BYTES, 2L * length);
         int capacity = (int) Math.max(length, Math.min(announcedBytes, roomy));
         hold(capacity - body.length);
         body = Arrays.copyOf(body, capacity);

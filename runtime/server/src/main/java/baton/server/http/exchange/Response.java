@@ -6,11 +6,11 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -63,16 +63,24 @@ public record Response(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
             Unpooled.wrappedBuffer(body, 0, withBody ? length : 0));
-    HttpHeaders headers = response.headers();
-    headers.set(HttpHeaderNames.CONTENT_TYPE, contentType);
-    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, length);
-    if (status == 503) {
-      headers.set(HttpHeaderNames.RETRY_AFTER, "1");
-    } else if (status == 401) {
-      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    } else if (contentType.toString().startsWith("text/html")) {
-      headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
-    }
+    forEachHeader(response.headers()::add);
     return response;
+  }
+
+  /** Gives the headers that both versions of HTTP send. */
+  public void forEachHeader(BiConsumer<CharSequence, CharSequence> header) {
+    header.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
+    if (streamer != null) {
+      streamHeaders.forEach(header);
+      return;
+    }
+    header.accept(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(length));
+    if (status == 503) {
+      header.accept(HttpHeaderNames.RETRY_AFTER, "1");
+    } else if (status == 401) {
+      header.accept(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (contentType.toString().startsWith("text/html")) {
+      header.accept(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+    }
   }
 }
