@@ -266,6 +266,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 48 | [The stored form of an entity](48-stored-form.md) |
 | 53 | [Clients that hold connections, do not read, or come from another web site](53-hostile-http-clients.md) |
 | 64 | [The feed, backups and erasure read the log](64-data-that-leaves.md) |
+| 213 | [Limited tokens, and files that change](213-limited-tokens.md) |
 | 172 | [Backups to a bucket, seconds behind](172-backups-to-a-bucket.md) |
 | 65 | [Finding an abort's stack trace by running it again](65-seeing-it-run.md) |
 | 69 | [A deploy that edits a constant](69-parts-of-constants.md) |

@@ -1,15 +1,23 @@
 package baton.command;
 
+import baton.server.http.Tokens;
+import baton.server.http.exchange.CallRights;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Reads tokens from a file or the environment. Never from a flag, which any user could see. */
 public final class TokenFiles {
   public static final String CALL_VARIABLE = "BATON_CALL_TOKEN";
   public static final String ADMIN_VARIABLE = "BATON_ADMIN_TOKEN";
   public static final String MONITOR_VARIABLE = "BATON_MONITOR_TOKEN";
+  public static final String FEED_VARIABLE = "BATON_FEED_TOKEN";
 
   public static final String EFFECT_VARIABLE = "BATON_EFFECT_SECRET";
 
@@ -30,15 +38,41 @@ public final class TokenFiles {
           Pattern.compile("[A-Za-z_.-]{1,31}"),
           Pattern.compile("[\\w./-]{1,11}|(?=.{1,31}$)([A-Za-z]*+\\d*+([_./-]|$))++"));
 
+  /**
+   * A limited token follows its list. If it came first, a line that was cut short would give the
+   * token every right.
+   */
+  private static final Pattern LIMITED = Pattern.compile("\\[([^]]*)]\\h*(.+)");
+
+  private static final Pattern RIGHT =
+      Pattern.compile("(runs/|\\p{javaJavaIdentifierPart}+\\.)\\p{javaJavaIdentifierPart}+");
+
+  /** A token, and what it is limited to. That is empty if it has no limit. */
+  public record Line(int number, String token, Set<String> limits) {
+    public Tokens.Grant grant() {
+      return new Tokens.Grant(token, limits.isEmpty() ? CallRights.ALL : CallRights.only(limits));
+    }
+
+    @Override
+    public String toString() {
+      return "line " + number; // The token is a secret.
+    }
+  }
+
   private TokenFiles() {}
 
   /** The tokens in the file, or in the variable if the file is null. */
   public static List<String> read(Path file, String variable) {
+    return readLines(file, variable).stream().map(Line::token).toList();
+  }
+
+  /** The same, with their limits. */
+  public static List<Line> readLines(Path file, String variable) {
     String text = file == null ? System.getenv(variable) : contents(file);
     if (text == null) {
       return List.of();
     }
-    return parse(text, file == null ? variable : file.toString());
+    return parse(text, variable, file == null ? variable : file.toString());
   }
 
   public static boolean isGiven(Path file, String variable) {
@@ -47,24 +81,58 @@ public final class TokenFiles {
 
   /**
    * Takes one token from each line that is neither blank nor a comment. The source is what a
-   * complaint names. No complaint quotes a line, since that may hold a secret.
+   * complaint names. No complaint quotes a line, since that may hold a secret. Only the tokens of
+   * {@link #CALL_VARIABLE} may have limits.
    */
-  public static List<String> parse(String text, String source) {
-    List<String> lines = text.lines().map(String::strip).toList();
-    List<String> tokens =
-        lines.stream().filter(line -> !line.isEmpty() && !line.startsWith("#")).toList();
-    if (tokens.isEmpty()) {
+  public static List<Line> parse(String text, String variable, String source) {
+    List<String> texts = text.lines().map(String::strip).toList();
+    List<Line> lines =
+        IntStream.range(0, texts.size())
+            .filter(i -> !isBlankOrComment(texts.get(i)))
+            .mapToObj(i -> split(i + 1, texts.get(i), variable, source))
+            .toList();
+    if (lines.isEmpty()) {
       throw new UsageException("There is no token in " + source + "; a # begins a comment.");
     }
-    int greatestStrength = tokens.stream().mapToInt(TokenFiles::strengthOf).max().orElseThrow();
-    for (String token : tokens) {
-      if (problemWith(token, greatestStrength) instanceof String problem) {
-        throw new UsageException(
-            "Line %d of %s %s. Put each token alone on a line, and a # before any other line."
-                .formatted(lines.indexOf(token) + 1, source, problem));
+    int greatestStrength =
+        lines.stream().mapToInt(line -> strengthOf(line.token)).max().orElseThrow();
+    Map<String, Line> firsts = new HashMap<>();
+    for (Line line : lines) {
+      if (problemWith(line.token, greatestStrength) instanceof String problem) {
+        throw refusal(
+            line.number,
+            source,
+            problem + ". Put each token alone on a line, and a # before any other line");
+      } else if (firsts.putIfAbsent(line.token, line) instanceof Line first
+          && !first.limits.equals(line.limits)) {
+        throw refusal(line.number, source, "gives the token of " + first + " other rights");
       }
     }
-    return tokens;
+    return lines;
+  }
+
+  static boolean isBlankOrComment(String line) {
+    return line.isBlank() || line.strip().startsWith("#");
+  }
+
+  private static Line split(int number, String text, String variable, String source) {
+    if (!text.startsWith("[") || !variable.equals(CALL_VARIABLE)) {
+      return new Line(number, text, Set.of());
+    }
+    Matcher parts = LIMITED.matcher(text);
+    List<String> names =
+        parts.matches() ? List.of(parts.group(1).strip().split("[,\\h]+")) : List.of();
+    if (names.isEmpty() || !names.stream().allMatch(RIGHT.asMatchPredicate())) {
+      throw refusal(
+          number,
+          source,
+          "is not of the form [Class.method, Class.other, runs/Class] TOKEN. Put a # before any other line");
+    }
+    return new Line(number, parts.group(2), Set.copyOf(names));
+  }
+
+  static UsageException refusal(int number, String source, String problem) {
+    return new UsageException("Line %d of %s %s.".formatted(number, source, problem));
   }
 
   private static int strengthOf(String token) {
@@ -84,7 +152,7 @@ public final class TokenFiles {
     return null;
   }
 
-  private static String contents(Path file) {
+  static String contents(Path file) {
     try {
       return TextFiles.read(file);
     } catch (IOException e) {

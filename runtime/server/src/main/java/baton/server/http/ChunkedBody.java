@@ -39,6 +39,10 @@ final class ChunkedBody implements BodyStream {
   @Override
   public void write(byte[] bytes, int length) throws IOException {
     for (int from = 0; from < length; from += CHUNK_BYTES) {
+      if (!isOpen()) {
+        abort();
+        throw new IOException("the client has gone, or its token was revoked");
+      }
       ChannelFuture written =
           sender.apply(Unpooled.wrappedBuffer(bytes, from, Math.min(CHUNK_BYTES, length - from)));
       if (!written.awaitUninterruptibly(timeoutMillis)) {

@@ -315,7 +315,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         .accept(
             new ChunkedBody(
                 chunk -> channel.writeAndFlush(new DefaultHttpContent(chunk)),
-                channel::isActive,
+                () -> channel.isActive() && exchange.isStillAdmitted.getAsBoolean(),
                 client::close,
                 limits.timeout()));
   }

@@ -3,6 +3,7 @@ package baton.server.http;
 import static baton.server.http.exchange.AccessLevel.ANYONE;
 import static baton.server.http.exchange.AccessLevel.CALLERS;
 import static baton.server.http.exchange.AccessLevel.CALLERS_AND_OPERATORS;
+import static baton.server.http.exchange.AccessLevel.FEED_READERS_AND_OPERATORS;
 import static baton.server.http.exchange.AccessLevel.MONITORS_AND_OPERATORS;
 import static baton.server.http.exchange.AccessLevel.OPERATORS;
 
@@ -17,6 +18,7 @@ import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
 import baton.server.http.calls.RequestIds;
 import baton.server.http.exchange.AccessLevel;
+import baton.server.http.exchange.CallRights;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.MemoryBudget;
@@ -28,6 +30,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -92,8 +95,13 @@ final class HttpRouter {
       String name = BadCall.quote(method + " /" + String.join("/", path));
       throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route as " + name + hint);
     }
-    if (!tokens.authenticate(route.accessLevel(), headers.get(HttpHeaderNames.AUTHORIZATION))) {
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    Optional<CallRights> rights = tokens.authenticate(route.accessLevel(), authorization);
+    if (rights.isEmpty()) {
       tokenless.check(route.accessLevel(), headers, client);
+    } else if (route.accessLevel() != ANYONE) {
+      exchange.rights = rights.get();
+      exchange.isStillAdmitted = () -> tokens.admits(route.accessLevel(), authorization);
     }
     if (!ids.isEmpty() && !hasGoodId) {
       throw RequestIds.INVALID;
@@ -189,8 +197,11 @@ final class HttpRouter {
             "v1/admin/runs/*",
             OPERATORS,
             (exchange, path) -> feed.countRuns(exchange, path.get(3))),
-        get("v1/admin/feed", OPERATORS, (exchange, _) -> feed.feed(exchange)),
-        page("v1/openapi.json", CALLERS_AND_OPERATORS, admin::openApi),
+        get("v1/admin/feed", FEED_READERS_AND_OPERATORS, (exchange, _) -> feed.feed(exchange)),
+        get(
+            "v1/openapi.json",
+            CALLERS_AND_OPERATORS,
+            (exchange, _) -> exchange.respond(admin.openApi(exchange.rights))),
         page("", ANYONE, () -> ConsoleFiles.get("index.html")),
         page("console", ANYONE, () -> ConsoleFiles.get("index.html")),
         get(

@@ -321,7 +321,11 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
         response
             .streamer()
             .accept(
-                new ChunkedBody(this::sendChunk, () -> isOpen, hangUp, client.limits.timeout()));
+                new ChunkedBody(
+                    this::sendChunk,
+                    () -> isOpen && exchange.isStillAdmitted.getAsBoolean(),
+                    hangUp,
+                    client.limits.timeout()));
       } else if (isOpen) {
         writeWhole(response);
       }

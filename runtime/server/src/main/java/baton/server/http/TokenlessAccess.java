@@ -22,7 +22,10 @@ final class TokenlessAccess {
 
   /** Throws a 403 unless the request is allowed. */
   void check(AccessLevel accessLevel, HttpHeaders headers, SocketAddress client) {
-    if (accessLevel == AccessLevel.OPERATORS && !isLocal(client, headers)) {
+    boolean isForOperators =
+        accessLevel == AccessLevel.OPERATORS
+            || accessLevel == AccessLevel.FEED_READERS_AND_OPERATORS;
+    if (isForOperators && !isLocal(client, headers)) {
       throw forbidden("from another host this needs an admin token, and the worker has none");
     }
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
@@ -33,7 +36,7 @@ final class TokenlessAccess {
     // A worker that serves other hosts cannot know all of its names, so programs may use any.
     boolean mayUseAnyName =
         !listener.getAddress().isLoopbackAddress()
-            && accessLevel != AccessLevel.OPERATORS
+            && !isForOperators
             && origin == null
             && !headers.get(HttpHeaderNames.USER_AGENT, "").startsWith("Mozilla/");
     if (!mayUseAnyName && mayBeRebound(host)) {

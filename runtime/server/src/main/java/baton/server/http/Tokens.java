@@ -1,70 +1,111 @@
 package baton.server.http;
 
 import baton.server.http.exchange.AccessLevel;
+import baton.server.http.exchange.CallRights;
 import baton.server.http.exchange.Refusal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The bearer tokens that a worker accepts. A call token cannot inspect or deploy, an admin token
- * cannot call, and a monitor token can only read the metrics. Each kind may have several, so that
- * one can be replaced without a gap.
+ * cannot call, a monitor token can only read the metrics, and a feed token only the feed. Each kind
+ * may have several, so that one can be replaced without a gap. Any thread may use this.
  */
 public final class Tokens {
-  public static final Tokens NONE = new Tokens(List.of(), List.of(), List.of());
+  public static final Tokens NONE = new Tokens(Map.of());
 
   private static final String SCHEME = "Bearer ";
 
-  private final List<byte[]> callTokens;
-  private final List<byte[]> adminTokens;
-  private final List<byte[]> monitorTokens;
+  public enum Kind {
+    CALL,
+    ADMIN,
+    MONITOR,
+    FEED
+  }
 
-  public Tokens(List<String> callTokens, List<String> adminTokens, List<String> monitorTokens) {
-    this.callTokens = callTokens.stream().map(Tokens::bytes).toList();
-    this.adminTokens = adminTokens.stream().map(Tokens::bytes).toList();
-    this.monitorTokens = monitorTokens.stream().map(Tokens::bytes).toList();
+  /** One token. It is no record, so that nothing prints the secret by accident. */
+  public static final class Grant {
+    private final byte[] secret;
+    private final CallRights rights;
+
+    public Grant(String token, CallRights rights) {
+      secret = bytes(token);
+      this.rights = rights;
+    }
+  }
+
+  /** The kinds are fixed at the start, so no later change can leave a route unguarded. */
+  private final Map<Kind, AtomicReference<List<Grant>>> grants = new EnumMap<>(Kind.class);
+
+  /** A kind that has no token here is not asked for. */
+  public Tokens(Map<Kind, List<Grant>> first) {
+    first.forEach(
+        (kind, tokens) -> {
+          if (!tokens.isEmpty()) {
+            grants.put(kind, new AtomicReference<>(List.copyOf(tokens)));
+          }
+        });
+  }
+
+  /** Replaces all tokens of a kind that it had at the start. With none, that kind admits nobody. */
+  public void replace(Kind kind, List<Grant> tokens) {
+    grants.get(kind).set(List.copyOf(tokens));
   }
 
   public boolean guardsCalls() {
-    return !callTokens.isEmpty();
+    return grants.containsKey(Kind.CALL);
   }
 
   /**
    * Throws a 401 or a 403 unless the Authorization header, which may be null, is good enough.
    *
-   * @return false if the request is allowed only because this worker asks for no token there
+   * @return empty if the request is allowed only because this worker asks for no token there
    */
-  boolean authenticate(AccessLevel accessLevel, String header) {
+  Optional<CallRights> authenticate(AccessLevel accessLevel, String header) {
+    if (accessLevel == AccessLevel.ANYONE) {
+      return Optional.of(CallRights.ALL);
+    } else if (grants.isEmpty()) {
+      return Optional.empty();
+    }
     boolean isBearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     byte[] given = bytes(isBearer ? header.substring(SCHEME.length()).strip() : "");
-    boolean isCaller = isAmong(given, callTokens);
-    boolean isOperator = isAmong(given, adminTokens);
-    boolean isMonitor = isAmong(given, monitorTokens);
-    boolean hasRight =
-        switch (accessLevel) {
-          case ANYONE -> true;
-          case CALLERS -> isCaller;
-          case OPERATORS -> isOperator;
-          case CALLERS_AND_OPERATORS -> isCaller || isOperator;
-          case MONITORS_AND_OPERATORS -> isMonitor || isOperator;
-        };
-    if (hasRight || !guards(accessLevel)) {
-      return hasRight;
+    for (Kind kind : admittedTo(accessLevel)) {
+      if (find(given, kind) instanceof Grant grant) {
+        return Optional.of(grant.rights);
+      }
     }
-    if (isCaller || isOperator || isMonitor) {
+    if (admittedTo(accessLevel).contains(Kind.CALL) && !guardsCalls()) {
+      return Optional.empty();
+    } else if (grants.keySet().stream().anyMatch(kind -> find(given, kind) != null)) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, "this needs " + neededBy(accessLevel));
     }
     String problem = isBearer ? "the token is wrong" : "send 'Authorization: Bearer TOKEN'";
     throw new Refusal(Refusal.Kind.UNAUTHORIZED, problem);
   }
 
-  private boolean guards(AccessLevel accessLevel) {
+  /** Whether {@link #authenticate} would let that header in now. */
+  boolean admits(AccessLevel accessLevel, String header) {
+    try {
+      var _ = authenticate(accessLevel, header);
+      return true;
+    } catch (Refusal revoked) {
+      return false;
+    }
+  }
+
+  private static List<Kind> admittedTo(AccessLevel accessLevel) {
     return switch (accessLevel) {
-      case ANYONE -> false;
-      case CALLERS, CALLERS_AND_OPERATORS -> guardsCalls();
-      case OPERATORS, MONITORS_AND_OPERATORS ->
-          guardsCalls() || !adminTokens.isEmpty() || !monitorTokens.isEmpty();
+      case ANYONE -> List.of(Kind.values());
+      case CALLERS -> List.of(Kind.CALL);
+      case OPERATORS -> List.of(Kind.ADMIN);
+      case CALLERS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.CALL);
+      case MONITORS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.MONITOR);
+      case FEED_READERS_AND_OPERATORS -> List.of(Kind.ADMIN, Kind.FEED);
     };
   }
 
@@ -72,15 +113,16 @@ public final class Tokens {
     return switch (accessLevel) {
       case OPERATORS -> "an admin token";
       case MONITORS_AND_OPERATORS -> "a monitor token or an admin token";
+      case FEED_READERS_AND_OPERATORS -> "a feed token or an admin token";
       case ANYONE, CALLERS, CALLERS_AND_OPERATORS -> "a call token";
     };
   }
 
-  /** The time taken says nothing about how much of a token was right. */
-  private static boolean isAmong(byte[] given, List<byte[]> tokens) {
-    boolean found = false;
-    for (byte[] token : tokens) {
-      found |= MessageDigest.isEqual(given, token);
+  /** Null if there is none. The time taken says nothing about how much of a token was right. */
+  private Grant find(byte[] given, Kind kind) {
+    Grant found = null;
+    for (Grant grant : grants.containsKey(kind) ? grants.get(kind).get() : List.<Grant>of()) {
+      found = MessageDigest.isEqual(given, grant.secret) ? grant : found;
     }
     return found;
   }

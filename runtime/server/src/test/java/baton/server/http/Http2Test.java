@@ -50,7 +50,7 @@ class Http2Test extends ServerFixture {
   void aRequestGetsWhatItGetsInHttp1(String path, String body, String header, int status)
       throws Exception {
     start(
-        new Tokens(List.of("call"), List.of("admin"), List.of()),
+        tokens(List.of("call"), List.of("admin"), List.of()),
         Optional.empty(),
         HttpLimits.forThisMachine());
     String id = "idempotency-key: r";
@@ -195,7 +195,7 @@ class Http2Test extends ServerFixture {
   @Test
   void aClientWithoutATokenGetsSixteenRequests() throws Exception {
     start(
-        new Tokens(List.of("call"), List.of(), List.of()),
+        tokens(List.of("call"), List.of(), List.of()),
         Optional.empty(),
         new HttpLimits(1, 10, 1 << 20, BRIEF, LONG));
     FrameClient client = frames();

@@ -42,7 +42,7 @@ class SecurityTest extends ServerFixture {
           """)
   void eachTokenOpensOnlyItsOwnRoutes(
       String method, String path, int stranger, int caller, int operator) throws IOException {
-    Tokens tokens = new Tokens(List.of("old", "call"), List.of("admin"), List.of("watch"));
+    Tokens tokens = tokens(List.of("old", "call"), List.of("admin"), List.of("watch"));
     start(tokens, Optional.empty(), HttpLimits.forThisMachine());
 
     for (String header : List.of("X: y", "Authorization: Bearer cal", "Authorization: call")) {
@@ -77,7 +77,7 @@ class SecurityTest extends ServerFixture {
             "GET /v1/runs/*/*",
             "GET /v1/openapi.json");
     start(
-        new Tokens(List.of("call"), List.of("admin"), List.of("watch")),
+        tokens(List.of("call"), List.of("admin"), List.of("watch")),
         Optional.empty(),
         HttpLimits.forThisMachine());
     MemoryBudget budget = new MemoryBudget(0);
@@ -106,7 +106,7 @@ class SecurityTest extends ServerFixture {
   @Test
   void aCallTokenAloneLocksOperatorsOut() throws IOException {
     start(
-        new Tokens(List.of("call"), List.of(), List.of()),
+        tokens(List.of("call"), List.of(), List.of()),
         Optional.empty(),
         HttpLimits.forThisMachine());
     assertThat(status("POST", "/v1/admin/deploy", "Authorization: Bearer ")).isEqualTo(401);
@@ -122,7 +122,7 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void anAdminTokenAloneLeavesCallsGuardedAgainstWebPages() throws IOException {
-    Tokens tokens = new Tokens(List.of(), List.of("admin"), List.of());
+    Tokens tokens = tokens(List.of(), List.of("admin"), List.of());
     start(tokens, Optional.empty(), HttpLimits.forThisMachine());
     String rebound = "Host: evil.test";
 

@@ -1,5 +1,6 @@
 package baton.server.http;
 
+import baton.server.http.exchange.CallRights;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 
@@ -20,6 +22,22 @@ abstract class ServerFixture {
   void start(Tokens tokens, Optional<HttpSettings.Tls> tls, HttpLimits limits) throws IOException {
     var settings = new HttpSettings(HttpSettings.loopback(0).address(), tokens, tls, limits);
     server = HttpServer.start(settings, backend, registry);
+  }
+
+  /** Tokens without limits. */
+  static Tokens tokens(List<String> call, List<String> admin, List<String> monitor) {
+    return new Tokens(
+        Map.of(
+            Tokens.Kind.CALL,
+            grants(call),
+            Tokens.Kind.ADMIN,
+            grants(admin),
+            Tokens.Kind.MONITOR,
+            grants(monitor)));
+  }
+
+  private static List<Tokens.Grant> grants(List<String> tokens) {
+    return tokens.stream().map(token -> new Tokens.Grant(token, CallRights.ALL)).toList();
   }
 
   RawClient connect() throws IOException {

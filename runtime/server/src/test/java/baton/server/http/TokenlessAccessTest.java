@@ -17,6 +17,7 @@ class TokenlessAccessTest {
       textBlock =
           """
           0.0.0.0,   10.0.0.9,  CALLERS,   host2:80,    X, y,                          true
+          0.0.0.0,   10.0.0.9,  FEED_READERS_AND_OPERATORS, 10.0.0.1:80, X, y,         false
           0.0.0.0,   10.0.0.9,  MONITORS_AND_OPERATORS, host2:80, X, y,                true
           0.0.0.0,   10.0.0.9,  CALLERS,   10.0.0.2:80, Origin, http://10.0.0.2:80,    true
           0.0.0.0,   10.0.0.9,  CALLERS,   10.0.0.2:80, Origin, http://evil.test,      false

@@ -33,6 +33,7 @@ final class KeptFlags {
           "--call-token-file", TokenFiles.CALL_VARIABLE,
           "--admin-token-file", TokenFiles.ADMIN_VARIABLE,
           "--monitor-token-file", TokenFiles.MONITOR_VARIABLE,
+          "--feed-token-file", TokenFiles.FEED_VARIABLE,
           "--effect-secret-file", TokenFiles.EFFECT_VARIABLE);
 
   /** Those of {@code cluster up} that describe the cluster. The others apply to one command. */

@@ -361,7 +361,7 @@ final class KeptSettings {
         || (old != null && Files.exists(old) && Files.readString(old).equals(secret))) {
       return;
     }
-    TokenFiles.parse(secret, VARIABLES.get(flag));
+    TokenFiles.parse(secret, VARIABLES.get(flag), VARIABLES.get(flag));
     Path file = Files.createTempFile(secrets(), flag.substring(2).replace("file", ""), "");
     DurableFiles.sync(Files.writeString(file, secret));
     DurableFiles.sync(secrets());

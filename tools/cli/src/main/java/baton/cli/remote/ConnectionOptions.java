@@ -29,7 +29,8 @@ final class ConnectionOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "Holds the token. Or set BATON_CALL_TOKEN for calls, else BATON_ADMIN_TOKEN.")
+      description =
+          "Holds the token. Or set BATON_CALL_TOKEN for calls, BATON_FEED_TOKEN for the feed, else BATON_ADMIN_TOKEN.")
   Path tokenFile;
 
   @Option(names = "--ca", paramLabel = "FILE", description = "Trust this PEM certificate.")

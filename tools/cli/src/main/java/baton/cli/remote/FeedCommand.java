@@ -1,5 +1,6 @@
 package baton.cli.remote;
 
+import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.server.archive.Mark;
 import java.io.BufferedReader;
@@ -82,7 +83,11 @@ public final class FeedCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    AdminClient admin = new AdminClient(connection);
+    String variable =
+        TokenFiles.isGiven(null, TokenFiles.FEED_VARIABLE)
+            ? TokenFiles.FEED_VARIABLE
+            : TokenFiles.ADMIN_VARIABLE;
+    AdminClient admin = new AdminClient(connection, connection.settings(variable));
     HttpClient http = admin.newHttpClient();
     try (FileChannel spool =
         FileChannel.open(

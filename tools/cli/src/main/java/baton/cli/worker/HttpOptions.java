@@ -10,6 +10,7 @@ import baton.server.http.Tokens;
 import baton.server.net.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
@@ -39,7 +40,8 @@ final class HttpOptions {
   @Option(
       names = "--call-token-file",
       paramLabel = "FILE",
-      description = "Tokens that may call workflows, one a line. Or set BATON_CALL_TOKEN.")
+      description =
+          "Tokens that may call workflows, one a line. [Class.method, ...] before a token limits it to those. Or set BATON_CALL_TOKEN.")
   Path callTokenFile;
 
   @Option(
@@ -53,6 +55,12 @@ final class HttpOptions {
       paramLabel = "FILE",
       description = "Tokens that may only read /metrics, one a line. Or set BATON_MONITOR_TOKEN.")
   Path monitorTokenFile;
+
+  @Option(
+      names = "--feed-token-file",
+      paramLabel = "FILE",
+      description = "Tokens that may only read the feed, one a line. Or set BATON_FEED_TOKEN.")
+  Path feedTokenFile;
 
   @Option(
       names = "--had-no-token",
@@ -73,11 +81,7 @@ final class HttpOptions {
     if ((certificates == null) != (key == null)) {
       throw new UsageException("Give both --tls-cert and --tls-key, or neither.");
     }
-    Tokens tokens =
-        new Tokens(
-            TokenFiles.read(callTokenFile, TokenFiles.CALL_VARIABLE),
-            TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE),
-            TokenFiles.read(monitorTokenFile, TokenFiles.MONITOR_VARIABLE));
+    Tokens tokens = TokenSources.follow(tokenSources());
     return new HttpSettings(
         address(tokens.guardsCalls()),
         tokens,
@@ -86,9 +90,15 @@ final class HttpOptions {
   }
 
   boolean hasToken() {
-    return TokenFiles.isGiven(callTokenFile, TokenFiles.CALL_VARIABLE)
-        || TokenFiles.isGiven(adminTokenFile, TokenFiles.ADMIN_VARIABLE)
-        || TokenFiles.isGiven(monitorTokenFile, TokenFiles.MONITOR_VARIABLE);
+    return tokenSources().stream().anyMatch(TokenSources.Source::isGiven);
+  }
+
+  private List<TokenSources.Source> tokenSources() {
+    return List.of(
+        new TokenSources.Source(Tokens.Kind.CALL, callTokenFile, TokenFiles.CALL_VARIABLE),
+        new TokenSources.Source(Tokens.Kind.ADMIN, adminTokenFile, TokenFiles.ADMIN_VARIABLE),
+        new TokenSources.Source(Tokens.Kind.MONITOR, monitorTokenFile, TokenFiles.MONITOR_VARIABLE),
+        new TokenSources.Source(Tokens.Kind.FEED, feedTokenFile, TokenFiles.FEED_VARIABLE));
   }
 
   Protections protections() {
@@ -96,6 +106,7 @@ final class HttpOptions {
         .with("a call token", TokenFiles.isGiven(callTokenFile, TokenFiles.CALL_VARIABLE))
         .with("an admin token", TokenFiles.isGiven(adminTokenFile, TokenFiles.ADMIN_VARIABLE))
         .with("a monitor token", TokenFiles.isGiven(monitorTokenFile, TokenFiles.MONITOR_VARIABLE))
+        .with("a feed token", TokenFiles.isGiven(feedTokenFile, TokenFiles.FEED_VARIABLE))
         .with("--tls-cert", certificates != null);
   }
 

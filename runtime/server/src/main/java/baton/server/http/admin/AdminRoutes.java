@@ -8,6 +8,7 @@ import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
+import baton.server.http.exchange.CallRights;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
@@ -165,8 +166,8 @@ public final class AdminRoutes {
     await(exchange, backend.admin().purge(id, query.text("only").isEmpty()));
   }
 
-  public Response openApi() {
-    return json(OpenApi.describe(calls.program().catalogue()));
+  public Response openApi(CallRights rights) {
+    return json(OpenApi.describe(calls.program().catalogue(), rights));
   }
 
   /** The workflows, the entity classes, and the steps that the compiler made. */

@@ -1,5 +1,6 @@
 package baton.server.http.admin;
 
+import baton.server.http.exchange.CallRights;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.Shape;
@@ -23,21 +24,25 @@ final class OpenApi {
   private OpenApi() {}
 
   /** A schema's name depends on which other types there are, so a draft finds them first. */
-  static ObjectNode describe(Catalogue catalogue) {
+  static ObjectNode describe(Catalogue catalogue, CallRights rights) {
+    List<Endpoint> workflows =
+        catalogue.workflows().stream()
+            .filter(each -> rights.mayCall(each.owner().getSimpleName(), each.method().getName()))
+            .toList();
     ObjectNode document = commonPart();
     List<String> reserved = document.at(SCHEMAS).propertyStream().map(Map.Entry::getKey).toList();
     Set<Shape> types =
-        addWorkflows(catalogue, document.deepCopy(), new SchemaNames(List.of(), reserved));
-    addWorkflows(catalogue, document, new SchemaNames(types, reserved));
+        addWorkflows(workflows, document.deepCopy(), new SchemaNames(List.of(), reserved));
+    addWorkflows(workflows, document, new SchemaNames(types, reserved));
     return document;
   }
 
   /** Returns the types that it gave a named schema. */
   private static Set<Shape> addWorkflows(
-      Catalogue catalogue, ObjectNode document, SchemaNames naming) {
+      List<Endpoint> workflows, ObjectNode document, SchemaNames naming) {
     Schemas schemas = new Schemas(document.withObject(SCHEMAS), naming);
     Map<String, List<Endpoint>> byPath =
-        catalogue.workflows().stream()
+        workflows.stream()
             .collect(Collectors.groupingBy(OpenApi::path, TreeMap::new, Collectors.toList()));
     byPath.forEach(
         (path, overloads) ->

@@ -34,6 +34,7 @@ public final class RunRoutes {
   }
 
   public void read(HttpExchange exchange, String className, String key) {
+    exchange.rights.requireRuns(className);
     Duration patience =
         new Query(exchange.head.uri(), "wait")
             .text("wait")

@@ -156,6 +156,7 @@ final class BatchReader {
         || (draft.key != null && draft.key.length() > CallRoutes.MAX_CALL_BYTES)) {
       throw TOO_LARGE;
     }
+    exchange.rights.requireCall(draft.className, draft.method);
     byte[] call = draft.call != null ? draft.call : encode(draft);
     if (draft.id == null && !catalogue.isRead(call)) {
       throw RequestIds.INVALID;

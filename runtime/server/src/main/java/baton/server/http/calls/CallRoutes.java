@@ -31,6 +31,12 @@ public final class CallRoutes {
   /** Replies past this size are left for a retry, so that a batch's response has a bound. */
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
+  /** A stored reply does not say which workflow gave it, so a limited token may look up none. */
+  private static final Refusal NO_LOOKUPS =
+      new Refusal(
+          Refusal.Kind.FORBIDDEN,
+          "a limited token cannot look up IDs; for a reply, send the call again with its ID");
+
   private final Backend backend;
   private final HttpMetrics metrics;
   private final WorkflowMetrics workflows;
@@ -42,6 +48,7 @@ public final class CallRoutes {
   }
 
   public void call(HttpExchange exchange, String className, String key, String method) {
+    exchange.rights.requireCall(className, method);
     call(
         exchange,
         catalogue ->
@@ -72,12 +79,25 @@ public final class CallRoutes {
     }
     exchange.id = id;
     submit(
-        exchange, List.of(new Submission.Lookup(id)), callGroup -> single(id, callGroup.reply(0)));
+        exchange,
+        List.of(new Submission.Lookup(id)),
+        callGroup ->
+            exchange.rights.isLimited() && !isExpiry(callGroup.reply(0))
+                ? Response.refusing(id, NO_LOOKUPS)
+                : single(id, callGroup.reply(0)));
+  }
+
+  /** An expiry depends on the ID's date alone, and is how a client learns the horizon. */
+  private static boolean isExpiry(SubmissionReply reply) {
+    return reply != null && reply.status() == SubmissionReply.Status.EXPIRED;
   }
 
   /** Says of each ID in a JSON array whether it has a stored reply. */
   public void lookUpAll(HttpExchange exchange) {
     exchange.id = null;
+    if (exchange.rights.isLimited()) {
+      throw NO_LOOKUPS;
+    }
     exchange.parse(
         () -> RequestIds.allIn(exchange).stream().<Submission>map(Submission.Lookup::new).toList(),
         lookups -> submit(exchange, lookups, callGroup -> areAnswered(callGroup.replies())));

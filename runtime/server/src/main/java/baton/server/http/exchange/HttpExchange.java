@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,6 +48,12 @@ public final class HttpExchange {
 
   /** The request ID for a refusal to name, if there is one. */
   public String id;
+
+  /** What its token may call and read. */
+  public CallRights rights = CallRights.ALL;
+
+  /** Whether its token is still good. A response that has no end must ask from time to time. */
+  public BooleanSupplier isStillAdmitted = () -> true;
 
   /** The headers of W3C Trace Context, each null if it is absent or too long. */
   public String traceparent;

@@ -3,6 +3,7 @@ package baton.server.http.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.Workflow;
+import baton.server.http.exchange.CallRights;
 import baton.steps.calls.Catalogue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -54,6 +55,7 @@ class OpenApiTest {
   }
 
   private static JsonNode schemasOf(Class<?>... classes) {
-    return OpenApi.describe(Catalogue.of(List.of(classes), List.of())).at("/components/schemas");
+    return OpenApi.describe(Catalogue.of(List.of(classes), List.of()), CallRights.ALL)
+        .at("/components/schemas");
   }
 }
