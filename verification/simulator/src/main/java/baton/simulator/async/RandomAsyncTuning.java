@@ -13,6 +13,7 @@ public final class RandomAsyncTuning {
             .with("heatSlotBits", random.nextInt(9))
             .with("hotUses", random.nextBoolean() ? 1 << 20 : 2 << random.nextInt(5))
             .with("minRoomBytes", 0)
+            .with("convoyMillis", 1 << random.nextInt(7))
             .with("sharePercent", 0)
             .with("partingRequests", 1)
             .with("uselessGuesses", 1 << random.nextInt(8))

@@ -121,7 +121,7 @@ public final class BatchHost {
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
-    convoys = new Convoys(tuning.convoyLength(), lookAhead, counters);
+    convoys = new Convoys(tuning, lookAhead, counters);
     timeMillis = context.first().timeMillis();
   }
 
@@ -202,7 +202,10 @@ public final class BatchHost {
     policy.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
     decideAll();
-    convoys.advance(activeCount, this::enqueue);
+    wakeAtNanos =
+        Math.min(
+            wakeAtNanos,
+            convoys.advance(nowNanos, activeCount, this::enqueue, this::unpackAndRetry));
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
@@ -283,6 +286,12 @@ public final class BatchHost {
     }
   }
 
+  private void unpackAndRetry(Parcel parcel) {
+    pinNeeds(parcel);
+    fetcher.unpack(parcel);
+    reconsider(parcel);
+  }
+
   private void reconsider(Parcel parcel) {
     parcel.state = Parcel.State.QUEUED;
     undecided.add(parcel);
@@ -302,6 +311,9 @@ public final class BatchHost {
     require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
     int betterHost = parcel.betterHost;
     parcel.betterHost = AsyncMessage.Refused.NOWHERE;
+    if (betterHost > outbox.self() && parcel.lastRun == 0 && parcel.isAnchored()) {
+      policy.unpinMissing(parcel); // Its busy objects must not move for a scout's wrong guess.
+    }
     if (parcel.missingCount > 0) {
       Demand demand = demandOf(parcel);
       if (betterHost != AsyncMessage.Refused.NOWHERE

@@ -1,17 +1,20 @@
 package baton.engine.async.host;
 
+import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.AsyncTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * A heuristic: once several requests in a row at one busy object have missed the same key, so would
- * all behind them, as at a counter that has moved on. Those wait without running until the key's
- * owner has answered. Otherwise each new key costs a run of the whole queue.
+ * all behind them, as at a counter that has moved on. Those wait without running until it has come.
+ * Otherwise each new key costs a run of the whole queue.
  *
- * <p>An owner answers at once, so they may keep their luggage meanwhile.
+ * <p>They keep their luggage, which the key's holder may be waiting for. So they wait only for a
+ * while.
  */
 final class Convoys {
   /** The requests at one anchor that lack one key. */
@@ -21,22 +24,46 @@ final class Convoys {
     private final List<Parcel> struck = new ArrayList<>(2);
     private final List<Parcel> behind = new ArrayList<>(0);
 
+    private long endNanos = AsyncContext.NEVER;
+    private boolean isHalted;
+    private int luggageCount;
+    private long oldestAge = Residence.NOBODY;
+
     private Convoy(HostedSlot anchor, HostedSlot lacked) {
       this.anchor = anchor;
       this.lacked = lacked;
     }
+
+    private void note(Parcel parcel, HostedSlot missed) {
+      if (missed == lacked) {
+        oldestAge = Math.min(oldestAge, parcel.rank);
+        if (endNanos == AsyncContext.NEVER) {
+          struck.add(parcel);
+        }
+      }
+    }
+
+    /**
+     * One that carries more may have what this or another convoy waits for. One that is older than
+     * the ask must run, so that the object is recalled at its age.
+     */
+    private boolean isLike(Parcel parcel) {
+
+      return parcel.rank > oldestAge
+          && parcel.luggage.inOrder().size() <= luggageCount
+          && parcel.luggage.find(lacked.type, lacked.key) == null;
+    }
   }
 
   private final int length;
+  private final long patienceNanos;
   private final LookAhead lookAhead;
   private final AsyncCounters counters;
   private final List<Convoy> halted = new ArrayList<>();
 
-  /** Those before this index have been looked ahead for. */
-  private int exploredCount;
-
-  Convoys(int length, LookAhead lookAhead, AsyncCounters counters) {
-    this.length = length;
+  Convoys(AsyncTuning tuning, LookAhead lookAhead, AsyncCounters counters) {
+    length = tuning.convoyLength();
+    patienceNanos = 1_000_000L * tuning.convoyMillis();
     this.lookAhead = lookAhead;
     this.counters = counters;
   }
@@ -44,7 +71,7 @@ final class Convoys {
   /** Returns whether it has taken the request, which must then not run. */
   boolean holdsBack(Parcel parcel) {
     Convoy convoy = parcel.anchor == null ? null : parcel.anchor.residence.convoy;
-    boolean isHalted = convoy != null && convoy.struck.size() == length;
+    boolean isHalted = convoy != null && convoy.isHalted && convoy.isLike(parcel);
     if (isHalted) {
       counters.increment(AsyncCounter.STRUCK_IN_A_CONVOY);
       convoy.behind.add(parcel);
@@ -58,36 +85,47 @@ final class Convoys {
       return;
     }
     Residence anchor = parcel.anchor.residence;
-    if (lacked == null) {
+    if (anchor.convoy != null && anchor.convoy.isHalted) {
+      anchor.convoy.note(parcel, lacked);
+      return;
+    } else if (lacked == null || lacked == parcel.anchor) {
       anchor.convoy = null;
       return;
     } else if (anchor.convoy == null || anchor.convoy.lacked != lacked) {
       anchor.convoy = new Convoy(parcel.anchor, lacked);
     }
-    anchor.convoy.struck.add(parcel);
+    anchor.convoy.note(parcel, lacked);
     if (anchor.convoy.struck.size() == length) {
+      anchor.convoy.isHalted = true;
+      anchor.convoy.luggageCount = parcel.broughtCount;
       halted.add(anchor.convoy);
     }
   }
 
   /**
-   * Call it once the struck requests have asked for what they lack.
+   * Call it once the struck requests have asked for what they lack. Returns when to call it again.
    *
    * @param activeCount of all requests at this host
+   * @param timedOut must unpack the request, which may be held back again
    */
-  void advance(int activeCount, Consumer<Parcel> released) {
-    for (Convoy convoy : halted.subList(exploredCount, halted.size())) {
-      lookAhead.explore(convoy.struck, convoy.anchor.residence, activeCount);
+  long advance(
+      long nowNanos, int activeCount, Consumer<Parcel> released, Consumer<Parcel> timedOut) {
+    long wakeAtNanos = AsyncContext.NEVER;
+    for (Convoy convoy : halted) {
+      if (convoy.endNanos == AsyncContext.NEVER) {
+        convoy.endNanos = nowNanos + patienceNanos;
+        lookAhead.explore(convoy.struck, convoy.anchor.residence, activeCount);
+        convoy.struck.clear();
+      }
+      convoy.isHalted = convoy.lacked.residence.reservedBytes > 0 && nowNanos < convoy.endNanos;
+      if (convoy.isHalted) {
+        wakeAtNanos = Math.min(wakeAtNanos, convoy.endNanos);
+      } else {
+        convoy.behind.forEach(convoy.lacked.residence.reservedBytes > 0 ? timedOut : released);
+        convoy.behind.clear();
+      }
     }
-    halted.removeIf(
-        convoy -> {
-          if (convoy.lacked.residence.awaitsAnswer()) {
-            return false;
-          }
-          convoy.anchor.residence.convoy = null;
-          convoy.behind.forEach(released);
-          return true;
-        });
-    exploredCount = halted.size();
+    halted.removeIf(convoy -> !convoy.isHalted);
+    return wakeAtNanos;
   }
 }

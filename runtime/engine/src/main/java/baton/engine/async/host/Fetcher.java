@@ -26,6 +26,9 @@ import java.util.TreeSet;
 final class Fetcher {
   private static final int MIN_RESERVED_BYTES = 512;
 
+  /** What is read ahead is meant for the next few periods. */
+  private static final int SWEEPS_FOR_A_GUESS = 6;
+
   /** A host's objects take at most this many times an actor's room. */
   static final int ROOMS = 3;
 
@@ -82,13 +85,17 @@ final class Fetcher {
    */
   boolean guess(EntityType type, String key) {
 
-    if (residents.bytes() >= maxBytes - context.roomBytes() / 2
-        || residents.findEvenIfMissing(type, key) != null) {
-      return false;
+    HostedSlot slot = residents.findEvenIfMissing(type, key);
+    boolean asks = slot == null && residents.bytes() < maxBytes - context.roomBytes() / 2;
+    if (asks) {
+      counters.increment(AsyncCounter.KEYS_READ_AHEAD);
+      slot = residents.open(type, key);
+      ask(slot, true, Residence.YOUNGEST, Demand.GUESS);
     }
-    counters.increment(AsyncCounter.KEYS_READ_AHEAD);
-    ask(residents.open(type, key), true, Residence.YOUNGEST, Demand.GUESS);
-    return true;
+    if (slot != null) {
+      slot.residence.expectedSweeps = SWEEPS_FOR_A_GUESS;
+    }
+    return asks;
   }
 
   /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */
@@ -123,6 +130,7 @@ final class Fetcher {
   }
 
   void refused(AsyncMessage.Refused refused) {
+
     noteSize(refused.type(), refused.bytes());
     if (residents.findEvenIfMissing(refused.type(), refused.key()) instanceof HostedSlot slot) {
       slot.residence.knownBytes = refused.bytes();

@@ -34,6 +34,9 @@ public final class Parcel {
   /** Its age, or else {@link #FIRST_RANK}. */
   long rank;
 
+  /** How many objects it came with. */
+  final int broughtCount;
+
   State state = State.QUEUED;
 
   /** The residents that it needs. Null until it first has to wait or is struck. */
@@ -82,6 +85,7 @@ public final class Parcel {
     this.join = join;
     this.firstKey = firstKey;
     rank = join.age();
+    broughtCount = join.luggage().size();
   }
 
   /** The values must not stay with it, where nothing counts them. */

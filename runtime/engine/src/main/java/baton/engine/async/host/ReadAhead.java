@@ -13,10 +13,11 @@ import java.util.function.Consumer;
 final class ReadAhead {
   private static final int MAX_AHEAD = 4_096;
   private static final int MAX_STEP = 8;
+  private static final int SECOND_CHANCE_FRACTION = 16;
   private static final int MAX_DIGITS = 15;
   private static final int MAX_SCANS = 1 << 14;
 
-  private record Series(int typeNumber, String prefix) {}
+  private record Series(int typeNumber, String prefix, boolean isOfHotKeys) {}
 
   private static final class Scan {
     long last;
@@ -29,9 +30,6 @@ final class ReadAhead {
     int stepCount;
     int earlierStepCount;
 
-    /** Whether this period has named lost guesses again, which costs a look-up for each. */
-    boolean hasRepeated;
-
     Scan(long number) {
       last = number;
       stray = number;
@@ -41,10 +39,11 @@ final class ReadAhead {
   private final Map<Series, Scan> scans = new HashMap<>();
 
   /**
-   * The host has used an object that it had to fetch, for the first time. If a request had to wait
-   * for it, earlier guesses may have been lost, and are named again.
+   * The host has used an object that it had to fetch, for the first time, or an object has become
+   * hot. Those are separate scans, so that scattered uses of the keys ahead do not hide the second
+   * kind.
    */
-  void note(EntityType type, String key, boolean wasAwaited, Consumer<String> next) {
+  void note(EntityType type, String key, boolean isHot, Consumer<String> next) {
     int start = key.length();
     while (start > 0 && key.length() - start < MAX_DIGITS && isDigit(key.charAt(start - 1))) {
       start--;
@@ -53,7 +52,7 @@ final class ReadAhead {
       return;
     }
     long number = Long.parseLong(key, start, key.length(), 10);
-    Series series = new Series(type.number(), key.substring(0, start));
+    Series series = new Series(type.number(), key.substring(0, start), isHot);
     Scan scan = scans.get(series);
     if (scan == null && scans.size() < MAX_SCANS) {
       scans.put(series, new Scan(number));
@@ -61,10 +60,9 @@ final class ReadAhead {
       // It stays about two periods ahead, so that an owner may stall for that long.
       long upTo =
           number + Math.min(MAX_AHEAD, 2L * Math.max(scan.stepCount, scan.earlierStepCount));
-      boolean repeats = wasAwaited && !scan.hasRepeated;
-      scan.hasRepeated |= repeats;
-      for (scan.namedUpTo = repeats ? number : Math.max(scan.namedUpTo, number);
-          scan.namedUpTo < upTo; ) {
+      // A key that was out, or has been recalled, gets a second chance shortly before its turn.
+      next.accept(series.prefix + (number + 1 + (upTo - number) / SECOND_CHANCE_FRACTION));
+      for (scan.namedUpTo = Math.max(scan.namedUpTo, number); scan.namedUpTo < upTo; ) {
         next.accept(series.prefix + ++scan.namedUpTo);
       }
     }
@@ -74,7 +72,7 @@ final class ReadAhead {
     scans.values().removeIf(scan -> scan.stepCount + scan.earlierStepCount == 0);
     for (Scan scan : scans.values()) {
       scan.earlierStepCount = scan.stepCount;
-      scan.hasRepeated = false;
+
       scan.stepCount = 0;
     }
   }

@@ -69,6 +69,9 @@ final class Residence {
   int fruitlessLooks;
   int lookAheadPauses;
 
+  /** For so many more sweeps it stays even if it is idle, since it has been read ahead. */
+  int expectedSweeps;
+
   int idleSweeps;
   int countedBytes;
 
@@ -81,11 +84,6 @@ final class Residence {
       }
     }
     return null;
-  }
-
-  /** Whether it has been asked for, and its owner has yet to say anything. */
-  boolean awaitsAnswer() {
-    return reservedBytes > 0 && !isDelayed;
   }
 
   boolean isPinnedByOlderThan(Parcel parcel) {

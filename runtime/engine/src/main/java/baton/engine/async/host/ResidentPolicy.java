@@ -14,8 +14,6 @@ import java.util.List;
  * change a result.
  */
 final class ResidentPolicy {
-  /** What is read ahead is meant for the next few periods, so it may stay unused for longer. */
-  private static final int SWEEPS_FOR_A_GUESS = 6;
 
   /** An idle object stays one sweep longer for each of these, since it costs more to fetch. */
   private static final int BYTES_FOR_A_SWEEP = 256 << 10;
@@ -67,7 +65,9 @@ final class ResidentPolicy {
     residence.untoldUses++;
     residence.untoldWrites += hasWritten ? 1 : 0;
     residence.isRecent = true;
-    if (residence.untoldUses == hotUses && !residence.isBusy) {
+    boolean turnsHot = residence.untoldUses == hotUses && !residence.isBusy;
+    if (turnsHot) {
+      residence.expectedSweeps = 0;
       tellOwner(slot);
     }
     if (isSlow || context.types().isRecord(slot.type)) {
@@ -76,11 +76,9 @@ final class ResidentPolicy {
     if (residence.isBusy && slot.allows(true)) {
       parting.used(slot, position);
     }
-    if (residence.useCount == 1
-        && residence.wasFetched
-        && slot.sizeBytes() < context.tuning().largeBytes()) {
-      readAhead.note(
-          slot.type, slot.key, !residence.pins.isEmpty(), key -> fetcher.guess(slot.type, key));
+    boolean isFirstUse = residence.useCount == 1 && residence.wasFetched;
+    if ((isFirstUse || turnsHot) && slot.sizeBytes() < context.tuning().largeBytes()) {
+      readAhead.note(slot.type, slot.key, turnsHot, key -> fetcher.guess(slot.type, key));
     } else if (residence.useCount == 2 && residence.isKept) {
       keeping.spared(slot);
     }
@@ -129,6 +127,12 @@ final class ResidentPolicy {
   void unpinAll(Parcel parcel) {
     parcel.pins.forEach(this::unpin);
     parcel.pins = List.of();
+  }
+
+  void unpinMissing(Parcel parcel) {
+    List<ObjectPin> missing = parcel.pins.stream().filter(pin -> !pin.isServed()).toList();
+    parcel.pins.removeIf(pin -> !pin.isServed());
+    missing.forEach(this::unpin);
   }
 
   /** One request's guesses take one room at most. What it surely needs is bounded by its runs. */
@@ -192,7 +196,7 @@ final class ResidentPolicy {
     long hugeBytes = 0;
     for (int i = residents.count() - 1; i >= 0 && residents.bytes() - hugeBytes > bytes; i--) {
       HostedSlot slot = residents.get(i);
-      boolean isWanted = slot.residence.isRecent || slot.residence.useCount == 0;
+      boolean isWanted = slot.residence.isRecent || slot.residence.expectedSweeps > 0;
       if (hugeBytes == 0 && slot.residence.countedBytes > context.roomBytes()) {
         hugeBytes = slot.residence.countedBytes;
       } else if (!slot.allows(false) || (sparesWanted && isWanted)) {
@@ -217,9 +221,13 @@ final class ResidentPolicy {
     residence.usesBeforeSweep = residence.useCount - residence.useCountAtSweep;
     residence.useCountAtSweep = residence.useCount;
     tellOwner(slot);
-    int patience =
-        residence.useCount == 0 ? SWEEPS_FOR_A_GUESS : 1 + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
-    if (residence.idleSweeps >= patience && residence.pins.isEmpty()) {
+    residence.lookAheadPauses /= 2;
+    residence.fruitlessLooks /= 2;
+    residence.expectedSweeps = Math.max(0, residence.expectedSweeps - 1);
+    int patience = 1 + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
+    if (residence.idleSweeps >= patience
+        && residence.expectedSweeps == 0
+        && residence.pins.isEmpty()) {
       residents.giveBack(slot);
     }
   }
@@ -256,7 +264,10 @@ final class ResidentPolicy {
     Residence residence = slot.residence;
     if (isSlow || context.types().isRecord(slot.type)) {
       return false;
-    } else if (residence.isBusy || residence.useCount > 1 || residence.isKept) {
+    } else if (residence.isBusy
+        || residence.useCount > 1
+        || residence.isKept
+        || residence.expectedSweeps > 0) {
       return true;
     }
     residence.isKept = keeping.keeps(slot);

@@ -22,6 +22,16 @@ final class HostChoice {
     return anchor;
   }
 
+  /** Whether there is an anchor, and no earlier key would have led to a host as well. */
+  static boolean isNeededToChoose(ScoutedKey anchor, List<ScoutedKey> keys) {
+    for (int i = 0; anchor != null && keys.get(i) != anchor; i++) {
+      if (attracts(keys.get(i)) && keys.get(i).hint.busy.isLasting()) {
+        return false;
+      }
+    }
+    return anchor != null;
+  }
+
   /** The readers of a seldom written object use copies, so that they spread over all hosts. */
   private static boolean attracts(ScoutedKey key) {
     return key.hint != null && (key.writes || !key.hint.busy.isShared());

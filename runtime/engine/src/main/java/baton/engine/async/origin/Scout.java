@@ -277,7 +277,8 @@ final class Scout {
     }
     counters.increment(AsyncCounter.JOINS);
     request.keys = null;
-    request.usefulClasses |= anchor == null ? 0 : KeyTypes.bitOf(anchor.type);
+    request.usefulClasses |=
+        HostChoice.isNeededToChoose(anchor, keys) ? KeyTypes.bitOf(anchor.type) : 0;
     boolean isRouted = anchor == null || !anchor.isRemembered;
     outbox.send(
         anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),

@@ -317,7 +317,7 @@ public final class ObjectOwner {
     int elsewhere = writes ? betterHostFor(host, ask.demand(), home) : AsyncMessage.Refused.NOWHERE;
     if (elsewhere != AsyncMessage.Refused.NOWHERE
         || home.sizeBytes() > ask.maxBytes()
-        || (ask.demand() == Demand.GUESS && (!home.isFree() || isBusy(home)))) {
+        || (ask.demand() == Demand.GUESS && !home.isFree())) {
       counters.increment(AsyncCounter.REFUSED_ASKS);
       outbox.send(host, new AsyncMessage.Refused(home.type, home.key, elsewhere, home.sizeBytes()));
       return;

@@ -1,0 +1,58 @@
+package baton.engine.async.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.abi.EntityType;
+import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.batch.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConvoysTest {
+  private final HostedSlot counter = resident("counter");
+  private final HostedSlot page = resident("page");
+  private final Convoys convoys =
+      new Convoys(AsyncTuning.DEFAULT.with("convoyLength", 2), null, new AsyncCounters());
+
+  @Test
+  void onlyMissesInARowHoldOthersBack() {
+    convoys.ran(parcel(10), page);
+    convoys.ran(parcel(11), null);
+    convoys.ran(parcel(12), page);
+    assertThat(convoys.holdsBack(parcel(13))).isFalse();
+
+    convoys.ran(parcel(13), page);
+    assertThat(convoys.holdsBack(parcel(14))).isTrue();
+  }
+
+  /**
+   * It may have pinned the counter against a host that has the page, and keeps that from the rest.
+   */
+  @Test
+  void aRequestThatIsOlderThanAllWhoHaveAskedRuns() {
+    convoys.ran(parcel(10), page);
+    convoys.ran(parcel(11), page);
+    assertThat(convoys.holdsBack(parcel(5))).isFalse();
+
+    convoys.ran(parcel(5), page);
+    assertThat(convoys.holdsBack(parcel(6))).isTrue();
+  }
+
+  private Parcel parcel(long age) {
+    Parcel parcel =
+        new Parcel(
+            new AsyncMessage.Join(
+                age, new Submission.Lookup("id"), 0, true, 0, List.of(), List.of()),
+            null);
+    parcel.anchor = counter;
+    return parcel;
+  }
+
+  private static HostedSlot resident(String key) {
+    HostedSlot slot = new HostedSlot(new EntityType(0, "Thing"), key);
+    slot.residence = new Residence();
+    return slot;
+  }
+}
