@@ -8,6 +8,7 @@ import baton.engine.batch.Submission;
 import baton.engine.run.StepExecutor;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.Outcome;
 import java.util.List;
 
 /**
@@ -63,15 +64,24 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     long turnsLeft = MAX_BUDGETS * budget.loopTurns();
     long bytesLeft = context.roomBytes() / 2;
     int run = 0;
+    int endedCount = 0; // Once runs come to their ends, it has reached what is here.
+
     for (fruitlessCount = 0;
-        run < runCount && fruitlessCount < MAX_FRUITLESS_RUNS && turnsLeft > 0 && bytesLeft >= 0;
+        run < runCount
+            && endedCount < struck.size()
+            && fruitlessCount < MAX_FRUITLESS_RUNS
+            && turnsLeft > 0
+            && bytesLeft >= 0;
         run++) {
       parcel = struck.get(run % struck.size());
       fruitlessCount++;
       if (parcel.state != Parcel.State.GONE
           && parcel.join.submission() instanceof Submission.Call call) {
         counters.increment(AsyncCounter.RUNS_AHEAD);
-        executor.runOnce(this, context.provisionalFacts(run, timeMillis, budget), call);
+        Outcome outcome =
+            executor.runOnce(this, context.provisionalFacts(run, timeMillis, budget), call);
+        endedCount +=
+            outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted ? 1 : 0;
         turnsLeft -= executor.usage().turns();
         bytesLeft -= executor.usage().allocatedBytes() + executor.takeDecodedBytes();
       }

@@ -17,6 +17,11 @@ final class ReadAhead {
   private static final int MAX_DIGITS = 15;
   private static final int MAX_SCANS = 1 << 14;
 
+  // A scan is forgotten after so many periods without a step. Few keys are hot, so theirs stay
+  // longer.
+  private static final int PERIODS_FOR_A_STEP = 1;
+  private static final int PERIODS_FOR_A_HOT_STEP = 6;
+
   private record Series(int typeNumber, String prefix, boolean isOfHotKeys) {}
 
   private static final class Scan {
@@ -29,6 +34,7 @@ final class ReadAhead {
     // The steps in this period and in the one before.
     int stepCount;
     int earlierStepCount;
+    int idlePeriods;
 
     Scan(long number) {
       last = number;
@@ -69,7 +75,12 @@ final class ReadAhead {
   }
 
   void endPeriod() {
-    scans.values().removeIf(scan -> scan.stepCount + scan.earlierStepCount == 0);
+    scans
+        .entrySet()
+        .removeIf(
+            each ->
+                ++each.getValue().idlePeriods
+                    > (each.getKey().isOfHotKeys ? PERIODS_FOR_A_HOT_STEP : PERIODS_FOR_A_STEP));
     for (Scan scan : scans.values()) {
       scan.earlierStepCount = scan.stepCount;
 
@@ -91,6 +102,7 @@ final class ReadAhead {
     }
     scan.last = number;
     scan.stepCount++;
+    scan.idlePeriods = 0;
     return true;
   }
 
