@@ -198,18 +198,17 @@ def storm(flags, workers):
     bodies = parcels.sendings()
     say(f"Opened {parcels.depot_count:,} depots.")
 
-    departures = sum(metric(survivors, "baton_departures_total"))
     # Under rounds, no batch forms while a worker is frozen, so all the parcels gather for one.
     os.kill(victim["pid"], signal.SIGSTOP)
     pool = ThreadPoolExecutor(len(bodies))
     calls = [pool.submit(post, survivors[i % len(survivors)], body) for i, body in enumerate(bodies)]
     if IS_ASYNC:
-        until("all have set out", lambda: sum(metric(survivors, "baton_departures_total")) >= departures + parcels.count)
-        first_position = max(metric(survivors, "baton_position ")) - parcels.count + flags.least
+        until("enough are in flight", lambda: sum(metric(survivors, "baton_continuations_in_flight")) >= flags.least)
+        end_position = max(metric(survivors, "baton_position ")) + flags.least
     else:
         until("all wait", lambda: sum(metric(survivors, "baton_unanswered_sub")) >= parcels.count)
         say(f"{parcels.count:,} parcels are waiting.")
-        first_position = max(metric(survivors, "baton_position "))
+        end_position = max(metric(survivors, "baton_position ")) + parcels.count
         os.kill(victim["pid"], signal.SIGCONT)
         large = parcels.count / len(workers) / 2
         until("they run", lambda: max(metric(survivors, "baton_continuations_in_flight")) > large)
@@ -220,7 +219,6 @@ def storm(flags, workers):
     killed_at = time.monotonic()
     shutil.rmtree(victim["data"], ignore_errors=True)
     say(f"Killed {victim['name']} with its disk, and {in_flight:,} continuations in flight.")
-    end_position = first_position + parcels.count
     until("they have run", lambda: max(metric(survivors, "baton_position ")) >= end_position)
     run_seconds = time.monotonic() - killed_at
     say("The batch has run again.")

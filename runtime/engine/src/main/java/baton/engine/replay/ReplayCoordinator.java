@@ -63,6 +63,7 @@ public final class ReplayCoordinator {
   private final List<LoggedBatch> batches;
   private final long fingerprintKey;
   private final long budgetBytes;
+  private final long laneBudgetBytes;
   private final ReplayMember.Ports ports;
   private final Listener listener;
   private final DigestCheck digests;
@@ -89,13 +90,19 @@ public final class ReplayCoordinator {
   /** The end of the last stretch that the lanes have given up. */
   private long abandonedEnd;
 
-  /** The batches are those after the snapshot, in order. It may hold the start of the first. */
+  /**
+   * The batches are those after the snapshot, in order. It may hold the start of the first.
+   *
+   * @param budgetBytes that of this worker
+   * @param laneBudgetBytes that of the smallest worker
+   */
   public ReplayCoordinator(
       Program program,
       Placement owners,
       Snapshot snapshot,
       List<LoggedBatch> batches,
       long budgetBytes,
+      long laneBudgetBytes,
       ReplayMember.Ports ports,
       Listener listener) {
     this.listener = listener;
@@ -103,6 +110,7 @@ public final class ReplayCoordinator {
     this.owners = owners;
     this.batches = List.copyOf(batches);
     this.budgetBytes = budgetBytes;
+    this.laneBudgetBytes = laneBudgetBytes;
     this.ports = ports;
     fingerprintKey = snapshot.fingerprintKey();
     digests = new DigestCheck(snapshot, this.batches);
@@ -186,7 +194,7 @@ public final class ReplayCoordinator {
     return first < reached.position() || first < abandonedEnd
         ? Optional.empty()
         : LaneAssignment.of(
-            batches.subList(nextBatch, batches.size()), owners.workerCount(), budgetBytes);
+            batches.subList(nextBatch, batches.size()), owners.workerCount(), laneBudgetBytes);
   }
 
   private void deal(LaneAssignment assignment) {

@@ -109,6 +109,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
             snapshotOf(reached),
             batches.stream().filter(logged -> logged.endPosition() > reached.position()).toList(),
             budgetBytes,
+            budgetBytes,
             new Ports(0),
             this);
     replay.start();

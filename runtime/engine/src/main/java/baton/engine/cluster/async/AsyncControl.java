@@ -57,7 +57,8 @@ public sealed interface AsyncControl {
 
   /** To the worker that is to coordinate the replay. */
   @Tag(7)
-  record ReplayBatches(@Tag(1) List<LoggedBatch> batches, @Tag(2) boolean isLast)
+  record ReplayBatches(
+      @Tag(1) List<LoggedBatch> batches, @Tag(2) boolean isLast, @Tag(3) long smallestBudgetBytes)
       implements AsyncControl {}
 
   /** To that worker, once it has paused: have a snapshot cut, and go on. */

@@ -184,13 +184,16 @@ final class AsyncOrdering implements Ordering {
               LifecycleEvent.REPLAYING,
               "positions %d to %d".formatted(snapshotPosition, manifests.settledPosition()));
     }
+    long smallest =
+        budgets.values().stream().mapToLong(AsyncControl.MemoryBudget::bytes).min().orElseThrow();
     if (isSmall) {
       toReplay.forEach(
           logged ->
-              packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(logged), false)));
-      packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(), true));
+              packets.sendTo(
+                  replayer, new AsyncControl.ReplayBatches(List.of(logged), false, smallest)));
+      packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(), true, smallest));
     } else {
-      replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true));
+      replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true, smallest));
     }
     toReplay.clear();
   }

@@ -55,7 +55,14 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     if (some.isLast()) {
       coordinator =
           new ReplayCoordinator(
-              program, owners, context.snapshot(), batches, budgetBytes, this, this);
+              program,
+              owners,
+              context.snapshot(),
+              batches,
+              budgetBytes,
+              some.smallestBudgetBytes(),
+              this,
+              this);
       batches.clear();
       coordinator.start();
     }
