@@ -56,6 +56,7 @@ class ExpiryTest {
         }
       }
       run.eventLoop.runFor(CALLS_FROM + CALLS_FOR + 10 * SECOND);
+      run.oracle.checkReads(); // It also requires that no reply still waits to be compared.
       for (String id : run.expiredUnrun) {
         assertThat(run.oracle.verdictOn(id)).as("seed %d ran an expired ID", seed).isEmpty();
       }
