@@ -260,7 +260,9 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     forgetRun();
     scout.noteEnd();
     nextCall++;
-    if (outcomes.add(batchOf(logged), logged, outcome) instanceof byte[] record) {
+    Batch batch = batchOf(logged);
+    outcomes.addToDigest(batch, logged, outcome);
+    if (outcomes.recordOf(batch, logged, outcome) instanceof byte[] record) {
       records.add(new Recorded(logged.call().requestId(), record));
       heldBytes += record.length;
     }
