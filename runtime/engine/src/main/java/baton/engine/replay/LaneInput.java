@@ -10,7 +10,6 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.Log;
 import baton.engine.run.SlotTable;
-import baton.engine.run.SpareThreads;
 import baton.engine.run.ValueSlot;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
@@ -20,7 +19,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,11 +50,6 @@ final class LaneInput {
     Copy(EntityType type, String key) {
       super(type, key);
     }
-
-    void forget() {
-      unload();
-      original = null;
-    }
   }
 
   /** A version that another lane needs for its batch of that index. */
@@ -77,11 +73,6 @@ final class LaneInput {
     }
   }
 
-  /** A logged key, with the copy that it gets unless an earlier one had the same name. */
-  private record Named(Copy copy, int hash, boolean writes) {}
-
-  private record Decoded(Step step, List<Named> names) {}
-
   private static final ProtoCodec<LoggedBatch> BATCH_CODEC = ProtoCodec.of(LoggedBatch.class);
 
   final Placement owners;
@@ -99,61 +90,33 @@ final class LaneInput {
    * Decodes a {@link #share} after its kind. It blocks while it reads the parts that are not
    * inline.
    */
-  LaneInput(
-      ByteReader in, Log log, List<EntityType> types, Placement owners, SpareThreads threads) {
+  LaneInput(ByteReader in, Log log, List<EntityType> types, Placement owners) {
     this.owners = owners;
     laneCount = in.readBelow(Integer.MAX_VALUE);
     claimed = Stream.<List<Copy>>generate(ArrayList::new).limit(owners.workerCount()).toList();
-    IntList indexes = new IntArrayList();
-    List<LoggedBatch> batches = new ArrayList<>();
+    Map<Integer, LoggedBatch> batches = new LinkedHashMap<>();
     while (in.hasMore()) {
-      indexes.add(in.readBelow(Integer.MAX_VALUE));
-      batches.add(BATCH_CODEC.decode(in.readBytes()));
+      batches.put(in.readBelow(Integer.MAX_VALUE), BATCH_CODEC.decode(in.readBytes()));
     }
-    List<List<byte[]>> encoded = partsOf(batches, log);
-    Decoded[] all = new Decoded[batches.size()];
-    threads.runAll(
-        all.length,
-        (i, _) -> {
-          List<BatchPart> parts = encoded.get(i).stream().map(BatchPart::decode).toList();
-          List<Named> names = new ArrayList<>();
-          parts.forEach(part -> part.keys().forEach(key -> names.add(named(key, types))));
-          all[i] =
-              new Decoded(
-                  new Step(
-                      indexes.getInt(i), batches.get(i).batch(), BatchPart.effectiveCalls(parts)),
-                  names);
-        });
-    for (Decoded each : all) {
-      steps.put(each.step.index, each.step);
-      each.names.forEach(name -> addUse(each.step, name));
-    }
-  }
-
-  private static List<List<byte[]>> partsOf(List<LoggedBatch> batches, Log log) {
     List<BlobRef> blobRefs =
-        batches.stream()
+        batches.values().stream()
             .flatMap(logged -> logged.parts().stream())
             .filter(BlobRef.class::isInstance)
             .map(BlobRef.class::cast)
             .toList();
     Iterator<byte[]> blobs = Blobs.read(log, blobRefs).iterator();
-    List<List<byte[]>> all = new ArrayList<>();
-    for (LoggedBatch logged : batches) {
-      all.add(new ArrayList<>());
-      for (Payload part : logged.parts()) {
-        all.getLast()
-            .add(part instanceof Payload.InlinePayload(byte[] bytes) ? bytes : blobs.next());
-      }
-    }
-    return all;
-  }
-
-  private Named named(BatchPart.LoggedKey key, List<EntityType> types) {
-    Copy copy = new Copy(types.get(key.typeNumber()), key.key());
-    copy.owner = owners.ownerOf(copy.key);
-    return new Named(
-        copy, SlotTable.hashOf(copy.type, copy.key), key.group() != BatchPart.ONLY_READ);
+    batches.forEach(
+        (index, logged) -> {
+          List<BatchPart> parts = new ArrayList<>();
+          for (Payload part : logged.parts()) {
+            parts.add(
+                BatchPart.decode(
+                    part instanceof Payload.InlinePayload(byte[] bytes) ? bytes : blobs.next()));
+          }
+          Step step = new Step(index, logged.batch(), BatchPart.effectiveCalls(parts));
+          steps.put(step.index, step);
+          parts.forEach(part -> part.keys().forEach(key -> addUse(step, key, types, owners)));
+        });
   }
 
   /** The message that gives a worker those batches of the stretch. */
@@ -181,17 +144,18 @@ final class LaneInput {
   }
 
   /** A batch may name an object several times, and writes it if any of those says so. */
-  private void addUse(Step step, Named name) {
-    Copy copy = copies.find(name.copy.type, name.copy.key, name.hash);
-    if (copy == null) {
-      copy = copies.add(name.copy, name.hash);
+  private void addUse(
+      Step step, BatchPart.LoggedKey key, List<EntityType> types, Placement owners) {
+    Copy copy = copies.findOrAdd(types.get(key.typeNumber()), key.key(), Copy::new);
+    if (copy.uses.isEmpty()) {
+      copy.owner = owners.ownerOf(copy.key);
       claimed.get(copy.owner).add(copy);
     }
     if (copy.uses.isEmpty() || copy.uses.topInt() / 2 < step.index) {
       copy.uses.add(2 * step.index);
       step.reads.add(copy);
     }
-    if (name.writes && copy.uses.topInt() % 2 == 0) {
+    if (key.group() != BatchPart.ONLY_READ && copy.uses.topInt() % 2 == 0) {
       copy.uses.push(copy.uses.popInt() + 1);
       step.writes.add(copy);
     }

@@ -260,9 +260,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     forgetRun();
     scout.noteEnd();
     nextCall++;
-    Batch batch = batchOf(logged);
-    outcomes.addToDigest(batch, logged, outcome);
-    if (outcomes.recordOf(batch, logged, outcome) instanceof byte[] record) {
+    if (outcomes.add(batchOf(logged), logged, outcome) instanceof byte[] record) {
       records.add(new Recorded(logged.call().requestId(), record));
       heldBytes += record.length;
     }

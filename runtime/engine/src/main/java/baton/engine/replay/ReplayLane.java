@@ -5,7 +5,6 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.replay.LaneInput.Copy;
 import baton.engine.replay.LaneInput.Step;
-import baton.engine.run.SpareThreads;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Outcome;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /**
  * Runs one worker's batches of a stretch that is replayed side by side, in the order of their
@@ -34,25 +32,22 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** Messages leave only between turns, and other lanes may be waiting for them. */
   private static final int CALLS_IN_A_TURN = 1_000;
 
-  /** An object that takes this much more when it is decoded waits for its first call. */
-  private static final int MAX_BYTES_ADDED_AHEAD = 1 << 10;
+  /** Results leave in pieces of about this size, so that the network works while the lane does. */
+  private static final int PIECE_BYTES = 64 << 10;
 
   private final List<EntityType> types;
   private final LaneInput input;
   private final long budgetBytes;
   private final StepExecutor executor;
-  private final LaneHelpers helpers;
-  private final LaneResults results;
+  private final ReplayedOutcomes outcomes;
   private final List<Copy> written = new ArrayList<>();
+
+  // By owner: what has not been sent yet, and what it will have to hold.
+  private final ByteWriter[] results;
+  private final long[] resultBytes;
 
   private List<Mail> outbox = new ArrayList<>();
   private int awaitedPlans;
-
-  /**
-   * How many of the input's copies, which are in the order of their first uses, have been decoded.
-   */
-  private int decodedCount;
-
   private long heldBytes;
 
   /** The part of that which is versions in the outbox. */
@@ -61,26 +56,15 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private boolean hasEnded;
   private volatile boolean hasGivenUp;
 
-  ReplayLane(
-      Program program,
-      LaneInput input,
-      SpareThreads threads,
-      long fingerprintKey,
-      long budgetBytes) {
+  ReplayLane(Program program, LaneInput input, long fingerprintKey, long budgetBytes) {
     this.input = input;
     this.budgetBytes = budgetBytes;
     types = program.entityTypes();
     executor = new StepExecutor(program, 0);
-    helpers = new LaneHelpers(program, threads);
+    outcomes = new ReplayedOutcomes(fingerprintKey);
     awaitedPlans = input.claimed.size();
-    // An owner holds the results of all lanes until they have ended, and has two budgets for that.
-    results =
-        new LaneResults(
-            input.owners,
-            helpers,
-            fingerprintKey,
-            2 * budgetBytes / input.laneCount,
-            mail -> outbox.add(mail));
+    results = new ByteWriter[awaitedPlans];
+    resultBytes = new long[awaitedPlans];
   }
 
   /** Any thread may call it. The call in progress is the last. */
@@ -92,15 +76,13 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   List<Mail> takeTurn(List<Mail> received) {
     received.forEach(this::receive);
     for (int callCount = 0; mayRun() && (callCount < CALLS_IN_A_TURN || outbox.isEmpty()); ) {
-      decodeAhead();
       Step step = input.steps.removeFirst();
       run(step);
       callCount += step.calls.size();
     }
     // It waits for every plan even so, since none may be on its way when the next stretch begins.
     if (!hasEnded && awaitedPlans == 0 && (hasGivenUp || input.steps.isEmpty())) {
-      hasEnded = true;
-      results.end(!hasGivenUp && results.encodeAll());
+      end();
     }
     heldBytes -= passedBytes;
     passedBytes = 0;
@@ -166,41 +148,11 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
         Step step = input.steps.get(in.readBelow(Integer.MAX_VALUE));
         step.passes.add(
             new LaneInput.Pass(
-                copy, in.readBelow(input.owners.workerCount()), in.readBelow(Integer.MAX_VALUE)));
+                copy, in.readBelow(results.length), in.readBelow(Integer.MAX_VALUE)));
       }
       case ReplayMessages.RETURN -> copy.isReturned = true;
       default -> throw new IllegalStateException("not a step of a plan: " + kind);
     }
-  }
-
-  /** Decodes some more objects, if the next batch is the first to use one that is not. */
-  private void decodeAhead() {
-    int left = input.copies.size() - decodedCount;
-    if (left == 0
-        || input.copies.get(decodedCount).uses.getInt(0) / 2 > input.steps.firstIntKey()) {
-      return;
-    }
-    long fitting = (budgetBytes - heldBytes) / 2 / MAX_BYTES_ADDED_AHEAD;
-    int count = Math.min(left, Math.clamp(fitting, 1, LaneHelpers.ITEMS_AT_ONCE));
-    List<Copy> some =
-        input.copies.inOrder().subList(decodedCount, decodedCount + count).stream()
-            .filter(
-                copy ->
-                    copy.original != null && copy.uses.getInt(0) / 2 >= input.steps.firstIntKey())
-            .toList();
-    decodedCount += count;
-    long[] addedBytes = new long[some.size()];
-    helpers.forEach(
-        some.size(),
-        (helper, i) -> {
-          helper.decodeAhead(some.get(i));
-          addedBytes[i] = helper.takeDecodedBytes();
-          if (addedBytes[i] > MAX_BYTES_ADDED_AHEAD) {
-            some.get(i).load(some.get(i).original);
-            addedBytes[i] = 0;
-          }
-        });
-    hold(LongStream.of(addedBytes).sum());
   }
 
   private void run(Step step) {
@@ -237,13 +189,9 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     }
     executor.undo().clear();
     written.clear();
-    if (!hasGivenUp) {
-      results.addOutcome(batch, logged, outcome);
-      boolean isDue =
-          results.isWorthEncoding() || results.heldBytes() > (budgetBytes - heldBytes) / 2;
-      if (isDue && !results.encodeAll()) {
-        giveUp();
-      }
+    if (!hasGivenUp && outcomes.add(batch, logged, outcome) instanceof byte[] record) {
+      String id = logged.call().requestId();
+      sendHome(input.owners.ownerOf(id), ReplayMessages.RECORD, id, record);
     }
   }
 
@@ -276,11 +224,12 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** No later batch of this lane uses it. */
   private void retire(Copy copy) {
     if (copy.isReturned) {
-      heldBytes -= copy.memoryBytes();
-      results.addLastVersion(copy);
-    } else {
-      drop(copy);
+      byte[] stored = encode(copy);
+      if (copy.original == null || !ValueSlot.isSameValue(stored, copy.original)) {
+        sendHome(copy.owner, copy.type.number(), copy.key, stored);
+      }
     }
+    drop(copy);
   }
 
   private byte[] encode(Copy copy) {
@@ -292,13 +241,55 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   private void drop(Copy copy) {
     heldBytes -= copy.hasValue() ? copy.memoryBytes() : 0;
-    copy.forget();
+    copy.unload();
+    copy.original = null;
   }
 
   private void hold(long bytes) {
     heldBytes += bytes;
-    if (heldBytes + results.heldBytes() > budgetBytes) {
+    if (heldBytes > budgetBytes) {
       giveUp();
+    }
+  }
+
+  /**
+   * An owner holds the results of all lanes until they have ended, and has two budgets for that.
+   */
+  private void sendHome(int owner, int typeNumber, String key, byte[] stored) {
+    if (results[owner] == null) {
+      results[owner] = ReplayMessages.begin(ReplayMessages.RESULTS);
+    }
+    ReplayMessages.writeValue(results[owner], typeNumber, key, stored);
+    resultBytes[owner] += stored.length;
+    if (resultBytes[owner] / 2 > budgetBytes / input.laneCount) {
+      giveUp();
+    } else if (results[owner].size() >= PIECE_BYTES) {
+      flushResults(owner);
+    }
+  }
+
+  private void flushResults(int owner) {
+    outbox.add(new Mail(owner, results[owner].toByteArray()));
+    results[owner] = null;
+  }
+
+  /** Every worker must hear the same verdict, although another thread may give up meanwhile. */
+  private void end() {
+    hasEnded = true;
+    boolean isComplete = !hasGivenUp;
+    ByteWriter digests = ReplayMessages.begin(ReplayMessages.DIGESTS);
+    outcomes.take().forEach(calls -> calls.writeTo(digests));
+    outbox.add(new Mail(ReplayMember.COORDINATOR, digests.toByteArray()));
+    for (int owner = 0; owner < results.length; owner++) {
+      if (isComplete && results[owner] != null) {
+        flushResults(owner);
+      }
+      outbox.add(
+          new Mail(
+              owner,
+              ReplayMessages.begin(ReplayMessages.END_OF_LANE)
+                  .writeBoolean(isComplete)
+                  .toByteArray()));
     }
   }
 }

@@ -2,7 +2,6 @@ package baton.engine.replay;
 
 import baton.engine.cluster.port.Log;
 import baton.engine.replay.ReplayLane.Mail;
-import baton.engine.run.SpareThreads;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
 import baton.steps.program.Program;
@@ -22,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class ReplayMember {
   /** None of these may call back before it has returned. */
-  public interface Ports extends SpareThreads {
+  public interface Ports {
     /** To that worker's {@link ReplayMember}, in order. */
     void send(int worker, byte[] message);
 
@@ -121,12 +120,12 @@ public final class ReplayMember {
   private Prepared prepare(byte[] share, Log log) {
     ByteReader in = new ByteReader(share);
     in.skip(1);
-    LaneInput input = new LaneInput(in, log, program.entityTypes(), owners, ports);
+    LaneInput input = new LaneInput(in, log, program.entityTypes(), owners);
     return new Prepared(input, input.claims());
   }
 
   private void begin(Prepared prepared) {
-    stretch.lane = new ReplayLane(program, prepared.input, ports, fingerprintKey, budgetBytes);
+    stretch.lane = new ReplayLane(program, prepared.input, fingerprintKey, budgetBytes);
     for (int worker = 0; worker < owners.workerCount(); worker++) {
       ports.send(worker, prepared.claims.get(worker));
     }

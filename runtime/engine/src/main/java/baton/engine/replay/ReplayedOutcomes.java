@@ -14,13 +14,15 @@ import java.util.List;
 /** Turns the outcomes of replayed calls into their batches' digests and their IDs' records. */
 final class ReplayedOutcomes {
   private final long fingerprintKey;
+  private final ByteWriter scratch = new ByteWriter();
   private List<ReplayedCalls> replayed = new ArrayList<>();
 
   ReplayedOutcomes(long fingerprintKey) {
     this.fingerprintKey = fingerprintKey;
   }
 
-  void addToDigest(Batch batch, BatchPart.LoggedCall logged, Outcome outcome) {
+  /** Returns the encoded {@link RequestRecord}, or null if the call leaves none. */
+  byte[] add(Batch batch, BatchPart.LoggedCall logged, Outcome outcome) {
     ReplayedCalls own =
         new ReplayedCalls(
             batch.firstPosition(),
@@ -31,10 +33,7 @@ final class ReplayedOutcomes {
     boolean isSameBatch =
         !replayed.isEmpty() && replayed.getLast().batchPosition() == own.batchPosition();
     replayed.add(isSameBatch ? replayed.removeLast().plus(own) : own);
-  }
 
-  /** The encoded {@link RequestRecord}, or null if the call leaves none. Any thread may call it. */
-  byte[] recordOf(Batch batch, BatchPart.LoggedCall logged, Outcome outcome) {
     SubmissionReply.Status status =
         outcome instanceof Outcome.Committed
             ? SubmissionReply.Status.COMMITTED
@@ -50,7 +49,7 @@ final class ReplayedOutcomes {
             RequestRecord.fingerprintOf(call, fingerprintKey),
             reply,
             InternalCall.isInternal(call) ? call : null)
-        .encode(new ByteWriter());
+        .encode(scratch);
   }
 
   /** The calls since the last time, batch by batch. */

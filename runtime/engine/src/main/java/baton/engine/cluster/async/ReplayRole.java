@@ -113,16 +113,6 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     context.ports().platform().replay(() -> unlessClosed(work.get()));
   }
 
-  @Override
-  public int spareThreadCount() {
-    return context.ports().platform().spareThreadCount();
-  }
-
-  @Override
-  public void runAll(int taskCount, Task task) {
-    context.ports().platform().runAll(taskCount, task);
-  }
-
   void close() {
     isClosed = true;
     member.close();
