@@ -18,11 +18,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,8 +37,7 @@ final class LaneInput {
 
     int owner;
 
-    // What the batch that is running has claimed.
-    boolean mayRead;
+    /** Whether the batch that is running has claimed to write it. */
     boolean mayWrite;
 
     /** What its owner has, unless another lane has written it since. */
@@ -127,20 +126,18 @@ final class LaneInput {
     return out.toByteArray();
   }
 
-  /** The message to each owner. */
+  /** The message to each owner. The copies are visited in the order in which they lie in memory. */
   List<byte[]> claims() {
-    return IntStream.range(0, claimed.size()).mapToObj(this::claimsFrom).toList();
-  }
-
-  private byte[] claimsFrom(int owner) {
-    ByteWriter out = ReplayMessages.begin(ReplayMessages.CLAIMS);
-    for (Copy copy : claimed.get(owner)) {
+    ByteWriter[] messages = new ByteWriter[claimed.size()];
+    Arrays.setAll(messages, _ -> ReplayMessages.begin(ReplayMessages.CLAIMS));
+    for (Copy copy : copies.inOrder()) {
+      ByteWriter out = messages[copy.owner];
       ReplayMessages.writeName(out, copy.type.number(), copy.key).writeUnsigned(copy.uses.size());
       for (int i = 0; i < copy.uses.size(); i++) {
         out.writeUnsigned(copy.uses.getInt(i));
       }
     }
-    return out.toByteArray();
+    return Stream.of(messages).map(ByteWriter::toByteArray).toList();
   }
 
   /** A batch may name an object several times, and writes it if any of those says so. */

@@ -5,6 +5,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.replay.LaneInput.Copy;
 import baton.engine.replay.LaneInput.Step;
+import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Outcome;
@@ -40,6 +41,10 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private final long budgetBytes;
   private final StepExecutor executor;
   private final ReplayedOutcomes outcomes;
+
+  /** What the running batch has claimed. It is small enough to stay in the processor's cache. */
+  private final SlotTable<Copy> reachable = new SlotTable<>();
+
   private final List<Copy> written = new ArrayList<>();
 
   // By owner: what has not been sent yet, and what it will have to hold.
@@ -103,8 +108,8 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   @Override
   public Copy enter(EntityType type, String key, boolean creates) {
     hold(executor.takeDecodedBytes());
-    Copy copy = input.copies.find(type, key);
-    if (copy == null || !copy.mayRead) {
+    Copy copy = reachable.find(type, key);
+    if (copy == null) {
       giveUp();
     }
     return hasGivenUp ? null : copy;
@@ -161,14 +166,14 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
       drop(copy);
       copy.load(version.storedOrNull());
     }
-    step.reads.forEach(copy -> copy.mayRead = true);
+    reachable.clear();
+    step.reads.forEach(reachable::add);
     step.writes.forEach(copy -> copy.mayWrite = true);
     for (int i = 0; i < step.calls.size() && !hasGivenUp; i++) {
       run(step.batch, step.calls.get(i));
     }
     pass(step.passes);
     for (Copy copy : step.reads) {
-      copy.mayRead = false;
       copy.mayWrite = false;
       if (copy.uses.topInt() / 2 == step.index && !hasGivenUp) {
         retire(copy);
