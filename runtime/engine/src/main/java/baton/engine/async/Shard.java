@@ -5,6 +5,7 @@ import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.origin.RequestOrigin;
 import baton.engine.async.owner.ColdReads;
+import baton.engine.async.owner.KnownBusy;
 import baton.engine.async.owner.ObjectOwner;
 import baton.engine.async.owner.Visits;
 import baton.engine.async.wire.AsyncCodec;
@@ -15,8 +16,10 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.SpareThreads;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,6 +43,8 @@ public final class Shard {
       ObjectOwner.Part part,
       long wakeAtNanos) {}
 
+  private record Delivery(int sender, List<AsyncMessage> messages) {}
+
   /** More values than this are not read from the store at once, since their sizes are unknown. */
   private static final int MESSAGES_IN_A_GROUP = 32;
 
@@ -47,6 +52,8 @@ public final class Shard {
   private final ColdReads coldReads = new ColdReads();
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
+  private final AsyncOutbox originOutbox;
+  private final KnownBusy knownBusy;
   private final ObjectOwner owner;
   private final Visits visits;
   private final RequestOrigin origin;
@@ -57,8 +64,10 @@ public final class Shard {
     codec = new AsyncCodec(context.types());
     outbox = new AsyncOutbox(context.topology(), self);
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
-    origin = new RequestOrigin(context, outbox, marker, counters);
-    visits = new Visits(context, owner, origin::isKnownBusy, outbox, marker, counters);
+    originOutbox = new AsyncOutbox(context.topology(), self);
+    knownBusy = new KnownBusy(context.tuning().hintMillis());
+    origin = new RequestOrigin(context, originOutbox, marker, counters);
+    visits = new Visits(context, owner, knownBusy::contains, outbox, marker, counters);
   }
 
   /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */
@@ -77,7 +86,30 @@ public final class Shard {
   }
 
   public void receive(Envelope envelope, long nowNanos) {
-    handle(envelope.from(), codec.decode(envelope), coldReads, nowNanos);
+    receiveAll(List.of(envelope), List.of(), SpareThreads.NONE, nowNanos);
+  }
+
+  /**
+   * Takes envelopes and submissions. The origin and the owner share nothing, so the origin's part
+   * may run on a spare thread. Trials wait for the caller's thread, which has the crash marker.
+   */
+  public void receiveAll(
+      List<Envelope> envelopes,
+      List<ClientRequest> submissions,
+      SpareThreads threads,
+      long nowNanos) {
+    List<Delivery> forOwner = new ArrayList<>(envelopes.size());
+    List<AsyncMessage.ToOrigin> forOrigin = new ArrayList<>();
+    List<AsyncMessage.ToOrigin> forTrials = new ArrayList<>();
+    knownBusy.advance(nowNanos);
+    envelopes.forEach(envelope -> forOwner.add(sort(envelope, forOrigin)));
+    threads.runBoth(
+        () -> forOwner.forEach(each -> handle(each.sender, each.messages, coldReads, nowNanos)),
+        () -> {
+          toOrigin(forOrigin, forTrials, nowNanos);
+          submissions.forEach(request -> submit(request, nowNanos));
+        });
+    forTrials.forEach(message -> origin.receive(message, nowNanos));
   }
 
   /**
@@ -94,6 +126,34 @@ public final class Shard {
     handle(outbox.self(), fetch.messages(), null, nowNanos);
   }
 
+  /** Returns what is not for the origin. */
+  private Delivery sort(Envelope envelope, List<AsyncMessage.ToOrigin> forOrigin) {
+    List<AsyncMessage> messages = codec.decode(envelope);
+    List<AsyncMessage> others = new ArrayList<>(messages.size());
+    for (AsyncMessage message : messages) {
+      if (message instanceof AsyncMessage.Busy busy) {
+        knownBusy.note(busy);
+      }
+      if (message instanceof AsyncMessage.ToOrigin each) {
+        forOrigin.add(each);
+      } else {
+        others.add(message);
+      }
+    }
+    return new Delivery(envelope.from(), others);
+  }
+
+  private void toOrigin(
+      List<AsyncMessage.ToOrigin> messages, List<AsyncMessage.ToOrigin> forTrials, long nowNanos) {
+    for (AsyncMessage.ToOrigin message : messages) {
+      if (origin.mayStartTrial(message)) {
+        forTrials.add(message);
+      } else {
+        origin.receive(message, nowNanos);
+      }
+    }
+  }
+
   private void handle(int sender, List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
     for (int from = 0; from < messages.size(); from += MESSAGES_IN_A_GROUP) {
       List<AsyncMessage> group =
@@ -103,7 +163,7 @@ public final class Shard {
         switch (message) {
           case AsyncMessage.ToOwner each -> owner.receive(sender, each, prepared.named());
           case AsyncMessage.ToVisits each -> visits.receive(each, prepared.named());
-          case AsyncMessage.ToOrigin each -> origin.receive(each, nowNanos);
+
           default -> throw new IllegalStateException("not for a shard: " + message);
         }
       }
@@ -113,8 +173,10 @@ public final class Shard {
   public Output advance(long nowNanos) {
     long wakeAtNanos = origin.advance(nowNanos);
     ObjectOwner.Part part = owner.advance(origin.settledPosition());
+    List<Envelope> envelopes = outbox.take();
+    envelopes.addAll(originOutbox.take());
     return new Output(
-        outbox.take(),
+        envelopes,
         origin.takeReports(),
         origin.takeAnswers(),
         origin.takeLogs(),

@@ -143,6 +143,11 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
+  public void runBoth(Runnable own, Runnable other) {
+    spareThreads.runBoth(own, other);
+  }
+
+  @Override
   public CrashMarkers markers() {
     return markers;
   }

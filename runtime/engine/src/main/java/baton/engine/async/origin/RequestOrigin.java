@@ -2,7 +2,6 @@ package baton.engine.async.origin;
 
 import static baton.engine.async.common.Invariants.require;
 
-import baton.abi.EntityType;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
@@ -102,11 +101,6 @@ public final class RequestOrigin {
     return answers.settledPosition();
   }
 
-  /** Whether that object's owner has lately said so. */
-  public boolean isKnownBusy(EntityType type, String key) {
-    return scout.isKnownBusy(type, key);
-  }
-
   /** The latest time that it knows to have been given out. */
   public long timeMillis() {
     return timeMillis;
@@ -145,6 +139,18 @@ public final class RequestOrigin {
         scout.takeAhead(request);
       }
     }
+  }
+
+  /** Whether that message could start a trial, which runs the application's code. */
+  public boolean mayStartTrial(AsyncMessage.ToOrigin message) {
+    long age =
+        switch (message) {
+          case AsyncMessage.Arrived arrived -> arrived.ticket().age();
+          case AsyncMessage.Lent lent -> lent.age();
+          case AsyncMessage.Busy busy -> busy.age();
+          default -> AsyncMessage.Busy.UNASKED;
+        };
+    return age != AsyncMessage.Busy.UNASKED && !requestOf(age).isPredicted();
   }
 
   public void receive(AsyncMessage.ToOrigin message, long monotonicNanos) {

@@ -96,15 +96,7 @@ public final class AsyncScheduler implements Scheduler {
 
   @Override
   public void submit() {
-    if (actors != null && !hasEnded) {
-      actors.admit();
-    }
-    do {
-      advance();
-    } while (packets.deliverOwn(packet -> receive(context.channel().self(), packet)));
-    if (actors != null && !hasEnded) {
-      actors.startHosts(allowsHeavy);
-    }
+    runUnlessEnded(this::takeTurn);
     packets.relay().flush();
   }
 
@@ -218,6 +210,18 @@ public final class AsyncScheduler implements Scheduler {
     AsyncTuning tuning = AsyncTuning.within(budgets);
     return new AsyncContext(
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
+  }
+
+  private void takeTurn() {
+    if (actors != null) {
+      actors.admit();
+    }
+    do {
+      advance();
+    } while (packets.deliverOwn(packet -> receive(context.channel().self(), packet)));
+    if (actors != null && !hasEnded) {
+      actors.startHosts(allowsHeavy);
+    }
   }
 
   private void advance() {

@@ -7,6 +7,7 @@ import baton.engine.async.host.HostEncoder;
 import baton.engine.async.owner.ColdReads;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
+import baton.engine.batch.ClientRequest;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
@@ -15,9 +16,11 @@ import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
+import baton.engine.run.SpareThreads;
 import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,6 +40,8 @@ final class MemberActors implements HostLane.Results {
   private final Intake intake;
   private final HostLane host;
   private final HostLane slowHost;
+  private final List<Envelope> shardInbox = new ArrayList<>();
+  private long shardInboxBytes;
   private long shardNanos = AsyncContext.NEVER;
   private long timerNanos = AsyncContext.NEVER;
 
@@ -73,17 +78,19 @@ final class MemberActors implements HostLane.Results {
 
   void receive(Envelope envelope) {
     if (topology.isShard(envelope.to())) {
-      shard.receive(envelope, context.clock().monotonicNanos());
+      shardInbox.add(envelope);
+      shardInboxBytes += envelope.bytes().length;
     } else {
       (topology.isSlowHost(envelope.to()) ? slowHost : host).receive(envelope);
     }
   }
 
   void admit() {
-    intake.admit(context.clock().monotonicNanos());
+    deliverToShard(intake.take(context.clock().monotonicNanos()));
   }
 
   void advanceShard() {
+    deliverToShard(List.of());
     Shard.Output output = shard.advance(context.clock().monotonicNanos());
     shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
@@ -141,6 +148,23 @@ final class MemberActors implements HostLane.Results {
   @Override
   public void failed(VisitFailure failure) {
     failed.accept(failure);
+  }
+
+  /** Waking a spare thread pays only for much work, as when this one cannot keep up. */
+  private void deliverToShard(List<ClientRequest> submissions) {
+    if (!shardInbox.isEmpty() || !submissions.isEmpty()) {
+      boolean isMuch =
+          shardInboxBytes
+              >= Integer.getInteger("split", 2)
+                  * (long) context.settings().batches().minPipelinedBytes();
+      shard.receiveAll(
+          shardInbox,
+          submissions,
+          isMuch ? platform : SpareThreads.NONE,
+          context.clock().monotonicNanos());
+      shardInbox.clear();
+      shardInboxBytes = 0;
+    }
   }
 
   private void startFetching(ColdReads.Fetch fetch) {
