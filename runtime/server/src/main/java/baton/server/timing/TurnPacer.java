@@ -8,18 +8,19 @@ package baton.server.timing;
  * journal page 194.
  */
 public final class TurnPacer {
-  /** About eight times what a frame costs its two ends. A turn itself counts as one more. */
-  static final long FRAME_NANOS = 150_000;
 
   /** A request takes about a dozen turns, so this bounds its wait in a large cluster. */
   static final long MAX_TURN_NANOS = 4_000_000;
 
   static final long MAX_SAVED_NANOS = 8_000_000;
 
+  private final long frameNanos;
   private long nextTurnNanos;
   private int frameCount;
 
-  public TurnPacer(long nowNanos) {
+  /** A turn itself counts as one more frame. */
+  public TurnPacer(long frameNanos, long nowNanos) {
+    this.frameNanos = frameNanos;
     nextTurnNanos = nowNanos - MAX_SAVED_NANOS;
   }
 
@@ -30,7 +31,7 @@ public final class TurnPacer {
   /** Ends the turn that began at that time. It returns zero if the next may begin at once. */
   public long restNanos(long beganNanos, long nowNanos) {
     long savedNanos = Math.min(MAX_SAVED_NANOS, beganNanos - nextTurnNanos);
-    long turnNanos = Math.min(MAX_TURN_NANOS, FRAME_NANOS * (1 + frameCount));
+    long turnNanos = Math.min(MAX_TURN_NANOS, frameNanos * (1 + frameCount));
     frameCount = 0;
     nextTurnNanos = beganNanos - Math.max(0, savedNanos) + turnNanos;
     return Math.max(0, nextTurnNanos - nowNanos);

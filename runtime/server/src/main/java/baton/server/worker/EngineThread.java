@@ -48,7 +48,7 @@ final class EngineThread {
   private final Watchdog watchdog;
   private final DelayReporter delays;
   private final BusyPoll busyPoll;
-  private final TurnPacer pacer = new TurnPacer(System.nanoTime());
+  private final TurnPacer pacer;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
   private volatile WorkerStatus status;
 
@@ -57,6 +57,7 @@ final class EngineThread {
 
   EngineThread(Settings settings) {
     busyPoll = new BusyPoll(settings.process().busyPollFactor(), System.nanoTime());
+    pacer = new TurnPacer(1_000L * settings.process().frameMicros(), System.nanoTime());
     delays = new DelayReporter(settings.process().delayMillis());
     watchdog = new Watchdog(delays, settings.process().delayMillis());
   }

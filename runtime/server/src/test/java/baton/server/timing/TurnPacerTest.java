@@ -1,13 +1,14 @@
 package baton.server.timing;
 
-import static baton.server.timing.TurnPacer.FRAME_NANOS;
 import static baton.server.timing.TurnPacer.MAX_TURN_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class TurnPacerTest {
-  private final TurnPacer pacer = new TurnPacer(0);
+  private static final long FRAME_NANOS = 150_000;
+
+  private final TurnPacer pacer = new TurnPacer(FRAME_NANOS, 0);
   private long nowNanos;
 
   @Test

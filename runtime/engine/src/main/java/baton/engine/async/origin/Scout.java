@@ -65,10 +65,6 @@ final class Scout {
     timeMillis = logMillis;
   }
 
-  boolean isKnownBusy(EntityType type, String key) {
-    return hints.find(type, key) instanceof BusyHints.Hint hint && nowNanos < hint.expiresNanos;
-  }
-
   /** {@code hasAllKeys} if its traveller came to the end. */
   void begin(OpenRequest request, List<Loan> luggage, boolean hasAllKeys) {
     if (request.keys != null || (request.isPredicted() && !hasAllKeys)) {

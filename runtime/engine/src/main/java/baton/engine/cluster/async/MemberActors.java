@@ -153,10 +153,7 @@ final class MemberActors implements HostLane.Results {
   /** Waking a spare thread pays only for much work, as when this one cannot keep up. */
   private void deliverToShard(List<ClientRequest> submissions) {
     if (!shardInbox.isEmpty() || !submissions.isEmpty()) {
-      boolean isMuch =
-          shardInboxBytes
-              >= Integer.getInteger("split", 2)
-                  * (long) context.settings().batches().minPipelinedBytes();
+      boolean isMuch = shardInboxBytes >= 2L * context.settings().batches().minPipelinedBytes();
       shard.receiveAll(
           shardInbox,
           submissions,

@@ -17,15 +17,23 @@ public record ProcessSettings(
         @Range(min = 0, max = 100)
         int busyPollFactor,
     @Help(
+            "Under the async scheduler, a busy worker sends a frame at most this often, on average. More saves processor time, and lengthens each wait.")
+        @Range(min = 0, max = 10_000)
+        int frameMicros,
+    @Help(
             "Whatever holds batches up for this long is counted, and named in the worker's "
                 + "output.")
         @Range(min = 10)
         int delayMillis) {
   public static final ProcessSettings DEFAULT =
       new ProcessSettings(
-          /* maxEffectsInFlight= */ 256, /* busyPollFactor= */ 0, /* delayMillis= */ 250);
+          /* maxEffectsInFlight= */ 256,
+          /* busyPollFactor= */ 0,
+          /* frameMicros= */ 300,
+          /* delayMillis= */ 250);
 
   public ProcessSettings {
-    RangeCheck.require(ProcessSettings.class, maxEffectsInFlight, busyPollFactor, delayMillis);
+    RangeCheck.require(
+        ProcessSettings.class, maxEffectsInFlight, busyPollFactor, frameMicros, delayMillis);
   }
 }
