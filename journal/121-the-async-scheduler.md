@@ -85,16 +85,7 @@ start with those. The log used as much CPU in all as under rounds, for a thirtee
 The aim is 2.5 µs on the hot thread and 25 in all. At best `actors` showed about 6 and 44 for checkouts with one host, on the busy machine above.
 With three hosts it showed 85 to 98 in all, and over one miss a request. Three real workers on those four cores fell to 36 to 206 sales in some seconds, of 5,000 offered. We did not find out whether the machine or placement was the cause.
 
-**To finish on real workers.** Nothing below has been seen to fail, unless it says so.
-
-1. Run the fault scenarios and the promise check on real processes with the setting on. Only `bench` has run on it.
-2. `AsyncScheduler.metrics` has no hottest keys, deferrals or gauges, and its counters have no help text. So `bench --fault kill:hot` finds no victim, and it reports no batches. `Heat` has what the first needs.
-3. `MemberActors.report` appends each large batch by itself, with no hedging and no bound on jobs. Keep one append in flight for each worker, and hedge as `InputAppender` does.
-4. **Memory is counted only in part, and that has been seen to fail:** with a heap of 384 MB, one post that touched 400 entities of 1 MB gave an `OutOfMemoryError`, where rounds commits them all.
-   A host asks at once for all that its requests need, so put sizes in `Busy` and `Need`, and give it a backlog by bytes that holds no luggage. Nothing bounds the bytes of what a host's requests have pinned by guessing, of stays, or of results that wait for a manifest. An origin bounds requests by count. Admit by measured time and by the heap.
-5. A reply may name a position above the settled one. The feed and marks read only below that, so check each route that compares the two.
-6. The straggler detector and `DrainRate` still assume that every batch waits for every worker.
-7. The simulator's own scenarios (`verification/simulator`'s tests), and those of `conformance.schedule` for large, hostile and long requests, run only on rounds. Port them before deleting that.
+**On real workers** it now passes [the whole suite](179-the-suite-on-the-async-scheduler.md). The straggler detector watches only the engine's thread, and not a host's.
 
 **To win, and become the default.**
 
@@ -112,6 +103,6 @@ With three hosts it showed 85 to 98 in all, and over one miss a request. Three r
 **To grow.**
 
 1. A host encodes all its unsaved objects at once when an epoch begins, and sweeps its whole table at once. Spread both out, saving an object on its first use in the new epoch. Encode what it gives back on the encoder's thread.
-2. Replay runs on one worker. Each batch's keys are in the log, so batches that share none can run side by side. Sources are not logged yet.
-3. Each actor sends a mark to each shard, and the sequencer sends each manifest to each actor. Beyond some dozens of workers, add marks and seals up by row, pass commits down the tree, and relay envelopes through the grid.
+2. Replay runs [side by side](180-replay-side-by-side.md), but its hottest lane takes too long.
+3. Each actor sends a mark to each shard, and the sequencer sends each manifest to each actor. Beyond some dozens of workers, add marks and seals up by row, and pass commits down the tree.
 4. A failure still ends the generation and voids all loans, and a frozen leader stops everybody.

@@ -1,6 +1,6 @@
 # Replay in order on one worker
 
-**To repeat it:** `bin/baton simulate faults --seeds 1000 --pending`. The counters `serial_replays` and `serial_replay_cuts` show it.
+**To repeat it:** `bin/baton simulate faults --seeds 1000 --pending`. The counters `audited_serial_replays` and `audited_serial_replay_cuts` show it. `SerialReplay` is now `ReplayCoordinator`, and [mostly deals the work out](180-replay-side-by-side.md).
 
 ## The problem
 
