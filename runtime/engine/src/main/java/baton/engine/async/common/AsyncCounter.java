@@ -46,6 +46,8 @@ public enum AsyncCounter {
   LUGGAGE_LOANS,
   BUSY_ANSWERS,
   REROUTED_JOINS,
+  /** Travellers that went to their hosts without coming back to their origins. */
+  DIRECT_JOINS,
   GRANTS,
   /** Asks that were answered with another host, or with the object's size. */
   REFUSED_ASKS,

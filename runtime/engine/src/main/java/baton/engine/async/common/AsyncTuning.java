@@ -14,6 +14,7 @@ import java.util.Map;
  * @param deadlineMicros a standing batch strikes the travellers that are not back after this
  * @param maxHops a traveller stops after this many visits
  * @param maxLuggageBytes or once it carries this much
+ * @param maxDetours a traveller that has stopped picks up this many objects on its way to its host
  * @param maxTrials how often a scout runs a request to find its keys
  * @param uselessGuesses scouts stop guessing the keys of a class after half this many in vain
  * @param patternSamples where keys are predicted, one request in this many is still scouted
@@ -44,6 +45,7 @@ public record AsyncTuning(
     @Range(min = 1) int deadlineMicros,
     @Range(min = 1) int maxHops,
     @Range(min = 0) int maxLuggageBytes,
+    @Range(min = 0) int maxDetours,
     @Range(min = 0) int maxTrials,
     @Range(min = 1) int uselessGuesses,
     @Range(min = 1) int patternSamples,
@@ -75,6 +77,7 @@ public record AsyncTuning(
           /* deadlineMicros= */ 30_000,
           /* maxHops= */ 32,
           /* maxLuggageBytes= */ 128 << 10,
+          /* maxDetours= */ 3,
           /* maxTrials= */ 4,
           /* uselessGuesses= */ 128,
           /* patternSamples= */ 64,

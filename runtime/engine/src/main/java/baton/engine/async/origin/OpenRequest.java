@@ -30,6 +30,9 @@ final class OpenRequest {
   /** Empty if its keys must be found by trials. */
   List<KeyPredictor.Prediction> predictions = List.of();
 
+  /** Whether its traveller has come back. */
+  boolean hasArrived;
+
   int awaitedCount;
   int trialCount;
 

@@ -13,6 +13,7 @@ import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
@@ -133,11 +134,9 @@ public final class RequestOrigin {
       unsealed.add(request);
     } else {
       counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
-      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE);
-      if (request.isPredicted()) {
-        scout.setClocks(monotonicNanos, timeMillis);
-        scout.takeAhead(request);
-      }
+      scout.setClocks(monotonicNanos, timeMillis);
+      Itinerary itinerary = request.isPredicted() ? scout.planAhead(request) : null;
+      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, itinerary);
     }
   }
 
@@ -164,6 +163,9 @@ public final class RequestOrigin {
           scout.busy(busy.age() == AsyncMessage.Busy.UNASKED ? null : requestOf(busy.age()), busy);
       case AsyncMessage.Result result -> {
         OpenRequest request = requestOf(result.age());
+        if (!request.hasArrived) {
+          noteArrival(request, /* hasEnded= */ false);
+        }
         scout.ran(request, result.usefulClasses());
         answer(request, result.batchPosition(), result.reply(), result.log());
       }
@@ -270,28 +272,34 @@ public final class RequestOrigin {
     long position = given.firstPosition();
     for (OpenRequest request : standing.members) {
       request.batch = standing;
-      depart(request, position++, given.timeMillis(), given.idRules());
+      depart(request, position++, given.timeMillis(), given.idRules(), null);
     }
   }
 
-  private void depart(OpenRequest request, long position, long batchMillis, IdRules idRules) {
+  private void depart(
+      OpenRequest request, long position, long batchMillis, IdRules idRules, Itinerary itinerary) {
     counters.increment(AsyncCounter.DEPARTURES);
     Submission submission = request.submission();
     Need first = RequestRules.firstKeyOf(submission, context.types());
     outbox.send(
         first == null ? outbox.self() : context.topology().ownerOf(first.key()),
         new AsyncMessage.Start(
-            Ticket.first(request.age, position, batchMillis, submission.isRead()),
+            Ticket.first(request.age, position, batchMillis, submission.isRead(), itinerary),
             submission,
             RequestRules.mayRun(submission, idRules)));
   }
 
-  private void arrived(OpenRequest request, AsyncMessage.Arrived arrived) {
+  private void noteArrival(OpenRequest request, boolean hasEnded) {
     counters.increment(AsyncCounter.ARRIVALS);
-    List<Loan> luggage = codec.luggageOf(arrived.ticket());
+    request.hasArrived = true;
     if (request.score != null) {
-      request.score.note(arrived.hasEnded());
+      request.score.note(hasEnded);
     }
+  }
+
+  private void arrived(OpenRequest request, AsyncMessage.Arrived arrived) {
+    noteArrival(request, arrived.hasEnded());
+    List<Loan> luggage = codec.luggageOf(arrived.ticket());
     if (request.batch != null && arrived.hasEnded()) {
       stand(request, arrived, luggage);
       return;

@@ -8,8 +8,10 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.RequestRules;
 import baton.engine.async.common.SlotList;
+import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
@@ -21,6 +23,7 @@ import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
+import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,6 +45,7 @@ final class Scout {
   private final GuessPolicy guesses;
   private final RetrialPolicy retrials = new RetrialPolicy();
   private final Trial trial = new Trial();
+  private final ByteWriter scratch = new ByteWriter();
   private long nowNanos;
   private long timeMillis;
 
@@ -94,17 +98,22 @@ final class Scout {
   }
 
   /**
-   * The request sets out with no position, so it will run on a host. This takes, meanwhile, the
-   * predicted objects that its traveller is not expected to reach.
+   * A predicted request sets out with no position, so it will run on a host. This returns its
+   * itinerary. Or else it returns null, and takes meanwhile the objects that the traveller is not
+   * expected to reach.
    */
-  void takeAhead(OpenRequest request) {
+  Itinerary planAhead(OpenRequest request) {
     namePredicted(request);
+    if (itineraryOf(request) instanceof Itinerary itinerary) {
+      return itinerary;
+    }
     request.awaitedCount++; // The traveller.
     for (ScoutedKey key : request.keys.inOrder()) {
       if (!key.isOnTheJourney) {
         obtainPredicted(request, key);
       }
     }
+    return null;
   }
 
   void lent(OpenRequest request, Loan loan) {
@@ -137,11 +146,34 @@ final class Scout {
 
   /** The request has run on a host. */
   void ran(OpenRequest request, long usefulClasses) {
+    counters.incrementIf(request.isPredicted(), AsyncCounter.PREDICTED_REQUESTS);
     guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
   }
 
+  /** Returns null if no key is known to be busy, a hint must be renewed, or the way is too long. */
+  private Itinerary itineraryOf(OpenRequest request) {
+    List<ScoutedKey> keys = request.keys.inOrder();
+    List<Need> errands = new ArrayList<>(keys.size());
+    int detourCount = 0;
+    for (ScoutedKey key : keys) {
+      if (context.types().isRecord(key.type) || (!key.isPresumedCold && remember(key))) {
+        continue;
+      } else if (!key.isPresumedCold && hints.find(key.type, key.key) != null) {
+        return null;
+      }
+      errands.add(new Need(key.type, key.key, key.writes));
+      detourCount += key.isOnTheJourney ? 0 : 1;
+    }
+    ScoutedKey anchor = HostChoice.anchorOf(keys);
+    if (anchor == null || detourCount > context.tuning().maxDetours()) {
+      return null;
+    }
+    AsyncMessage.Join join = joinOf(request, anchor, List.of());
+    byte[] bytes = AsyncCodec.writeUpToLuggage(scratch.clear(), join).toByteArray();
+    return new Itinerary(errands, anchor.hint.busy.host(), bytes);
+  }
+
   private void namePredicted(OpenRequest request) {
-    counters.increment(AsyncCounter.PREDICTED_REQUESTS);
     List<String> texts = KeyPredictor.textsOf((Submission.Call) request.submission());
     request.keys = new SlotList<>();
     for (KeyPredictor.Prediction each : request.predictions) {
@@ -257,29 +289,38 @@ final class Scout {
     List<ScoutedKey> keys = request.keys.inOrder();
     ScoutedKey anchor = HostChoice.anchorOf(keys);
     List<Loan> luggage = new ArrayList<>(keys.size());
-    List<Need> needs = new ArrayList<>(keys.size());
     for (ScoutedKey key : keys) {
+      require(key.isLuggage() || key.hint != null, "each key is luggage or busy", key);
       if (key.isLuggage()) {
         luggage.add(key.loan);
-      } else {
-        require(key.hint != null, "each key is luggage or busy", key);
-        key.hint.uses++;
-        key.hint.writes += key.writes ? 1 : 0;
-        needs.add(key == anchor ? 0 : needs.size(), new Need(key.type, key.key, key.writes));
       }
     }
     if (request.learner != null) {
       request.learner.learn((Submission.Call) request.submission(), keys, anchor);
     }
     counters.increment(AsyncCounter.JOINS);
+    outbox.send(
+        anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
+        joinOf(request, anchor, luggage));
+  }
+
+  /** Ends the scouting. The anchor may be null. */
+  private AsyncMessage.Join joinOf(OpenRequest request, ScoutedKey anchor, List<Loan> luggage) {
+    List<ScoutedKey> keys = request.keys.inOrder();
+    List<Need> needs = new ArrayList<>(keys.size());
+    for (ScoutedKey key : keys) {
+      if (key.hint != null && !key.isLuggage()) {
+        key.hint.uses++;
+        key.hint.writes += key.writes ? 1 : 0;
+        needs.add(key == anchor ? 0 : needs.size(), new Need(key.type, key.key, key.writes));
+      }
+    }
     request.keys = null;
     request.usefulClasses |=
         HostChoice.isNeededToChoose(anchor, keys) ? KeyTypes.bitOf(anchor.type) : 0;
     boolean isRouted = anchor == null || !anchor.isRemembered;
-    outbox.send(
-        anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
-        new AsyncMessage.Join(
-            request.age, request.submission(), request.fingerprint, isRouted, 0, luggage, needs));
+    return new AsyncMessage.Join(
+        request.age, request.submission(), request.fingerprint, isRouted, 0, luggage, needs);
   }
 
   private void noteLoan(ScoutedKey key, Loan loan) {

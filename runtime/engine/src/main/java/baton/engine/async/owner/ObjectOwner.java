@@ -11,6 +11,7 @@ import baton.engine.async.common.RequestRules;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
+import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
@@ -99,14 +100,27 @@ public final class ObjectOwner {
   public List<Prepared> prepareFor(List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
     heat.advance(nowNanos);
     homes.dropValues();
-    Home[] named = new Home[messages.size()];
-    for (int i = 0; i < named.length; i++) {
-      named[i] = newHomeFor(messages.get(i));
+    List<Home> wanted = new ArrayList<>(2 * messages.size());
+    for (AsyncMessage message : messages) {
+      wanted.add(newHomeFor(message));
     }
+    for (AsyncMessage message : messages) {
+      if (message instanceof AsyncMessage.Start start) {
+        addLocalErrands(start.ticket().itinerary(), wanted);
+      } else if (message instanceof AsyncMessage.Visit visit) {
+        addLocalErrands(visit.ticket().itinerary(), wanted);
+      }
+    }
+    Home[] named = wanted.toArray(new Home[0]);
     prefetch(messages, named);
     homes.openAll(named);
-    List<Prepared> ready = new ArrayList<>(named.length);
-    for (int i = 0; i < named.length; i++) {
+    for (int i = messages.size(); i < named.length; i++) {
+      if (!homes.isOnDisk(named[i])) {
+        homes.expect(named[i]);
+      }
+    }
+    List<Prepared> ready = new ArrayList<>(messages.size());
+    for (int i = 0; i < messages.size(); i++) {
       AsyncMessage message = messages.get(i);
       if (named[i] instanceof Home home) {
         if (cold != null && !(message instanceof AsyncMessage.Ask) && homes.isOnDisk(home)) {
@@ -222,6 +236,8 @@ public final class ObjectOwner {
     return switch (message) {
       case AsyncMessage.Take take -> homes.newHome(take.type(), owned(take.key()));
       case AsyncMessage.Ask ask -> homes.newHome(ask.type(), owned(ask.key()));
+      case AsyncMessage.Errand errand ->
+          homes.newHome(errand.first().type(), owned(errand.first().key()));
       case AsyncMessage.Visit visit when visit.key() != null ->
           homes.newHome(visit.type(), owned(visit.key()));
       case AsyncMessage.Start start
@@ -229,6 +245,17 @@ public final class ObjectOwner {
           homes.newHome(first.type(), owned(first.key()));
       default -> null;
     };
+  }
+
+  /** An entity that is named after the request's ID has the owner of that ID's record. */
+  private void addLocalErrands(Itinerary itinerary, List<Home> wanted) {
+    if (itinerary != null) {
+      for (Need errand : itinerary.errands()) {
+        if (topology.ownerOf(errand.key()) == outbox.self()) {
+          wanted.add(homes.newHome(errand.type(), errand.key()));
+        }
+      }
+    }
   }
 
   private String owned(String key) {

@@ -10,6 +10,8 @@ import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Itinerary;
+import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.batch.Batch;
@@ -23,6 +25,7 @@ import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiPredicate;
 
 /**
@@ -31,7 +34,8 @@ import java.util.function.BiPredicate;
  *
  * <p>One with a position reads an object by raising its stamp (a peek), and takes only what it has
  * written. One without a position takes all that it enters, as luggage for its real run on a host.
- * Either stops at an object that is busy or lent, or whose stamps are later than its position.
+ * Either stops at an object that is busy or lent, or whose stamps are later than its position. One
+ * with an {@link Itinerary} then goes on to its host, by way of its errands.
  */
 public final class Visits {
   private final AsyncContext context;
@@ -51,6 +55,9 @@ public final class Visits {
 
   /** The home that the message names, or null. */
   private Home target;
+
+  /** What is left of the ticket's, or null. */
+  private Itinerary itinerary;
 
   private boolean isStopped;
 
@@ -83,6 +90,12 @@ public final class Visits {
     switch (message) {
       case AsyncMessage.Start start -> start(start);
       case AsyncMessage.Visit visit -> resume(visit);
+      case AsyncMessage.Errand(Ticket stopped) -> {
+        require(target != null, "an errand is run where it arrives");
+        begin(stopped);
+        isStopped = true;
+        follow(null);
+      }
       case AsyncMessage.Keep keep -> keep(keep);
       case AsyncMessage.Leave(long age) -> end(age).drop();
     }
@@ -104,6 +117,7 @@ public final class Visits {
     if (target != null) {
       runs &= target.storedOrNull() == ValueSlot.ABSENT;
       isStopped = !(runs ? claim(target) : admit(target));
+      itinerary = isStopped ? null : itinerary;
     }
     isStopped |= runs && executors.isFull();
     Submission submission = start.submission();
@@ -126,6 +140,8 @@ public final class Visits {
 
   private void begin(Ticket arrived) {
     ticket = arrived;
+    itinerary = ticket.itinerary();
+    require(itinerary == null || !ticket.hasPosition(), "only its origin gives up a position");
     isStopped = false;
     luggage.clear().writeRaw(ticket.luggage(), 0, ticket.luggage().length);
     stay = staysByAge.get(ticket.age());
@@ -142,14 +158,17 @@ public final class Visits {
       isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
-    Ticket next = ticket.afterHop(keepOrDropStay(), luggage.toByteArray());
+    runLocalErrands();
+    Ticket next = ticket.afterHop(keepOrDropStay(), luggage.toByteArray(), itinerary);
     boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
     isStopped |=
         luggage.size() > context.tuning().maxLuggageBytes()
             || (goesOn && next.hops() >= context.tuning().maxHops());
     // Otherwise every request for a hot object would come to its one owner, only to stop there.
     isStopped |= outcome instanceof Outcome.Call call && isKnownBusy.test(call.type(), call.key());
-    if (isStopped || !goesOn) {
+    if (isStopped && itinerary != null) {
+      followItinerary(next);
+    } else if (isStopped || !goesOn) {
       outbox.sendToOrigin(
           ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : outcome));
     } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
@@ -162,12 +181,40 @@ public final class Visits {
     stay = null;
   }
 
+  /** One that is on the disk is left for a message of its own, which can wait. */
+  private void runLocalErrands() {
+    List<Need> errands = itinerary == null ? List.of() : itinerary.errands();
+    for (int i = 0; itinerary != null && i < errands.size(); i++) {
+      Need errand = errands.get(i);
+      if (homeInReach(errand.type(), errand.key()) instanceof Home home) {
+        if (luggage.size() > context.tuning().maxLuggageBytes() || !admit(home)) {
+          itinerary = null;
+        } else if (errand.writes()) {
+          owner.countUses(home, 0, 1);
+        }
+      }
+    }
+  }
+
+  private void followItinerary(Ticket next) {
+    if (itinerary.errands().isEmpty()) {
+      counters.increment(AsyncCounter.DIRECT_JOINS);
+      for (int shard : next.stays()) {
+        outbox.send(shard, new AsyncMessage.Leave(next.age()));
+      }
+      outbox.sendToHost(next);
+    } else {
+      AsyncMessage.Errand errand = new AsyncMessage.Errand(next);
+      outbox.sendToOwner(errand.first().key(), errand);
+    }
+  }
+
   private void countSent(byte[] continuation) {
     counters.increment(AsyncCounter.CONTINUATIONS_SENT);
     counters.add(AsyncCounter.CONTINUATION_BYTES_SENT, continuation.length);
   }
 
-  /** Returns the shards on which the traveller has a stay. Its origin will end each. */
+  /** Returns the shards on which the traveller has a stay. Each must be ended. */
   private int[] keepOrDropStay() {
     if (staysByAge.containsKey(ticket.age())) {
       return ticket.stays();
@@ -201,7 +248,7 @@ public final class Visits {
 
   private Stay end(long age) {
     Stay ended = staysByAge.remove(age);
-    require(ended != null, "its origin ends each stay once");
+    require(ended != null, "each stay is ended once");
     return ended;
   }
 
@@ -215,7 +262,7 @@ public final class Visits {
     counters.increment(AsyncCounter.PEEKS);
     owner.countUses(home, 1, 0);
     stampPeek(home);
-    AsyncCodec.writeLoan(luggage, owner.showTo(home, ticket.position()));
+    AsyncCodec.addLuggage(luggage, owner.showTo(home, ticket.position()));
     return true;
   }
 
@@ -229,7 +276,10 @@ public final class Visits {
       return false;
     }
     owner.countUses(home, ticket.hasPosition() ? 0 : 1, ticket.hasPosition() ? 1 : 0);
-    AsyncCodec.writeLoan(luggage, owner.lendAsLuggage(home, ticket.age()));
+    AsyncCodec.addLuggage(luggage, owner.lendAsLuggage(home, ticket.age()));
+    if (itinerary != null && !context.types().isRecord(home.type)) {
+      itinerary = itinerary.afterTaking(home);
+    }
     return true;
   }
 
@@ -260,6 +310,14 @@ public final class Visits {
     home.raiseUsed(ticket.position());
   }
 
+  /** Returns null if the object is another shard's, or is on the disk. */
+  private Home homeInReach(EntityType type, String key) {
+    if (isTarget(type, key)) {
+      return target;
+    }
+    return context.topology().ownerOf(key) == outbox.self() ? owner.homeInMemory(type, key) : null;
+  }
+
   private boolean isTarget(EntityType type, String key) {
     return target != null && target.hasName(type, key);
   }
@@ -282,10 +340,8 @@ public final class Visits {
     public Stay.Copy enter(EntityType type, String key, boolean creates) {
       if (stay.copies.find(type, key) instanceof Stay.Copy copy) {
         return copy;
-      } else if (isStopped || context.topology().ownerOf(key) != outbox.self()) {
-        return null;
       }
-      Home home = isTarget(type, key) ? target : owner.homeInMemory(type, key);
+      Home home = isStopped ? null : homeInReach(type, key);
       if (home == null) {
         return null;
       }

@@ -48,6 +48,7 @@ public final class AsyncCodec {
   private static final int USED = 23;
   private static final int REASSIGNED = 24;
   private static final int MARKS_DUE = 25;
+  private static final int ERRAND = 26;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -55,6 +56,10 @@ public final class AsyncCodec {
   private static final int CALL = 0;
   private static final int LOOKUP = 1;
   private static final int INSPECT = 2;
+
+  // Owners add to luggage without counting it, so it has marks in place of a count.
+  private static final int END_OF_LUGGAGE = 0;
+  private static final int MORE_LUGGAGE = 1;
 
   private final KeyTypes types;
 
@@ -77,6 +82,7 @@ public final class AsyncCodec {
         writeOptional(out, m.key(), ByteWriter::writeString);
         out.writeBytes(m.continuation());
       }
+      case AsyncMessage.Errand m -> writeTicket(out.writeByte(ERRAND), m.ticket());
       case AsyncMessage.Keep m ->
           out.writeByte(KEEP)
               .writeUnsigned(m.age())
@@ -157,11 +163,11 @@ public final class AsyncCodec {
         out.writeSigned(m.usefulClasses());
       }
       case AsyncMessage.Join m -> {
-        out.writeByte(JOIN).writeUnsigned(m.age());
-        writeSubmission(out, m.submission());
-        out.writeLong(m.fingerprint()).writeBoolean(m.isRouted()).writeUnsigned(m.moves());
-        writeList(out, m.luggage(), AsyncCodec::writeLoan);
-        writeList(out, m.needs(), AsyncCodec::writeNeed);
+        writeUpToLuggage(out, m);
+        for (Loan loan : m.luggage()) {
+          addLuggage(out, loan);
+        }
+        out.writeByte(END_OF_LUGGAGE);
       }
       case AsyncMessage.Granted m -> {
         out.writeByte(GRANTED);
@@ -195,14 +201,36 @@ public final class AsyncCodec {
   }
 
   public List<AsyncMessage> decode(Envelope envelope) {
-    return readToTheEnd(envelope.bytes(), this::read);
+    List<AsyncMessage> messages = new ArrayList<>();
+    for (ByteReader in = new ByteReader(envelope.bytes()); in.hasMore(); ) {
+      messages.add(read(in));
+    }
+    return messages;
   }
 
   public List<Loan> luggageOf(Ticket ticket) {
-    return readToTheEnd(ticket.luggage(), this::readLoan);
+    return readLuggage(new ByteReader(ticket.luggage()));
   }
 
-  public static void writeLoan(ByteWriter out, Loan loan) {
+  public static void addLuggage(ByteWriter luggage, Loan loan) {
+    writeLoan(luggage.writeByte(MORE_LUGGAGE), loan);
+  }
+
+  /** For an {@link Itinerary}. */
+  public static ByteWriter writeUpToLuggage(ByteWriter out, AsyncMessage.Join join) {
+    writeSubmission(out.writeByte(JOIN).writeUnsigned(join.age()), join.submission());
+    out.writeLong(join.fingerprint()).writeBoolean(join.isRouted()).writeUnsigned(join.moves());
+    writeList(out, join.needs(), AsyncCodec::writeNeed);
+    return out;
+  }
+
+  /** Completes the join of the ticket's itinerary with its luggage. */
+  static void writeJoinOf(ByteWriter out, Ticket ticket) {
+    out.writeRaw(ticket.itinerary().join(), 0, ticket.itinerary().join().length);
+    out.writeRaw(ticket.luggage(), 0, ticket.luggage().length).writeByte(END_OF_LUGGAGE);
+  }
+
+  private static void writeLoan(ByteWriter out, Loan loan) {
     out.writeUnsigned(loan.type().number()).writeString(loan.key()).writeSigned(loan.handle());
     out.writeSigned(loan.written()).writeSigned(loan.used());
     ValueSlot.writeStored(out, loan.stored());
@@ -217,6 +245,7 @@ public final class AsyncCodec {
               in.readBoolean() ? readType(in) : null,
               in.readBoolean() ? in.readString() : null,
               in.readBytes());
+      case ERRAND -> new AsyncMessage.Errand(readTicket(in));
       case KEEP -> new AsyncMessage.Keep(in.readUnsigned(), in.readBoolean(), readInt(in));
       case LEAVE -> new AsyncMessage.Leave(in.readUnsigned());
       case TAKE ->
@@ -272,15 +301,7 @@ public final class AsyncCodec {
               in.readBoolean() ? RequestRecord.readReply(in) : null,
               RequestLog.readFrom(in),
               in.readSigned());
-      case JOIN ->
-          new AsyncMessage.Join(
-              in.readUnsigned(),
-              readSubmission(in),
-              in.readLong(),
-              in.readBoolean(),
-              readInt(in),
-              readList(in, this::readLoan),
-              readList(in, this::readNeed));
+      case JOIN -> readJoin(in);
       case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
       case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());
       case SEAL -> new AsyncMessage.Seal(in.readUnsigned(), readInt(in), in.readUnsigned());
@@ -297,6 +318,28 @@ public final class AsyncCodec {
               in.readUnsigned(), in.readSigned(), in.readUnsigned(), readPositions(in));
       default -> throw new MalformedBytes("an unknown kind of message");
     };
+  }
+
+  private AsyncMessage.Join readJoin(ByteReader in) {
+    long age = in.readUnsigned();
+    Submission submission = readSubmission(in);
+    long fingerprint = in.readLong();
+    boolean isRouted = in.readBoolean();
+    int moves = readInt(in);
+    List<Need> needs = readList(in, this::readNeed);
+    List<Loan> luggage = readLuggage(in);
+    if (!in.skipIf(END_OF_LUGGAGE)) {
+      throw new MalformedBytes("luggage has no end");
+    }
+    return new AsyncMessage.Join(age, submission, fingerprint, isRouted, moves, luggage, needs);
+  }
+
+  private List<Loan> readLuggage(ByteReader in) {
+    List<Loan> luggage = new ArrayList<>();
+    while (in.skipIf(MORE_LUGGAGE)) {
+      luggage.add(readLoan(in));
+    }
+    return luggage;
   }
 
   private Loan readLoan(ByteReader in) {
@@ -341,9 +384,14 @@ public final class AsyncCodec {
     }
     out.writeUnsigned(ticket.age()).writeSigned(ticket.position()).writeSigned(ticket.timeMillis());
     out.writeBoolean(ticket.isRead()).writeUnsigned(ticket.hops()).writeBytes(ticket.luggage());
+    out.writeBoolean(ticket.itinerary() != null);
+    if (ticket.itinerary() instanceof Itinerary(List<Need> errands, int host, byte[] join)) {
+      writeList(out, errands, AsyncCodec::writeNeed);
+      out.writeUnsigned(host).writeBytes(join);
+    }
   }
 
-  private static Ticket readTicket(ByteReader in) {
+  private Ticket readTicket(ByteReader in) {
     int[] stays = new int[in.readCount()];
     for (int i = 0; i < stays.length; i++) {
       stays[i] = readInt(in);
@@ -355,7 +403,10 @@ public final class AsyncCodec {
         in.readBoolean(),
         readInt(in),
         stays,
-        in.readBytes());
+        in.readBytes(),
+        in.readBoolean()
+            ? new Itinerary(readList(in, this::readNeed), readInt(in), in.readBytes())
+            : null);
   }
 
   private static void writeSubmission(ByteWriter out, Submission submission) {
@@ -427,14 +478,6 @@ public final class AsyncCodec {
     int count = in.readCount();
     List<T> list = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      list.add(reader.apply(in));
-    }
-    return list;
-  }
-
-  private static <T> List<T> readToTheEnd(byte[] bytes, Function<ByteReader, T> reader) {
-    List<T> list = new ArrayList<>();
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       list.add(reader.apply(in));
     }
     return list;

@@ -29,6 +29,13 @@ public sealed interface AsyncMessage {
   record Visit(Ticket ticket, EntityType type, String key, byte[] continuation)
       implements ToVisits {}
 
+  /** A traveller has stopped, and comes for the first errand of its {@link Itinerary}. */
+  record Errand(Ticket ticket) implements ToVisits {
+    public Need first() {
+      return ticket.itinerary().errands().getFirst();
+    }
+  }
+
   /** The traveller stands, so what it took here is free again. An abort keeps no writes. */
   record Keep(long age, boolean keepsWrites, int epoch) implements ToVisits {}
 

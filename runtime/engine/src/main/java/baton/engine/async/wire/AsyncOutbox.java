@@ -28,13 +28,12 @@ public final class AsyncOutbox {
   }
 
   public void send(int to, AsyncMessage message) {
-    if (buffers[to] == null) {
-      buffers[to] = new ByteWriter();
-    }
-    if (buffers[to].size() == 0) {
-      addressees.add(to);
-    }
-    AsyncCodec.write(buffers[to], message);
+    AsyncCodec.write(bufferFor(to), message);
+  }
+
+  /** The traveller has run all the errands of its itinerary, and joins that host. */
+  public void sendToHost(Ticket ticket) {
+    AsyncCodec.writeJoinOf(bufferFor(ticket.itinerary().host()), ticket);
   }
 
   public void sendToOwner(String key, AsyncMessage message) {
@@ -63,5 +62,15 @@ public final class AsyncOutbox {
     }
     addressees.clear();
     return envelopes;
+  }
+
+  private ByteWriter bufferFor(int to) {
+    if (buffers[to] == null) {
+      buffers[to] = new ByteWriter();
+    }
+    if (buffers[to].size() == 0) {
+      addressees.add(to);
+    }
+    return buffers[to];
   }
 }
