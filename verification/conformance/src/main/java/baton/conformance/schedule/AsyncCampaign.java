@@ -17,6 +17,7 @@ public enum AsyncCampaign {
   RACES(Scenarios::races),
   CALLBACKS(Scenarios::exchange),
   SIZES(Scenarios::archive),
+  PATTERNS(Scenarios::tills),
   STORM(Scenarios::storm);
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.

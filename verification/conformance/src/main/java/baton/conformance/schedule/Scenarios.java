@@ -68,6 +68,11 @@ public final class Scenarios {
   }
 
   /** Loaded when first needed. */
+  private static final class Tills {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Till.java");
+  }
+
+  /** Loaded when first needed. */
   private static final class Storms {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Storm.java");
   }
@@ -361,6 +366,21 @@ public final class Scenarios {
       calls.add(Call.on("Book", book, kind, random.nextInt(6), "b" + random.nextInt(bids)));
     }
     return numbered("exchange " + kinds, Exchanges.FORMS, calls);
+  }
+
+  /** An account may play any part, so what is busy for one request is quiet for another. */
+  public static Scenario tills(SplittableRandom random) {
+    int accounts = 8 << random.nextInt(9);
+    int tills = 1 + random.nextInt(4);
+    int twists = 8 << random.nextInt(3);
+    List<Call> calls = new ArrayList<>();
+    for (int left = 100 + random.nextInt(200); left > 0; left--) {
+      String customer = "a" + random.nextInt(accounts);
+      String card = "a" + random.nextInt(accounts);
+      String till = "a" + random.nextInt(tills);
+      calls.add(Call.of("Till", "pay", customer, card, till, random.nextInt(twists)));
+    }
+    return numbered("tills", Tills.FORMS, calls);
   }
 
   /** Requests that could starve, and last the call that would starve them if it kept coming. */

@@ -37,6 +37,12 @@ public final class ScheduleCampaign implements Callable<Integer> {
   private boolean hasSizes;
 
   @Option(
+      names = "--patterns",
+      description =
+          "Run requests whose keys follow from their arguments. It implies --scheduler async.")
+  private boolean hasPatterns;
+
+  @Option(
       names = "--steady",
       description = "Run long, steady traffic, in which hosts keep copies from batch to batch.")
   private boolean isSteady;
@@ -125,6 +131,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
     return Stream.of(
             Map.entry(isStorm, AsyncCampaign.STORM),
             Map.entry(hasSizes, AsyncCampaign.SIZES),
+            Map.entry(hasPatterns, AsyncCampaign.PATTERNS),
             Map.entry(hasReads, AsyncCampaign.READS),
             Map.entry(hasCallbacks, AsyncCampaign.CALLBACKS),
             Map.entry(hasRuns, AsyncCampaign.RUNS),
@@ -145,7 +152,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
             + (hasRaces ? " --races" : isSteady ? " --steady" : "")
             + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
-    if (scheduler == SchedulerName.async || isStorm || hasSizes) {
+    if (scheduler == SchedulerName.async || isStorm || hasSizes || hasPatterns) {
       AsyncCampaign campaign = asyncCampaign();
       String flag =
           campaign == AsyncCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);
