@@ -268,6 +268,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 48 | [The stored form of an entity](48-stored-form.md) |
 | 53 | [Clients that hold connections, do not read, or come from another web site](53-hostile-http-clients.md) |
 | 64 | [The feed, backups and erasure read the log](64-data-that-leaves.md) |
+| 211 | [What HTTP, JSON and the drivers cost](211-cost-of-the-front.md) |
+| 212 | [HTTP/2](212-http2.md) |
 | 213 | [Limited tokens, and files that change](213-limited-tokens.md) |
 | 172 | [Backups to a bucket, seconds behind](172-backups-to-a-bucket.md) |
 | 65 | [Finding an abort's stack trace by running it again](65-seeing-it-run.md) |

@@ -26,10 +26,12 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.nio.channels.ClosedChannelException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
 
 /**
  * HTTP/2 on one connection. Each stream is one {@link HttpExchange}, under the limits and deadlines
@@ -48,6 +50,12 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
   private boolean hasWidenedWindow;
   private boolean isFlushDue;
   private boolean hasJustDecoded;
+
+  /**
+   * Whether the client should send no more. It is told so only when it does, or has no stream left,
+   * since Java 17's client gives up every open request at a GOAWAY.
+   */
+  private boolean isEnding;
 
   /** The last time at which no frame was unfinished, or one was finished. */
   private long wholeFramesNanos = System.nanoTime();
@@ -119,10 +127,10 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
     if (stream == null) {
       stream = new RequestStream(id);
       streams.put(id, stream);
-      if (!client.countRequest()) {
-        http2.goAway(
-            context, id, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, context.newPromise());
+      if (isEnding) {
+        goAway();
       }
+      isEnding |= !client.countRequest();
       stream.begin(headers);
     }
     stream.receive(Unpooled.EMPTY_BUFFER, isLast);
@@ -163,7 +171,17 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
       if (stream.exchange.response() == null) {
         stream.exchange.refuse(Refusal.unavailable("the stream closed"));
       }
+      if (isEnding && streams.isEmpty()) {
+        runLater(this::goAway);
+      }
     }
+  }
+
+  private void goAway() {
+    int lastId = http2.connection().remote().lastStreamCreated();
+    http2.goAway(
+        context, lastId, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, context.newPromise());
+    flushSoon();
   }
 
   private void frameEnded() {
@@ -207,17 +225,24 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
     report();
   }
 
-  /** Refuses the uploads if they are most of what it holds, so that the other calls go on. */
+  /**
+   * Gives up the uploads and all but the oldest response, if that frees most of what it holds. To
+   * close would lose every call, and their retries could then fail in the same way for ever.
+   */
   @Override
   public void shed() {
-    List<HttpExchange> uploads =
+    Stream<RequestStream> uploads =
         streams.values().stream()
-            .filter(stream -> stream.isArriving && stream.exchange.body().length > 0)
-            .map(stream -> stream.exchange)
-            .toList();
-    long uploadBytes = uploads.stream().mapToLong(upload -> upload.body().length).sum();
-    if (2 * uploadBytes >= client.heldBytes(http2.heldBytes() + streamBytes)) {
-      uploads.forEach(upload -> upload.refuse(Refusal.unavailable("this worker is overloaded")));
+            .filter(each -> each.isArriving && each.exchange.body().length > 0);
+    Stream<RequestStream> laterResponses =
+        streams.values().stream()
+            .filter(each -> each.responseBytes > 0)
+            .sorted(Comparator.comparingInt(each -> each.id))
+            .skip(1);
+    List<RequestStream> victims = Stream.concat(uploads, laterResponses).toList();
+    long freedBytes = victims.stream().mapToLong(each -> each.countedBytes).sum();
+    if (2 * freedBytes >= client.heldBytes(http2.heldBytes() + streamBytes)) {
+      victims.forEach(RequestStream::shed);
     } else {
       client.close();
     }
@@ -310,6 +335,14 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
         exchange.refuse(ClientConnection.TOO_SLOW);
       } else {
         reset(Http2Error.NO_ERROR);
+      }
+    }
+
+    void shed() {
+      if (exchange.response() == null) {
+        exchange.refuse(Refusal.unavailable("this worker is overloaded"));
+      } else {
+        reset(Http2Error.CANCEL);
       }
     }
 

@@ -23,6 +23,8 @@ import java.util.Map;
 
 /** Speaks HTTP/2 frame by frame, and never widens a window. */
 final class FrameClient {
+  static final Answer RESET = new Answer(0, Map.of(), "");
+
   private static final int MAX_FRAME_BYTES = 16 << 10;
 
   private final Socket socket;
@@ -112,6 +114,7 @@ final class FrameClient {
                 stream,
                 new Answer(part.status(), part.headers(), part.body() + payload.toString(UTF_8)));
       }
+      case Http2FrameTypes.RST_STREAM -> ended.put(stream, RESET);
       case Http2FrameTypes.GO_AWAY -> lastServedStream = payload.readInt();
       default -> {}
     }

@@ -188,7 +188,7 @@ class Http2Test extends ServerFixture {
       }
     }
 
-    assertDropped(clients.getFirst());
+    assertThat(clients.getFirst().read(63)).isEqualTo(FrameClient.RESET);
     assertThat(gauge("baton.http.buffered")).isLessThan(1 << 20);
   }
 
@@ -203,9 +203,15 @@ class Http2Test extends ServerFixture {
       assertThat(client.ask("POST", SAY, "[\"a\"]").status()).isEqualTo(401);
     }
 
+    assertDropped(client);
     assertThat(client.lastServedStream).isEqualTo(31);
-    assertThatThrownBy(() -> client.ask("GET", "/healthz", ""))
-        .isInstanceOfAny(EOFException.class, SocketException.class);
+
+    FrameClient hasty = frames();
+    for (int i = 0; i < 50; i++) {
+      hasty.open("POST", SAY);
+    }
+    assertDropped(hasty);
+    assertThat(hasty.lastServedStream).as("the one that was under way is served too").isEqualTo(33);
   }
 
   private static void assertDropped(FrameClient client) {
