@@ -39,10 +39,10 @@ public final class DeltaWriter {
   private static final int LOG_BYTES_PER_MILLI = 250_000;
 
   /**
-   * The most that one worker's turn delays the next. A few workers with large deltas do not
-   * overload the log, so they need not wait for each other.
+   * The most that one worker's turn delays the next. Deltas that reach the log together delay
+   * manifests, but a few workers with huge deltas should not wait long for each other.
    */
-  private static final int LONGEST_TURN_MILLIS = 3;
+  private static final int LONGEST_TURN_MILLIS = 20;
 
   /** A delta that waits for its turn at the log. */
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
