@@ -66,7 +66,6 @@ public final class Overlay {
   }
 
   public byte[] read(HashedKey hashed) {
-    layersNewestFirst[0].index();
     Change change = latestChangeTo(hashed);
     return change == null ? store.read(hashed) : change.value();
   }
@@ -78,7 +77,6 @@ public final class Overlay {
 
   /** Much quicker for each key than {@link #read}, since the cache misses of a group overlap. */
   public byte[][] readAll(List<HashedKey> keys) {
-    layersNewestFirst[0].index();
     byte[][] values = new byte[keys.size()][];
     for (int from = 0; from < values.length; from += KEYS_IN_A_GROUP) {
       List<HashedKey> group = keys.subList(from, Math.min(values.length, from + KEYS_IN_A_GROUP));

@@ -50,7 +50,7 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
     slots = new long[Integer.highestOneBit(Math.max(4, expectedCount)) * 4];
   }
 
-  /** A null value deletes the key. Only {@link #index} makes the change visible. */
+  /** A null value deletes the key. Only {@link #index} adds the change to this list. */
   void put(HashedKey key, byte[] value) {
     waitingAddresses[waitingCount] = append(key.bytes(), value);
     waitingHashes[waitingCount++] = (int) key.hash();
@@ -75,6 +75,9 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
   /** Returns null if the key did not change. */
   Change changeTo(HashedKey key) {
     int hash = (int) key.hash();
+    if (isWaiting(hash)) {
+      index();
+    }
     int mask = slots.length - 1;
     for (int at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {
       if (hashIn(slots[at]) == hash) {
@@ -111,6 +114,16 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
   @Override
   public int size() {
     return addresses.size();
+  }
+
+  /** Reads come between writes, and would leave few misses to overlap if each indexed them. */
+  private boolean isWaiting(int hash) {
+    for (int i = 0; i < waitingCount; i++) {
+      if (waitingHashes[i] == hash) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long append(byte[] key, byte[] value) {

@@ -26,6 +26,8 @@ final class Paging {
 
   Paging(IndexTables tables) {
     this.tables = tables;
+    // Linking the system call takes many milliseconds, which the first reader must not pay.
+    boolean _ = new PageRange(0, 0).isInMemory();
   }
 
   boolean isInMemory(HashedKey key) throws StoreCorrupted {
