@@ -183,6 +183,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 62 | [Deferral in place of repair](62-deferral.md) |
 | 71 | [The two schedulers side by side](71-two-schedulers.md) |
 | 75 | [Smaller stores, fewer bases and a quicker start](75-smaller-stores.md) |
+| 203 | [A worker that starts early, and a store that cannot be opened](203-a-worker-that-starts-early.md) |
+| 204 | [What storing a sale costs](204-what-storing-a-sale-costs.md) |
+| 205 | [Reads that wait for the disk, and recovering much state](205-state-larger-than-memory.md) |
 | 80 | [One host again: polling, the heap warmer and the number of workers](80-one-host-again.md) |
 | 92 | [A quicker hot path](92-a-quicker-hot-path.md) |
 | 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
