@@ -32,5 +32,6 @@ All figures are from three cores of a busy machine, against [the stub](211-cost-
 | a timeout closes the connection | it resets a stream, and the retry would take the same dead path | the Java client makes a new `HttpClient` after a timeout |
 | a worker that holds too many replies closes the oldest connection | that would lose all of a client's calls, again and again | it resets all responses but the oldest |
 | `Connection: close` comes with the last reply | a GOAWAY could come before it | it follows that reply, unless another request comes first |
+| a client with no token gets 16 requests on a connection | that GOAWAY failed 19 of 1,500 probes from Java 17.0.15, and one more hung | a client that echoes a ping has read its replies, and its count starts again |
 
 The first build dropped every connection without a word: the encoder of HTTP/1.1 was still in the pipeline when the settings were written.

@@ -111,6 +111,16 @@ final class ClientConnection implements ConnectionTable.Member {
         && !shared.router().isDraining();
   }
 
+  /** How many requests count towards the bound of a client with no token. */
+  int anonymousRequests() {
+    return isAuthorized ? 0 : anonymousRequests;
+  }
+
+  /** The client has shown that it read what was sent for that many of them. */
+  void discountRequests(int count) {
+    anonymousRequests -= count;
+  }
+
   HttpRoute admit(HttpExchange exchange) {
     HttpRoute route = shared.router().admit(exchange, channel.remoteAddress());
     if (!isAuthorized && route.accessLevel() != AccessLevel.ANYONE) {

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.nio.channels.ClosedChannelException;
+import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
   /** About what the objects of a stream and of its exchange take. */
   private static final int STREAM_OVERHEAD_BYTES = 1 << 10;
 
+  private static final int REQUESTS_FOR_A_PING = 4;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final ClientConnection client;
   private final long timeoutNanos;
   private final MeteredHttp2 http2 = MeteredHttp2.of(this, this::readEnded);
@@ -56,6 +60,11 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
    * since Java 17's client gives up every open request at a GOAWAY.
    */
   private boolean isEnding;
+
+  /** How many anonymous requests came before the ping that is unanswered, or zero. */
+  private int pingedRequests;
+
+  private long pingPayload;
 
   /** The last time at which no frame was unfinished, or one was finished. */
   private long wholeFramesNanos = System.nanoTime();
@@ -130,6 +139,7 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
       if (isEnding) {
         goAway();
       }
+      askForProofOfReading();
       isEnding |= !client.countRequest();
       stream.begin(headers);
     }
@@ -174,6 +184,29 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
       if (isEnding && streams.isEmpty()) {
         runLater(this::goAway);
       }
+    }
+  }
+
+  /**
+   * A client that echoes a random ping has read all that came before it, and so may go on without a
+   * token. To end its connection instead would fail some requests of Java 17's client.
+   */
+  private void askForProofOfReading() {
+    if (pingedRequests == 0
+        && unsentResponses == 0
+        && client.anonymousRequests() >= REQUESTS_FOR_A_PING) {
+      pingedRequests = client.anonymousRequests();
+      pingPayload = RANDOM.nextLong();
+      http2.encoder().writePing(context, false, pingPayload, context.newPromise());
+    }
+  }
+
+  @Override
+  public void onPingAckRead(ChannelHandlerContext ignored, long payload) {
+    frameEnded();
+    if (payload == pingPayload) {
+      client.discountRequests(pingedRequests);
+      pingedRequests = 0;
     }
   }
 

@@ -39,6 +39,8 @@ final class FrameClient {
   /** The last stream that the server will serve, once it has said so. */
   int lastServedStream = Integer.MAX_VALUE;
 
+  boolean echoesPings;
+
   FrameClient(Socket socket) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
@@ -115,6 +117,11 @@ final class FrameClient {
                 new Answer(part.status(), part.headers(), part.body() + payload.toString(UTF_8)));
       }
       case Http2FrameTypes.RST_STREAM -> ended.put(stream, RESET);
+      case Http2FrameTypes.PING -> {
+        if (echoesPings) {
+          frame(Http2FrameTypes.PING, Http2Flags.ACK, 0, ByteBufUtil.getBytes(payload));
+        }
+      }
       case Http2FrameTypes.GO_AWAY -> lastServedStream = payload.readInt();
       default -> {}
     }

@@ -214,6 +214,15 @@ class Http2Test extends ServerFixture {
     assertThat(hasty.lastServedStream).as("the one that was under way is served too").isEqualTo(33);
   }
 
+  @Test
+  void oneThatShowsThatItReadsKeepsItsConnection() throws Exception {
+    FrameClient client = frames();
+    client.echoesPings = true;
+    for (int i = 0; i < 100; i++) {
+      assertThat(client.ask("GET", "/healthz", "").status()).isEqualTo(200);
+    }
+  }
+
   private static void assertDropped(FrameClient client) {
     assertThatThrownBy(() -> client.read(0))
         .isInstanceOfAny(EOFException.class, SocketException.class);
