@@ -27,6 +27,13 @@ We built only the last, as `AdmissionWindow`. What it holds back stays in the ad
 `Intake` also stops for memory: while replies that wait for a manifest exceed `maxHeldBytes`, and nearly so while the last full collection left under a tenth of the old generation free.
 The sequencer places nothing while any worker has too many changes that its disk has not taken.
 
+## Under overload
+
+With [the next](194-frames-threads-and-manifests.md) [two](195-predicted-keys.md) pages' changes, three workers on eight busy cores were given `--rate 100000,500000 --in-flight 400000`. They sold 72,477 and then 77,130 a second, and passed the audit.
+The worst seconds sold 58,033 and 56,508. Another client sent 600 posts meanwhile. Each was answered or refused within 1.31 s, and each post of one call within 0.36 s. That is one run.
+
+**Not measured:** a frozen worker, and a heap that is really full. A workload that runs fewer than about 1,000 requests a second on each worker is outpaced by the assured turns, and is then bounded only by count.
+
 ## What failed
 
 **The window alone made the rate worse.** The same command sold in every second, but only 291 to 22,348, and 6,755 on average where it had been 11,819. Short queues had taken away the only batching that there was, and a request now took 4.75 packets.

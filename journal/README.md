@@ -191,6 +191,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
 | 121 | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
 | 193 | [Why the async scheduler collapsed, and admission by time](193-admission-by-time.md) |
+| 194 | [The async scheduler's frames, threads and manifests](194-frames-threads-and-manifests.md) |
+| 195 | [Predicting keys from a request's arguments](195-predicted-keys.md) |
 | 131 | [Manifests of many batches](131-manifests-of-many-batches.md) |
 | 132 | [Replay in order on one worker](132-replay-in-order.md) |
 | 133 | [What a shard spends on a request](133-what-a-shard-spends.md) |

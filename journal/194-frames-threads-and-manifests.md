@@ -1,0 +1,63 @@
+# The async scheduler's frames, threads and manifests
+
+```sh
+bin/baton bench --workers 4 --up-flag=--worker-memory=4000 --scale 0.005 --bulk 100 --rate 45000 --in-flight 40000 --seconds 8 --warmup 20 \
+  --worker-flag=--set=asyncScheduler=true --worker-flag=--set=frameMicros=300
+```
+
+Unless it says otherwise, each figure is one run, with the log and the driver on the same eight cores of a host whose load was 60 to 170. So trust CPU times more than rates, and waits least.
+
+## The problem
+
+[Once queues were short](193-admission-by-time.md), a request took up to 4.75 packets, and one that wakes a thread costs 31 µs or more. One thread also decoded, ran and encoded for the hot event.
+
+## Frames
+
+| option | |
+| --- | --- |
+| A thread and a queue for each actor, and one for the network | Each leg has two more wake-ups, which are the cost that we wanted rid of. Not built |
+| A least time between two writes to each socket, as in the prototype | The receiver still wakes for each of its peers. Not built |
+| **One bundle for each peer in each turn of the engine thread, and a least time for the turn** | A resting thread is not in `epoll_wait`, so nobody wakes it. Its store reads come in larger groups too |
+
+`TurnPacer` gives a turn `frameMicros` for each frame that it sends, up to 4 ms. It saves up idle time, so a lone request does not wait. At 45,000 offered:
+
+| `frameMicros` | frames in 100 requests | engine thread, µs a sale | hosts | median wait, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 37 | 45.5 | 20.9 | 27 |
+| **300** | 21 | 35.4 | 17.7 | 31 |
+| 1,000 | 7 | 30.0 | 15.0 | 65 |
+
+Bundles, pacing and the pipeline below came in one change, after admission by time. With that, they took four overloaded workers from 22,928 sold a second at 238 µs to 57,549 at 109. The later run had twice the warm-up.
+
+## Threads
+
+A second thread costs wake-ups and cache misses, so each is used only in a turn that has much work (`minPipelinedBytes`).
+
+- **A busy host** has its envelopes decoded and its results encoded by two other threads. On a lone worker, they took 0.7 and 3.6 µs a sale off it, and left it 5.9. The limit is 2.5.
+- **A busy shard's origin** runs beside its owner, and the two join within the turn, so no leg is added. On three overloaded workers the helper did 3.0 µs a sale, and the engine thread 19.
+  A lone worker's engine thread took 13.1 µs with it and 14.4 without. That is within the noise, so **its gain is not established.** Trials stay on the engine thread, since another crash marker would change a file that workers check at their start.
+
+Several shards in one worker were not built.
+
+## Manifests
+
+On a quiet host of 32 cores, ten workers sold at best 165,000 a second, in 40 manifests a second. A manifest holds 450 KB, and one is in flight, so at about 110 bytes a request they were full.
+The study of appends had assumed compressed input, and the log's client does compress, but only after the size has been counted.
+
+| option | |
+| --- | --- |
+| Each worker appends its own batches | The log takes about 3,000 appends a second, and each reply waits for two in turn |
+| The leader appends them to several streams | Likewise two appends, and all the plain bytes still pass through its thread |
+| **Each batch is compressed where it is written** | It costs about 1 µs a sale in batches of 50 |
+
+## What failed, and our wrong guesses
+
+- We expected many tiny manifests to be the log's cost, and meant to pace them. But its nodes took 1.6 cores at 48 manifests a second, and 1.6 at 146. Half of that was their optimising compilers, a minute after the start.
+- The first pipeline relied on a thread's results coming back in order. Real ones do, but `Platform` does not promise it, and `simulate faults` broke it on its second seed. `HostLane` now numbers them.
+- `cluster up` turns busy polling on where it has cores to spare. That suits rounds, and cost this scheduler 2.7 µs a sale.
+
+## What is left
+
+- All of the hot host's bytes pass through its worker's engine thread, which has a full shard too.
+- Manifests will be full again somewhere below a million requests a second, by estimate.
+- A batch of over 32 KB before compression is appended by its host, so its replies wait for two appends.
