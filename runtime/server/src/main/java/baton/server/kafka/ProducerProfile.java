@@ -13,8 +13,11 @@ record ProducerProfile(
     int lingerMillis,
     int batchBytes,
     String compression) {
-  /** Sub-batches and manifests, which replies wait for. */
-  static final ProducerProfile URGENT = new ProducerProfile(250, 500, 2_000, 0, 32 << 10, "lz4");
+  /**
+   * Sub-batches and manifests, which replies wait for. One request is in flight at a time, so its
+   * size bounds what a worker can append in a second.
+   */
+  static final ProducerProfile URGENT = new ProducerProfile(250, 500, 2_000, 0, 512 << 10, "lz4");
 
   /**
    * Snapshots, which come compressed. Each request costs syncs on three brokers, so the records of

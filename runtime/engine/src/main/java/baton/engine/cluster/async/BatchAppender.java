@@ -22,12 +22,20 @@ final class BatchAppender {
   /** An append takes no further batch once it has this much, so that it ends within a timeout. */
   private static final int FULL_APPEND_BYTES = 4 * Log.MAX_RECORD_BYTES;
 
+  /**
+   * One worker's large batches may put this many times {@code maxInlineBytes} into manifests in a
+   * tick.
+   */
+  private static final int INLINE_FACTOR_FOR_A_TICK = 5;
+
   private final HedgedAppends appends;
   private final int maxInlineBytes;
   private final Consumer<AsyncControl.Closed> leader;
 
   /** Their requests are still open at their origins, which bounds them. */
   private final Queue<BatchReport> waiting = new ArrayDeque<>();
+
+  private long largeInlineBytes;
 
   BatchAppender(SchedulerContext context, Consumer<AsyncControl.Closed> leader) {
     this.leader = leader;
@@ -38,7 +46,7 @@ final class BatchAppender {
 
   void add(BatchReport report) {
     byte[] input = report.input();
-    if (PartCompression.plainBytesOf(input) > maxInlineBytes) {
+    if (!takesRoomInAManifest(input)) {
       waiting.add(report);
       appendIfIdle();
     } else {
@@ -47,7 +55,23 @@ final class BatchAppender {
   }
 
   void tick() {
+    largeInlineBytes = 0;
     appends.tick();
+  }
+
+  /**
+   * A large batch that has shrunk enough goes inline too, which saves its replies an append. But
+   * the busiest host must not fill the manifests by itself.
+   */
+  private boolean takesRoomInAManifest(byte[] input) {
+    if (PartCompression.plainBytesOf(input) <= maxInlineBytes) {
+      return true;
+    } else if (input.length > maxInlineBytes
+        || largeInlineBytes >= (long) INLINE_FACTOR_FOR_A_TICK * maxInlineBytes) {
+      return false;
+    }
+    largeInlineBytes += input.length;
+    return true;
   }
 
   private void appendIfIdle() {
