@@ -121,6 +121,12 @@ public final class TextReport {
             percent.applyAsDouble("stands"),
             100 * Math.max(0, usage.rises("baton_hosted_requests_total").getMax()) / requests),
         format(
+            "  a request took %.0f ms to run and %.0f to commit, and logged %.0f bytes inline and %.0f apart",
+            sum.applyAsDouble("running_micros") / requests / 1_000,
+            sum.applyAsDouble("committing_micros") / requests / 1_000,
+            sum.applyAsDouble("inline_input_bytes") / requests,
+            sum.applyAsDouble("appended_input_bytes") / requests),
+        format(
             "  100 requests took %.0f trials, %.1f recalls and %.1f packets; struck: %.1f travelling, %.1f at a deadline, %.1f missing an object, %.1f late, %.1f barred",
             percent.applyAsDouble("trials"),
             percent.applyAsDouble("recalls") + percent.applyAsDouble("copy_recalls"),

@@ -184,6 +184,11 @@ public final class Shard {
         wakeAtNanos);
   }
 
+  /** The submissions that have run, and wait for their manifests. */
+  public int heldCount() {
+    return origin.heldCount();
+  }
+
   /** The submissions that have no answer yet. */
   public int openCount() {
     return origin.openCount();

@@ -79,6 +79,11 @@ public final class RequestOrigin {
     timeMillis = context.first().timeMillis();
   }
 
+  /** The requests that have run, and wait for their manifests. */
+  public int heldCount() {
+    return answers.count();
+  }
+
   /** The requests that it has admitted and not answered. */
   public int openCount() {
     return byAge.size() + answers.count();

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -36,6 +37,8 @@ final class BatchAppender {
   private final Queue<BatchReport> waiting = new ArrayDeque<>();
 
   private long largeInlineBytes;
+  private long inlineBytes;
+  private long appendedBytes;
 
   BatchAppender(SchedulerContext context, Consumer<AsyncControl.Closed> leader) {
     this.leader = leader;
@@ -47,11 +50,18 @@ final class BatchAppender {
   void add(BatchReport report) {
     byte[] input = report.input();
     if (!takesRoomInAManifest(input)) {
+      appendedBytes += input.length;
       waiting.add(report);
       appendIfIdle();
     } else {
+      inlineBytes += input.length;
       tellLeader(report, input.length == 0 ? List.of() : List.of(new Payload.InlinePayload(input)));
     }
+  }
+
+  void addCountersTo(Map<String, Long> totals) {
+    totals.put("inline_input_bytes", inlineBytes);
+    totals.put("appended_input_bytes", appendedBytes);
   }
 
   void tick() {

@@ -38,6 +38,7 @@ final class MemberActors implements HostLane.Results {
   private final BatchAppender appender;
   private final Shard shard;
   private final Intake intake;
+  private final OpenTimes openTimes = new OpenTimes();
   private final HostLane host;
   private final HostLane slowHost;
   private final List<Envelope> shardInbox = new ArrayList<>();
@@ -110,6 +111,7 @@ final class MemberActors implements HostLane.Results {
   /** Ends a run of events. It comes last, since waking a host's thread is dear. */
   void startHosts(boolean allowsHeavy) {
     long nowNanos = context.clock().monotonicNanos();
+    openTimes.count(shard, nowNanos);
     if (intake.isDue(nowNanos)) {
       wakeAt(nowNanos, nowNanos);
     }
@@ -125,6 +127,8 @@ final class MemberActors implements HostLane.Results {
 
   void addCountersTo(Map<String, Long> totals) {
     shard.counters().addTo(totals);
+    openTimes.addTo(totals);
+    appender.addCountersTo(totals);
     host.counters().addTo(totals);
     slowHost.counters().addTo(totals);
   }
