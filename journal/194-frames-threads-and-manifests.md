@@ -48,16 +48,22 @@ The study of appends had assumed compressed input, and the log's client does com
 | --- | --- |
 | Each worker appends its own batches | The log takes about 3,000 appends a second, and each reply waits for two in turn |
 | The leader appends them to several streams | Likewise two appends, and all the plain bytes still pass through its thread |
-| **Each batch is compressed where it is written** | It costs about 1 µs a sale in batches of 50 |
+| **Each batch is compressed where it is written** | It costs about 1 µs a sale in batches of 50. In large ones a checkout is 33 bytes |
+
+With that and [predicted keys](195-predicted-keys.md), the quiet host sold 230,000 a second with six workers, 251,000 with ten and 244,000 with fourteen, and no thread was full. By estimate, the hot host ran 90,000 to 100,000 a second in all three.
+Its batches were too large for a manifest before compression, so it appended them, and the log's client sent only 32 KB for each round trip. That is now 512 KB, and a worker may put about 6 MB a second of such batches into manifests.
 
 ## What failed, and our wrong guesses
 
 - We expected many tiny manifests to be the log's cost, and meant to pace them. But its nodes took 1.6 cores at 48 manifests a second, and 1.6 at 146. Half of that was their optimising compilers, a minute after the start.
 - The first pipeline relied on a thread's results coming back in order. Real ones do, but `Platform` does not promise it, and `simulate faults` broke it on its second seed. `HostLane` now numbers them.
+- `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=120` cut the optimising compiler's time from 11.8 to 5.1 µs a sale, and from 9.1 to 3.4, after 15 to 20 s of warm-up, and slowed no thread.
+  But in one noisy run the engine thread of rounds went from 31.6 to 37.7, and after 30 s on a quiet host the compiler takes only 2. So workers do not have those options.
 - `cluster up` turns busy polling on where it has cores to spare. That suits rounds, and cost this scheduler 2.7 µs a sale.
 
 ## What is left
 
 - All of the hot host's bytes pass through its worker's engine thread, which has a full shard too.
-- Manifests will be full again somewhere below a million requests a second, by estimate.
-- A batch of over 32 KB before compression is appended by its host, so its replies wait for two appends.
+- A full manifest holds about 13,000 checkouts and took 25 ms, so they will be full again at about 550,000 a second. Beyond that, rows of workers must append their batches together.
+- A sale allocates 26 KB. A sixth of that is copies of envelopes on their way through bundles and frames.
+- Each batch's report is encoded by reflection, and there are 2,700 a second on ten workers.
