@@ -40,12 +40,15 @@ A lane now takes 100,000 a second, so that it wakes less for each request, and t
 ## `mix`
 
 It encodes every body beforehand, so it could already offer 629,000 a second. Its troubles were memory and its own pauses: each reply became a tree, and the collector copied every response during the run.
-Responses now wait outside the heap, a result stays text, and an unchecked run keeps only each status. One run of each:
+Responses now wait outside the heap, a result stays text, and an unchecked run keeps only each status.
 
 | | answers a second | p99, ms | the whole command |
 | --- | --- | --- | --- |
 | before | 628,579 | 350 | 94 s of CPU |
 | smaller replies and requests, with `mix.options` | 649,844 | 164 | 59 s |
+| responses outside the heap too, with the test suite on the same cores | 415,556, 562,241, 611,546 | 2,218, 863, 270 | 58, 71, 58 s |
+
+The machine's load in those last runs was 230, 180 and 120, so they do not show what keeping responses outside the heap gains or costs.
 
 ## The wrong guess
 
