@@ -247,7 +247,7 @@ class LogNodeTest {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", unsafe.bootstrapServers()))) {
       NewTopic topic =
           new NewTopic("unsafe", Streams.COUNT, (short) 1).configs(Map.of("flush.messages", "9"));
-      admin.createTopics(List.of(topic)).all().get();
+      LogNodes.create(admin, topic);
     }
     assertThatThrownBy(() -> Topic.prepare(unsafe))
         .isInstanceOf(FatalException.class)

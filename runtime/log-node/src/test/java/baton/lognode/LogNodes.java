@@ -37,11 +37,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Three real log nodes, each a process, and the ways to harm them. */
@@ -413,5 +415,14 @@ final class LogNodes implements AutoCloseable {
   @Override
   public void close() {
     kill(IntStream.range(0, 3).filter(node -> processes[node] != null).toArray());
+  }
+
+  static void create(Admin admin, NewTopic topic) throws InterruptedException {
+    try {
+      admin.createTopics(List.of(topic)).all().get();
+    } catch (ExecutionException failed) {
+      // Kafka sends a request again if its answer is lost, and then finds its own first attempt.
+      assertThat(failed).hasCauseInstanceOf(TopicExistsException.class);
+    }
   }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,7 +28,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.server.policy.AlterConfigPolicy;
 import org.junit.jupiter.api.AfterEach;
@@ -214,12 +212,7 @@ class TopicOnKafkaTest {
     config.put("segment.ms", "1000");
     config.put("message.timestamp.type", "CreateTime");
     NewTopic created = new NewTopic(topic, Streams.COUNT, (short) 3).configs(config);
-    try {
-      admin.createTopics(List.of(created)).all().get();
-    } catch (ExecutionException failed) {
-      // Kafka sends a request again if its answer is lost, and then finds its own first attempt.
-      assertThat(failed).hasCauseInstanceOf(TopicExistsException.class);
-    }
+    LogNodes.create(admin, created);
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(client(), bytes, bytes)) {
       for (int stream : WRITTEN) {

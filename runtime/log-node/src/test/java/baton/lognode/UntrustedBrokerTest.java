@@ -170,7 +170,7 @@ class UntrustedBrokerTest {
         Admin.create(Map.of("bootstrap.servers", nodes.settings().bootstrapServers()))) {
       var topic = new NewTopic("single", Streams.COUNT, (short) 1);
       topic.configs(Map.of("min.insync.replicas", "1", "retention.ms", "-1", "segment.ms", "1000"));
-      admin.createTopics(List.of(topic)).all().get();
+      LogNodes.create(admin, topic);
     }
     appendOneBatchAndBeginAFile("single");
 
