@@ -29,7 +29,7 @@ import java.util.Map;
  * @param idleMillis a host gives back an object that it has not used for between this and twice
  *     this
  * @param convoyLength once this many requests in a row miss one key, those behind them wait
- * @param convoyMillis for at most this long
+ * @param convoyMillis for at most this long while another has that object
  * @param sharePercent a host keeps this much of an even share of the requests
  * @param partingRequests beyond that, it hands over groups that have this many in a period
  * @param maxMoves hosts send a request on to each other at most this often
@@ -59,7 +59,7 @@ public record AsyncTuning(
     @Range(min = 0) int hintMillis,
     @Range(min = 1) int idleMillis,
     @Range(min = 1) int convoyLength,
-    @Range(min = 0) int convoyMillis,
+    @Range(min = 1) int convoyMillis,
     @Range(min = 0) int sharePercent,
     @Range(min = 1) int partingRequests,
     @Range(min = 0) int maxMoves,
@@ -75,7 +75,7 @@ public record AsyncTuning(
           /* sealMicros= */ 1_000,
           /* maxBatchSize= */ 500,
           /* deadlineMicros= */ 30_000,
-          /* maxHops= */ 32,
+          /* maxHops= */ 64,
           /* maxLuggageBytes= */ 128 << 10,
           /* maxDetours= */ 3,
           /* maxTrials= */ 4,
@@ -91,7 +91,7 @@ public record AsyncTuning(
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,
           /* convoyLength= */ 4,
-          /* convoyMillis= */ 60,
+          /* convoyMillis= */ 150,
           /* sharePercent= */ 100,
           /* partingRequests= */ 24,
           /* maxMoves= */ 4,

@@ -60,6 +60,9 @@ public final class BatchHost {
 
   private static final int MAX_DOUBLINGS = 20;
 
+  /** The oldest request of a convoy is made to miss each new key, though its queue moves. */
+  private static final int LEADS_FOR_A_STRIKE = 4;
+
   /** Smaller replies are bounded by the number of open requests. */
   private static final int MIN_COUNTED_REPLY_BYTES = 4 << 10;
 
@@ -88,6 +91,9 @@ public final class BatchHost {
 
   /** Those that wait to be sealed, or on a slow host to be rehearsed. */
   private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
+
+  /** Those that have had to wait are sealed first, or each miss would cost the whole queue. */
+  private final ArrayDeque<Parcel> requeued = new ArrayDeque<>();
 
   private final Long2ObjectOpenHashMap<HostBatch> unplaced = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
@@ -201,11 +207,11 @@ public final class BatchHost {
     residents.obeyRecalls(turnCount);
     policy.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
-    decideAll();
     wakeAtNanos =
         Math.min(
             wakeAtNanos,
-            convoys.advance(nowNanos, activeCount, this::enqueue, this::unpackAndRetry));
+            convoys.advance(nowNanos, activeCount, this::requeue, this::unpackAndRetry));
+    decideAll();
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
@@ -252,26 +258,30 @@ public final class BatchHost {
     while (foundCount < needs.size() && residentFor(needs.get(foundCount)) != null) {
       foundCount++;
     }
-    if (!parcel.join.isRouted() && foundCount == 0) {
+    // Its owner also knows where a recalled object is going.
+    if (!parcel.join.isRouted() && (foundCount == 0 || parcel.anchor.residence.isRecalled())) {
       outbox.sendToOwner(needs.getFirst().key(), parcel.join);
       return;
     }
     activeCount++;
     parcel.needsPosition = !isSlow;
     if (foundCount == needs.size() && !isSlow) {
-      enqueue(parcel);
+      queued.add(parcel);
+      queuedCount++;
     } else {
       pinNeeds(parcel);
       reconsider(parcel);
     }
   }
 
-  /** Returns null unless it is here. */
+  /** Returns null unless it is here, and otherwise lets it stay for the request. */
   private HostedSlot residentFor(Need need) {
-    return residents.find(need.type(), need.key()) instanceof HostedSlot slot
-            && slot.allows(need.writes())
-        ? slot
-        : null;
+    if (residents.find(need.type(), need.key()) instanceof HostedSlot slot
+        && slot.allows(need.writes())) {
+      slot.residence.expectedSweeps = Math.max(slot.residence.expectedSweeps, 1);
+      return slot;
+    }
+    return null;
   }
 
   private void pinNeeds(Parcel parcel) {
@@ -338,7 +348,7 @@ public final class BatchHost {
       long lead = leadOf(parcel);
       seal(new HostBatch(List.of(parcel), true, lead > 0), lead);
     } else {
-      enqueue(parcel);
+      requeue(parcel);
     }
   }
 
@@ -355,21 +365,24 @@ public final class BatchHost {
     return doublings < 0 ? 0 : (long) tuning.firstLead() << Math.min(doublings, MAX_DOUBLINGS);
   }
 
-  private void enqueue(Parcel parcel) {
-    queued.add(parcel);
+  private void requeue(Parcel parcel) {
+    requeued.add(parcel);
     queuedCount++;
   }
 
   /** Returns when to try again. */
   private long sealQueued() {
     int maxSize = tuning.maxBatchSize();
-    while (!queued.isEmpty() && unrunCount < MAX_UNRUN_BATCHES && hasRoomForReplies()) {
-      if (queued.size() < maxSize && nowNanos < nextSealNanos) {
+    while (queued.size() + requeued.size() > 0
+        && unrunCount < MAX_UNRUN_BATCHES
+        && hasRoomForReplies()) {
+      if (queued.size() + requeued.size() < maxSize && nowNanos < nextSealNanos) {
         return nextSealNanos;
       }
-      List<Parcel> members = new ArrayList<>(Math.min(queued.size(), maxSize));
-      while (!queued.isEmpty() && members.size() < maxSize) {
-        members.add(queued.remove());
+      int size = Math.min(queued.size() + requeued.size(), maxSize);
+      List<Parcel> members = new ArrayList<>(size);
+      while (members.size() < size) {
+        members.add((requeued.isEmpty() ? queued : requeued).remove());
       }
       unrunCount++;
       nextSealNanos = nowNanos + 1_000L * tuning.sealMicros();
@@ -424,7 +437,10 @@ public final class BatchHost {
     for (int i = 0; i < batch.members.size(); i++) {
       Parcel parcel = batch.members.get(i);
       if (addedBytes > context.roomBytes() / 2 || !hasRoomForReplies()) {
-        enqueue(parcel);
+        requeue(parcel);
+      } else if (parcel.pins == null && parcel.anchor != null && !parcel.anchor.allows(false)) {
+        pinNeeds(parcel);
+        reconsider(parcel);
       } else if (!convoys.holdsBack(parcel)) {
         conclude(parcel, batch, run.run(parcel, batch, position + i));
         convoys.ran(parcel, run.firstLacked());
@@ -517,7 +533,10 @@ public final class BatchHost {
                 : AsyncCounter.STRUCK_FOR_MISSING_OBJECT);
         // A queue at a counter misses each new key together. It moves, and would crawl if all were
         // overdue.
-        if (parcel.isOverdue || !run.isBehindAnother()) {
+        boolean isExcused =
+            convoys.leads(parcel, run.firstLacked())
+                && ++parcel.leadCount % LEADS_FOR_A_STRIKE != 0;
+        if (parcel.isOverdue || !(isExcused || run.isBehindAnother())) {
           strike(parcel);
         }
         reconsider(parcel);

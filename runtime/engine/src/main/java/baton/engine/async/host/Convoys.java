@@ -26,6 +26,7 @@ final class Convoys {
 
     private long endNanos = AsyncContext.NEVER;
     private boolean isHalted;
+    private boolean wasDelayed;
     private int luggageCount;
     private long oldestAge = Residence.NOBODY;
 
@@ -37,6 +38,7 @@ final class Convoys {
     private void note(Parcel parcel, HostedSlot missed) {
       if (missed == lacked) {
         oldestAge = Math.min(oldestAge, parcel.rank);
+        luggageCount = Math.max(luggageCount, parcel.broughtCount);
         if (endNanos == AsyncContext.NEVER) {
           struck.add(parcel);
         }
@@ -79,6 +81,14 @@ final class Convoys {
     return isHalted;
   }
 
+  /** Whether others wait behind the request for that object, which may be null. */
+  boolean leads(Parcel parcel, HostedSlot lacked) {
+    return parcel.anchor != null
+        && parcel.anchor.residence.convoy instanceof Convoy convoy
+        && convoy.isHalted
+        && convoy.lacked == lacked;
+  }
+
   /** {@code lacked} is the first object that the run missed, or null. */
   void ran(Parcel parcel, HostedSlot lacked) {
     if (parcel.anchor == null) {
@@ -97,7 +107,7 @@ final class Convoys {
     anchor.convoy.note(parcel, lacked);
     if (anchor.convoy.struck.size() == length) {
       anchor.convoy.isHalted = true;
-      anchor.convoy.luggageCount = parcel.broughtCount;
+
       halted.add(anchor.convoy);
     }
   }
@@ -116,7 +126,10 @@ final class Convoys {
         convoy.endNanos = nowNanos + patienceNanos;
         lookAhead.explore(convoy.struck, convoy.anchor.residence, activeCount);
         convoy.struck.clear();
+      } else if (!convoy.wasDelayed) {
+        convoy.endNanos = nowNanos + patienceNanos; // An owner answers without waiting for anybody.
       }
+      convoy.wasDelayed |= convoy.lacked.residence.isDelayed;
       convoy.isHalted = convoy.lacked.residence.reservedBytes > 0 && nowNanos < convoy.endNanos;
       if (convoy.isHalted) {
         wakeAtNanos = Math.min(wakeAtNanos, convoy.endNanos);

@@ -224,6 +224,9 @@ final class HostRun {
     for (HostedSlot slot : touched) {
       if (slot.residence != null) {
         ObjectPin.of(parcel, slot, mayWrite && slot.isChanged()).sureInRun = runCount;
+        if (slot.residence.isBusy && (parcel.anchor == null || !parcel.anchor.allows(false))) {
+          parcel.anchor = slot;
+        }
       }
     }
     for (int i = 0; i < lacked.size(); i++) {

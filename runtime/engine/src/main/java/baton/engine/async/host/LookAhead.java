@@ -60,7 +60,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
       return;
     }
     long recentUses = anchor.useCount - anchor.useCountAtSweep + anchor.usesBeforeSweep;
-    long runCount = Math.min(MAX_RUNS, Math.min(queueLength, MAX_FRUITLESS_RUNS) + 2 * recentUses);
+    long runCount = Math.min(MAX_RUNS, queueLength + 2 * recentUses);
     long turnsLeft = MAX_BUDGETS * budget.loopTurns();
     long bytesLeft = context.roomBytes() / 2;
     int run = 0;
@@ -90,7 +90,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     executor.undo().clear();
     parcel = null;
     anchor.fruitlessLooks = fruitlessCount == run ? 2 * anchor.fruitlessLooks + 1 : 0;
-    anchor.lookAheadPauses = anchor.fruitlessLooks;
+    anchor.lookAheadPauses = anchor.fruitlessLooks / 4;
   }
 
   @Override

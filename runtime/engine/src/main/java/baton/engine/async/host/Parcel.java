@@ -60,6 +60,7 @@ public final class Parcel {
 
   int missingCount;
   int strikeCount;
+  int leadCount;
   boolean isOverdue;
 
   // For Contention: its runs on this host, and the time of the first.

@@ -69,7 +69,7 @@ final class Residence {
   int fruitlessLooks;
   int lookAheadPauses;
 
-  /** For so many more sweeps it stays even if it is idle, since it has been read ahead. */
+  /** For so many more sweeps it stays even if it is idle, since it has been named or read ahead. */
   int expectedSweeps;
 
   int idleSweeps;
@@ -84,6 +84,10 @@ final class Residence {
       }
     }
     return null;
+  }
+
+  boolean isRecalled() {
+    return recallAge != NOBODY;
   }
 
   boolean isPinnedByOlderThan(Parcel parcel) {

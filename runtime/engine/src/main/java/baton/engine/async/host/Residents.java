@@ -134,13 +134,14 @@ final class Residents {
   /**
    * A recall may cross the object's return, and then means nothing.
    *
-   * @param queuedCount of all requests that have been queued here so far. They have counted on
-   *     finding the object, so they run first
+   * @param queuedCount of all requests that have been queued here so far. If they have counted on
+   *     finding the object, they run first
    */
   void recall(EntityType type, String key, long age, long queuedCount) {
     if (find(type, key) instanceof HostedSlot slot) {
       if (slot.residence.recallAge == Residence.NOBODY) {
-        slot.residence.recallAfterTurns = queuedCount;
+        boolean isCountedOn = slot.residence.isBusy || slot.residence.expectedSweeps > 0;
+        slot.residence.recallAfterTurns = isCountedOn ? queuedCount : 0;
         recalled.add(slot);
       }
       slot.residence.recallAge = Math.min(slot.residence.recallAge, age);

@@ -47,12 +47,16 @@ final class KeyPredictor {
   /** It predicts if at most one sample in this many has an object that it would not have named. */
   private static final int SAMPLES_FOR_A_MISS = 8;
 
+  /** Samples are rare while it predicts, so it stops after so many without waiting for the rest. */
+  private static final int MAX_MISSES_IN_A_ROW = 3;
+
   private final int samplePeriod;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<KeyPattern, Prediction> found = new LinkedHashMap<>();
   private List<Prediction> predictions = List.of();
   private int sampleCount;
   private int turn;
+  private int missesInARow;
 
   /** It scouts one request in that many, and decides anew after as many samples. */
   KeyPredictor(int samplePeriod) {
@@ -95,9 +99,12 @@ final class KeyPredictor {
         }
       }
       samples.add(sample);
+      missesInARow = predictions.isEmpty() || isPredicted(sample) ? 0 : missesInARow + 1;
     }
     if (++sampleCount == samplePeriod) {
       decide();
+    } else if (missesInARow == MAX_MISSES_IN_A_ROW) {
+      predictions = List.of();
     }
   }
 

@@ -316,6 +316,9 @@ final class Scout {
       }
     }
     request.keys = null;
+    if (anchor == null) { // A skipped guess may have hidden the busy object that it should go to.
+      guesses.note(request.guesses, request.skippedClasses, request.skippedClasses);
+    }
     request.usefulClasses |=
         HostChoice.isNeededToChoose(anchor, keys) ? KeyTypes.bitOf(anchor.type) : 0;
     boolean isRouted = anchor == null || !anchor.isRemembered;
