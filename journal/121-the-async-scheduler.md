@@ -91,18 +91,16 @@ With three hosts it showed 85 to 98 in all, and over one miss a request. Three r
 
 1. **Threads.** A worker has one shard, on the engine's thread, which also does the network and admission. `HostLane` runs decoder, host and encoder in one job, and every envelope passes through the engine's thread.
    Give each actor a thread and a queue, as `actors` does. Several shards need an overlay, a `PendingIndex` and a crash marker each, and one `Ready.Cut` for all of them.
-2. **Keys that cannot be guessed** cost a round trip each. After a batch, run its struck requests in sequence without undoing between them, and ask for all that they lack. To keep half the rate, that must run on past the end of the queue.
-3. **Bad stand-ins.** A sold-out sample ends a trial before it finds the wallet, and then every request fetches that from the host: 101 grants for 100 requests in one run. Prefer samples with which trials commit.
-   A host also waits for each object that a scout has named, even a wrong guess.
-4. **Placement.** A hot object goes to the host beside its owner, and a host pulls whatever it misses, however hot. So dense traffic will gather on one thread, or two hosts will pull one group back and forth.
-   Redirect a request to the hotter object's host, with a bound on moves, and let groups that seldom meet part again. Give the hottest group a host of its own.
+2. **Keys that cannot be guessed** are now [found by looking ahead](186-placement.md).
+3. **Bad stand-ins** are avoided for the classes that scouts no longer guess, and remain for the others.
+4. **Placement** is [by the hosts' rank](186-placement.md), which also says what it still lacks.
 5. **Long chains** of dependent keys run again from the start at each miss, which is quadratic. A slow host could resume the continuation instead. A workflow that is always heavy should go straight to a slow host.
 6. **Shared reads** depend on the undo log's view of a write, which counts a temporary array. Compare the encodings before upgrading a copy.
 7. Then measure every mix against rounds, make it the default, and [delete rounds](120-the-schedulers-interface.md). `BatchSettings.asyncScheduler` goes with them.
 
 **To grow.**
 
-1. A host encodes all its unsaved objects at once when an epoch begins, and sweeps its whole table at once. Spread both out, saving an object on its first use in the new epoch. Encode what it gives back on the encoder's thread.
+1. A host encodes its saves, and most of what it gives back, on its own thread.
 2. Replay runs [side by side](180-replay-side-by-side.md), but its hottest lane takes too long.
 3. Each actor sends a mark to each shard, and the sequencer sends each manifest to each actor. Beyond some dozens of workers, add marks and seals up by row, and pass commits down the tree.
 4. A failure still ends the generation and voids all loans, and a frozen leader stops everybody.

@@ -1,5 +1,6 @@
 package baton.conformance.schedule;
 
+import baton.engine.async.common.AsyncCounter;
 import baton.abi.EntityType;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
@@ -89,7 +90,7 @@ public final class AsyncSeededRun {
   private long followedPosition;
   private long answerCount;
   private long lastAnswerMicros;
-  private int crashesLeft;
+  private int crashesLeft; private boolean crashesWhenOvertaken;
   private int fillerCount;
 
   private AsyncSeededRun(Scenario scenario, long seed, boolean isStorm, Consumer<String> trace) {
@@ -118,15 +119,14 @@ public final class AsyncSeededRun {
    * Likewise, but the scenario's last call is sent again and again under new IDs, for as long as
    * any of its own requests waits. So one that can starve does.
    */
-  public static Map<String, Long> runStorm(Scenario scenario, long seed, Consumer<String> trace) {
-    return new AsyncSeededRun(scenario, seed, true, trace).run();
+  public static Map<String, Long> runStorm(Scenario scenario, long seed, boolean crashesWhenOvertaken, Consumer<String> trace) { AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace); storm.crashesWhenOvertaken = crashesWhenOvertaken; return storm.run();
   }
 
   private Map<String, Long> run() {
     startGeneration();
     sendMore();
     while (!(open.isEmpty() && history.isAllInSnapshot() && cluster.isIdle())) {
-      loop.runFor(10 * EventLoop.MILLI);
+      loop.runFor(10 * EventLoop.MILLI); if (crashesWhenOvertaken && cluster.totals().get(AsyncCounter.RESERVATIONS_OVERTAKEN.metricName()) > 0) { crashesWhenOvertaken = false; crash(cluster); }
       require(
           loop.now() - lastAnswerMicros < MAX_MICROS_WITHOUT_AN_ANSWER,
           open.isEmpty()

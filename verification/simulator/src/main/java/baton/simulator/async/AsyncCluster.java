@@ -299,7 +299,7 @@ public final class AsyncCluster {
     return "crashes_met_by_" + counterName;
   }
 
-  private Map<String, Long> totals() {
+  public Map<String, Long> totals() {
     Map<String, Long> totals = new HashMap<>();
     shards.forEach(shard -> shard.counters().addTo(totals));
     hosts.forEach(host -> host.counters().addTo(totals));
