@@ -18,7 +18,9 @@ public enum AsyncCampaign {
   CALLBACKS(Scenarios::exchange),
   SIZES(Scenarios::archive),
   PATTERNS(Scenarios::tills),
-  /** It crashes once a reservation is overtaken, which a crash at a random time hardly ever meets. */
+  /**
+   * It crashes once a reservation is overtaken, which a crash at a random time hardly ever meets.
+   */
   STORM_WITH_CRASHES(Scenarios::storm),
   STORM(Scenarios::storm);
 
@@ -33,7 +35,8 @@ public enum AsyncCampaign {
   public Map<String, Long> run(long seed, Consumer<String> trace) {
     Scenario scenario =
         this == MIXED ? Scenarios.of(seed) : scenarios.apply(new SplittableRandom(~seed));
-    return this == STORM || this == STORM_WITH_CRASHES ? AsyncSeededRun.runStorm(scenario, seed, this == STORM_WITH_CRASHES, trace)
+    return this == STORM || this == STORM_WITH_CRASHES
+        ? AsyncSeededRun.runStorm(scenario, seed, this == STORM_WITH_CRASHES, trace)
         : AsyncSeededRun.run(scenario, seed, trace);
   }
 }

@@ -1,7 +1,7 @@
 package baton.conformance.schedule;
 
-import baton.engine.async.common.AsyncCounter;
 import baton.abi.EntityType;
+import baton.engine.async.common.AsyncCounter;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
@@ -90,7 +90,8 @@ public final class AsyncSeededRun {
   private long followedPosition;
   private long answerCount;
   private long lastAnswerMicros;
-  private int crashesLeft; private boolean crashesWhenOvertaken;
+  private int crashesLeft;
+  private boolean crashesWhenOvertaken;
   private int fillerCount;
 
   private AsyncSeededRun(Scenario scenario, long seed, boolean isStorm, Consumer<String> trace) {
@@ -119,14 +120,23 @@ public final class AsyncSeededRun {
    * Likewise, but the scenario's last call is sent again and again under new IDs, for as long as
    * any of its own requests waits. So one that can starve does.
    */
-  public static Map<String, Long> runStorm(Scenario scenario, long seed, boolean crashesWhenOvertaken, Consumer<String> trace) { AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace); storm.crashesWhenOvertaken = crashesWhenOvertaken; return storm.run();
+  public static Map<String, Long> runStorm(
+      Scenario scenario, long seed, boolean crashesWhenOvertaken, Consumer<String> trace) {
+    AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace);
+    storm.crashesWhenOvertaken = crashesWhenOvertaken;
+    return storm.run();
   }
 
   private Map<String, Long> run() {
     startGeneration();
     sendMore();
     while (!(open.isEmpty() && history.isAllInSnapshot() && cluster.isIdle())) {
-      loop.runFor(10 * EventLoop.MILLI); if (crashesWhenOvertaken && cluster.totals().get(AsyncCounter.RESERVATIONS_OVERTAKEN.metricName()) > 0) { crashesWhenOvertaken = false; crash(cluster); }
+      loop.runFor(10 * EventLoop.MILLI);
+      if (crashesWhenOvertaken
+          && cluster.totals().get(AsyncCounter.RESERVATIONS_OVERTAKEN.metricName()) > 0) {
+        crashesWhenOvertaken = false;
+        crash(cluster);
+      }
       require(
           loop.now() - lastAnswerMicros < MAX_MICROS_WITHOUT_AN_ANSWER,
           open.isEmpty()

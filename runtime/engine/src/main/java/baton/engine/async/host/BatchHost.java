@@ -127,7 +127,7 @@ public final class BatchHost {
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
-    convoys = new Convoys(tuning, lookAhead, counters);
+    convoys = new Convoys(tuning, lookAhead::explore, counters);
     timeMillis = context.first().timeMillis();
   }
 

@@ -57,13 +57,18 @@ final class Convoys {
     }
   }
 
+  /** Is told once of each convoy that halts. */
+  interface Explorer {
+    void explore(List<Parcel> struck, Residence anchor, int queueLength);
+  }
+
   private final int length;
   private final long patienceNanos;
-  private final LookAhead lookAhead;
+  private final Explorer lookAhead;
   private final AsyncCounters counters;
   private final List<Convoy> halted = new ArrayList<>();
 
-  Convoys(AsyncTuning tuning, LookAhead lookAhead, AsyncCounters counters) {
+  Convoys(AsyncTuning tuning, Explorer lookAhead, AsyncCounters counters) {
     length = tuning.convoyLength();
     patienceNanos = 1_000_000L * tuning.convoyMillis();
     this.lookAhead = lookAhead;

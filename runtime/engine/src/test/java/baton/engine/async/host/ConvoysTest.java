@@ -7,6 +7,7 @@ import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.batch.Submission;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,8 @@ class ConvoysTest {
   private final HostedSlot counter = resident("counter");
   private final HostedSlot page = resident("page");
   private final Convoys convoys =
-      new Convoys(AsyncTuning.DEFAULT.with("convoyLength", 2), null, new AsyncCounters());
+      new Convoys(
+          AsyncTuning.DEFAULT.with("convoyLength", 2), (_, _, _) -> {}, new AsyncCounters());
 
   @Test
   void onlyMissesInARowHoldOthersBack() {
@@ -38,6 +40,29 @@ class ConvoysTest {
 
     convoys.ran(parcel(5), page);
     assertThat(convoys.holdsBack(parcel(6))).isTrue();
+  }
+
+  @Test
+  void itWaitsForAnOwnerHoweverSlowButForAnotherHolderOnlyAWhile() {
+    long patienceNanos = 1_000_000L * AsyncTuning.DEFAULT.convoyMillis();
+    List<Parcel> released = new ArrayList<>();
+    List<Parcel> timedOut = new ArrayList<>();
+    Parcel behind = parcel(12);
+    convoys.ran(parcel(10), page);
+    convoys.ran(parcel(11), page);
+    convoys.holdsBack(behind);
+    page.residence.reservedBytes = 1;
+
+    convoys.advance(0, 3, released::add, timedOut::add);
+    convoys.advance(10 * patienceNanos, 3, released::add, timedOut::add);
+    page.residence.isDelayed = true;
+    long wakeAtNanos = convoys.advance(11 * patienceNanos, 3, released::add, timedOut::add);
+    assertThat(timedOut).isEmpty();
+    assertThat(wakeAtNanos).isEqualTo(12 * patienceNanos);
+
+    convoys.advance(wakeAtNanos, 3, released::add, timedOut::add);
+    assertThat(timedOut).containsExactly(behind);
+    assertThat(released).isEmpty();
   }
 
   private Parcel parcel(long age) {
