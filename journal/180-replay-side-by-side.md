@@ -39,4 +39,6 @@ In a JVM that had run nothing, lanes took 1,759 ms and the replay in order 2,303
 
 ## What is left
 
-The hottest lane alone takes most of the 0.5 s. It could start before all its input is parsed, and snapshots could come more often. The leader reads every manifest and sends the inline batches on, which is not in these figures.
+On a quiet host of 32 cores, at 79513521 and 150,000 checkouts a second, a kill of the hot event's host stalled hot sales for 1.30 s, and one of the leader for 0.80 s. Each is one run, and the replay in order was not timed there. **So the aim of 0.5 s is missed.**
+
+The hottest lane alone takes most of it. It could start before all its input is parsed, and snapshots could come more often. The leader reads every manifest and sends the inline batches on, which is not in these figures.
