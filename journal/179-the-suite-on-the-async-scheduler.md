@@ -35,6 +35,14 @@ Two more were found by reading. A dry run of a deploy waited for a snapshot at t
 Exports, lists, backups and purges already waited for all that was given out, and a mark never names a position above a snapshot.
 And each reservation skipped 65,536 positions, of which a restored cluster may use a million a second. It now skips 1,024, plus as many as requests have used since the last one, up to 65,536.
 
+## On real processes
+
+These ran on four cores of a host whose load was 60 to 150, at several commits of the day, so no time here is a figure.
+
+- The fault scenarios `brief`, `dev-power`, `requests kestrel`, `holds`, `runs` and `runs-and-indexes` passed. Only the last had the replay side by side. The others were not run.
+- `benchmarks/storm.py` killed a worker with 1,509,605 continuations in flight, and each of 2.4 million requests took effect once. A first try, with smaller heaps, stopped admitting at 1.18 million in flight, and was given up.
+- `chains` spread its returns evenly: 5,407 to 5,496 on each of four workers. A request of `loops-100` sent 28 continuations of 1,251 bytes in all, and one of `loops-1000` 29 of 1,299, since a traveller stops after 32 hops and its objects are then brought to a host.
+
 ## Tests that differ between the two
 
 - `ExpiryTest` compares a reply with the log once its position is settled, and requires that it is committed at once.
