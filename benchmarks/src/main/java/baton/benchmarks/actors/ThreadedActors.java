@@ -15,6 +15,7 @@ import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.SpareThreads;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.nio.ByteBuffer;
@@ -115,10 +116,13 @@ final class ThreadedActors implements AutoCloseable {
     Overlay overlay = new Overlay(key -> store.get(ByteBuffer.wrap(key)));
     Shard shard = new Shard(context, address, overlay, new PendingIndex(overlay), CrashMarker.NONE);
     counted.add(new Counted(thread, shard.counters()));
-    mailboxes.add(envelope -> thread.post(() -> shard.receive(envelope, System.nanoTime())));
+    List<Envelope> inbox = new ArrayList<>();
+    mailboxes.add(envelope -> thread.post(() -> inbox.add(envelope)));
     thread.advanceBy(
         () -> {
           long nowNanos = System.nanoTime();
+          shard.receiveAll(inbox, List.of(), SpareThreads.NONE, nowNanos);
+          inbox.clear();
           Burst calls = burst;
           calls
               .take(Math.max(0, windowOfAShard - shard.openCount()), nowNanos)

@@ -7,6 +7,7 @@ import baton.engine.async.origin.RequestOrigin;
 import baton.engine.async.owner.ColdReads;
 import baton.engine.async.owner.KnownBusy;
 import baton.engine.async.owner.ObjectOwner;
+import baton.engine.async.owner.OwnerInbox;
 import baton.engine.async.owner.Visits;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
@@ -42,11 +43,6 @@ public final class Shard {
       List<RequestLog> logs,
       ObjectOwner.Part part,
       long wakeAtNanos) {}
-
-  private record Delivery(int sender, List<AsyncMessage> messages) {}
-
-  /** More values than this are not read from the store at once, since their sizes are unknown. */
-  private static final int MESSAGES_IN_A_GROUP = 32;
 
   private final AsyncCounters counters = new AsyncCounters();
   private final ColdReads coldReads = new ColdReads();
@@ -98,13 +94,12 @@ public final class Shard {
       List<ClientRequest> submissions,
       SpareThreads threads,
       long nowNanos) {
-    List<Delivery> forOwner = new ArrayList<>(envelopes.size());
     List<AsyncMessage.ToOrigin> forOrigin = new ArrayList<>();
     List<AsyncMessage.ToOrigin> forTrials = new ArrayList<>();
     knownBusy.advance(nowNanos);
-    envelopes.forEach(envelope -> forOwner.add(sort(envelope, forOrigin)));
+    envelopes.forEach(envelope -> sort(envelope, forOrigin));
     threads.runBoth(
-        () -> forOwner.forEach(each -> handle(each.sender, each.messages, coldReads, nowNanos)),
+        () -> emptyInbox(coldReads, nowNanos),
         () -> {
           toOrigin(forOrigin, forTrials, nowNanos);
           submissions.forEach(request -> submit(request, nowNanos));
@@ -123,24 +118,21 @@ public final class Shard {
   /** Its messages are not set aside again, and none of them depends on who sent it. */
   public void fetched(ColdReads.Fetch fetch, long nowNanos) {
     coldReads.ended();
-    handle(outbox.self(), fetch.messages(), null, nowNanos);
+    fetch.messages().forEach(message -> owner.inbox().add(outbox.self(), message));
+    emptyInbox(null, nowNanos);
   }
 
-  /** Returns what is not for the origin. */
-  private Delivery sort(Envelope envelope, List<AsyncMessage.ToOrigin> forOrigin) {
-    List<AsyncMessage> messages = codec.decode(envelope);
-    List<AsyncMessage> others = new ArrayList<>(messages.size());
-    for (AsyncMessage message : messages) {
+  private void sort(Envelope envelope, List<AsyncMessage.ToOrigin> forOrigin) {
+    for (AsyncMessage message : codec.decode(envelope)) {
       if (message instanceof AsyncMessage.Busy busy) {
         knownBusy.note(busy);
       }
       if (message instanceof AsyncMessage.ToOrigin each) {
         forOrigin.add(each);
       } else {
-        others.add(message);
+        owner.inbox().add(envelope.from(), message);
       }
     }
-    return new Delivery(envelope.from(), others);
   }
 
   private void toOrigin(
@@ -154,17 +146,13 @@ public final class Shard {
     }
   }
 
-  private void handle(int sender, List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
-    for (int from = 0; from < messages.size(); from += MESSAGES_IN_A_GROUP) {
-      List<AsyncMessage> group =
-          messages.subList(from, Math.min(messages.size(), from + MESSAGES_IN_A_GROUP));
-      for (ObjectOwner.Prepared prepared : owner.prepareFor(group, cold, nowNanos)) {
-        AsyncMessage message = prepared.message();
-        switch (message) {
-          case AsyncMessage.ToOwner each -> owner.receive(sender, each, prepared.named());
-          case AsyncMessage.ToVisits each -> visits.receive(each, prepared.named());
-
-          default -> throw new IllegalStateException("not for a shard: " + message);
+  private void emptyInbox(ColdReads cold, long nowNanos) {
+    while (!owner.inbox().isEmpty()) {
+      for (OwnerInbox.Mail mail : owner.inbox().nextGroup(cold, nowNanos)) {
+        switch (mail.message()) {
+          case AsyncMessage.ToOwner each -> owner.receive(mail.sender(), each, mail.named());
+          case AsyncMessage.ToVisits each -> visits.receive(each, mail.named());
+          default -> throw new IllegalStateException("not for a shard: " + mail.message());
         }
       }
     }

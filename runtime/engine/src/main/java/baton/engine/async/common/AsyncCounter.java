@@ -12,7 +12,7 @@ public enum AsyncCounter {
   REQUESTS_ORDERED,
   /** Submissions whose outcome has reached their origin. */
   TRANSACTIONS,
-  /** Travellers that have set out, and that have come back. */
+  /** Travellers that have set out, and that have come back or have a result. */
   DEPARTURES,
   ARRIVALS,
   STANDING_BATCHES,

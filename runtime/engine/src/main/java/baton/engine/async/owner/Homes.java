@@ -84,18 +84,9 @@ final class Homes {
     return new Home(type, key, overlay.hash(new StateKey(type.name(), key)), homeHost);
   }
 
-  /** Replaces each new home by the one that its key has from now on. Entries may be null. */
-  void openAll(Home[] named) {
-    long sum = 0;
-    for (Home home : named) {
-      sum += home == null ? 0 : table.prefetch(home);
-    }
-    prefetched = sum;
-    for (int i = 0; i < named.length; i++) {
-      if (named[i] != null) {
-        named[i] = open(named[i]);
-      }
-    }
+  /** Brings what opening that new home reads into the cache. The result is of no other use. */
+  int prefetchPlaceOf(Home named) {
+    return table.prefetch(named);
   }
 
   /** Whether reading its value would wait for the disk. */

@@ -7,14 +7,11 @@ import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
-import baton.engine.async.common.RequestRules;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
-import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
-import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Topology;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.pending.PendingIndex;
@@ -34,13 +31,6 @@ public final class ObjectOwner {
   /** This shard's part of the snapshot that ends the epochs before that one. */
   public record Part(int epoch, List<Change> changes) {}
 
-  /**
-   * A message that must be handled before the next {@link #prepareFor} or {@link #advance}.
-   *
-   * @param named the home of the key that it names, or null
-   */
-  public record Prepared(AsyncMessage message, Home named) {}
-
   /** A larger value costs more to send and decode than it usually tells a scout. */
   private static final int MAX_STALE_BYTES = 8 << 10;
 
@@ -54,6 +44,7 @@ public final class ObjectOwner {
   private final AsyncCounters counters;
   private final Homes homes;
   private final Heat heat;
+  private final OwnerInbox inbox;
   private final LentBytes lentBytes;
   private final long maxNeededStaleBytes;
 
@@ -63,10 +54,6 @@ public final class ObjectOwner {
   private int nextMarkCount;
 
   private Part part;
-
-  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
-  @SuppressWarnings("unused")
-  private long prefetched;
 
   public ObjectOwner(
       AsyncContext context,
@@ -85,57 +72,15 @@ public final class ObjectOwner {
     lentBytes = new LentBytes(context);
     maxNeededStaleBytes = context.roomBytes() / STALE_VALUES_IN_A_ROOM;
     heat = new Heat(tuning.heatSlotBits());
+    inbox = new OwnerInbox(context, outbox.self(), homes, heat);
   }
 
-  /**
-   * Reads the objects that those messages are about, before they are handled one by one. Most of
-   * what they touch is out of the processor's cache, so each step is taken for all of them in turn,
-   * which lets the misses overlap.
-   *
-   * <p>It sets aside the messages that would wait for the disk, and returns the others. A host's
-   * ask is never set aside, since it must keep its order with that host's returns.
-   *
-   * @param cold null if none may be set aside
-   */
-  public List<Prepared> prepareFor(List<AsyncMessage> messages, ColdReads cold, long nowNanos) {
-    heat.advance(nowNanos);
-    homes.dropValues();
-    List<Home> wanted = new ArrayList<>(2 * messages.size());
-    for (AsyncMessage message : messages) {
-      wanted.add(newHomeFor(message));
-    }
-    for (AsyncMessage message : messages) {
-      if (message instanceof AsyncMessage.Start start) {
-        addLocalErrands(start.ticket().itinerary(), wanted);
-      } else if (message instanceof AsyncMessage.Visit visit) {
-        addLocalErrands(visit.ticket().itinerary(), wanted);
-      }
-    }
-    Home[] named = wanted.toArray(new Home[0]);
-    prefetch(messages, named);
-    homes.openAll(named);
-    for (int i = messages.size(); i < named.length; i++) {
-      if (!homes.isOnDisk(named[i])) {
-        homes.expect(named[i]);
-      }
-    }
-    List<Prepared> ready = new ArrayList<>(messages.size());
-    for (int i = 0; i < messages.size(); i++) {
-      AsyncMessage message = messages.get(i);
-      if (named[i] instanceof Home home) {
-        if (cold != null && !(message instanceof AsyncMessage.Ask) && homes.isOnDisk(home)) {
-          cold.add(home.storedKey, message);
-          continue;
-        }
-        homes.expect(home);
-      }
-      ready.add(new Prepared(message, named[i]));
-    }
-    homes.readExpected();
-    return ready;
+  /** Every message for the owner or its visits passes through this. */
+  public OwnerInbox inbox() {
+    return inbox;
   }
 
-  /** The message and the home are those of one {@link Prepared}. */
+  /** The message and the home are those of one {@link OwnerInbox.Mail}. */
   public void receive(int from, AsyncMessage.ToOwner message, Home named) {
     switch (message) {
       case AsyncMessage.Returned returned -> returned(from, returned);
@@ -177,7 +122,8 @@ public final class ObjectOwner {
   }
 
   Home homeOf(EntityType type, String key) {
-    return homes.get(type, owned(key));
+    require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
+    return homes.get(type, key);
   }
 
   /** Like {@link #homeOf}, but returns null rather than wait for the disk. */
@@ -229,50 +175,6 @@ public final class ObjectOwner {
     home.raiseUsed(used);
     home.holder = Home.NOBODY;
     serve(home);
-  }
-
-  /** Returns null if the message names no key to read. */
-  private Home newHomeFor(AsyncMessage message) {
-    return switch (message) {
-      case AsyncMessage.Take take -> homes.newHome(take.type(), owned(take.key()));
-      case AsyncMessage.Ask ask -> homes.newHome(ask.type(), owned(ask.key()));
-      case AsyncMessage.Errand errand ->
-          homes.newHome(errand.first().type(), owned(errand.first().key()));
-      case AsyncMessage.Visit visit when visit.key() != null ->
-          homes.newHome(visit.type(), owned(visit.key()));
-      case AsyncMessage.Start start
-          when RequestRules.firstKeyOf(start.submission(), types) instanceof Need first ->
-          homes.newHome(first.type(), owned(first.key()));
-      default -> null;
-    };
-  }
-
-  /** An entity that is named after the request's ID has the owner of that ID's record. */
-  private void addLocalErrands(Itinerary itinerary, List<Home> wanted) {
-    if (itinerary != null) {
-      for (Need errand : itinerary.errands()) {
-        if (topology.ownerOf(errand.key()) == outbox.self()) {
-          wanted.add(homes.newHome(errand.type(), errand.key()));
-        }
-      }
-    }
-  }
-
-  private String owned(String key) {
-    require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
-    return key;
-  }
-
-  private void prefetch(List<AsyncMessage> messages, Home[] named) {
-    long sum = 0;
-    for (int i = 0; i < named.length; i++) {
-      if (named[i] != null) {
-        sum += types.isRecord(named[i].type) ? 0 : heat.prefetch(named[i]);
-      } else if (messages.get(i) instanceof AsyncMessage.Returned returned) {
-        sum += homes.prefetch(returned.handle());
-      }
-    }
-    prefetched = sum;
   }
 
   private void take(AsyncMessage.Take take, Home home) {

@@ -84,7 +84,7 @@ public final class Visits {
             });
   }
 
-  /** The message and the home are those of one {@link ObjectOwner.Prepared}. */
+  /** The message and the home are those of one {@link OwnerInbox.Mail}. */
   public void receive(AsyncMessage.ToVisits message, Home named) {
     target = named;
     switch (message) {
