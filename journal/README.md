@@ -196,6 +196,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 131 | [Manifests of many batches](131-manifests-of-many-batches.md) |
 | 132 | [Replay in order on one worker](132-replay-in-order.md) |
 | 133 | [What a shard spends on a request](133-what-a-shard-spends.md) |
+| 217 | [An owner's cache misses](217-an-owners-cache-misses.md) |
+| 218 | [A traveller goes straight to its host](218-straight-to-the-host.md) |
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 180 | [Replay side by side](180-replay-side-by-side.md) |
