@@ -49,6 +49,12 @@ Responses now wait outside the heap, a result stays text, and an unchecked run k
 | responses outside the heap too, with the test suite on the same cores | 415,556, 562,241, 611,546 | 2,218, 863, 270 | 58, 71, 58 s |
 
 The machine's load in those last runs was 230, 180 and 120, so they do not show what keeping responses outside the heap gains or costs.
+Three more pairs, in turn and at a load of about 130, lean its way without settling it:
+
+| responses | answers a second | p99, ms |
+| --- | --- | --- |
+| on the heap | 584,024, 605,652, 632,064 | 682, 509, 232 |
+| outside it | 648,576, 540,323, 632,974 | 42, 878, 153 |
 
 ## The wrong guess
 
