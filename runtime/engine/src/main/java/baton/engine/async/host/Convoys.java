@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * all behind them, as at a counter that has moved on. Those wait without running until it has come.
  * Otherwise each new key costs a run of the whole queue.
  *
- * <p>They keep their luggage, which the key's holder may be waiting for. So they wait only for a
- * while.
+ * <p>They keep their luggage, which the key's holder may be waiting for. So after a while they
+ * unpack.
  */
 final class Convoys {
   /** The requests at one anchor that lack one key. */
@@ -27,6 +27,7 @@ final class Convoys {
     private long endNanos = AsyncContext.NEVER;
     private boolean isHalted;
     private boolean wasDelayed;
+    private int timedOutCount = FIRST_TIMED_OUT_COUNT;
     private int luggageCount;
     private long oldestAge = Residence.NOBODY;
 
@@ -51,7 +52,8 @@ final class Convoys {
      */
     private boolean isLike(Parcel parcel) {
 
-      return parcel.rank > oldestAge
+      long askedAge = lacked.residence.askedToWriteAge;
+      return parcel.rank > Math.max(oldestAge, askedAge == Residence.NOBODY ? 0 : askedAge)
           && parcel.luggage.inOrder().size() <= luggageCount
           && parcel.luggage.find(lacked.type, lacked.key) == null;
     }
@@ -61,6 +63,11 @@ final class Convoys {
   interface Explorer {
     void explore(List<Parcel> struck, Residence anchor, int queueLength);
   }
+
+  // The holder is mostly only slow, and unpacking a whole queue would slow it further. So a few
+  // requests time out at first, and more each time.
+  private static final int FIRST_TIMED_OUT_COUNT = 64;
+  private static final int GROWTH = 4;
 
   private final int length;
   private final long patienceNanos;
@@ -135,11 +142,21 @@ final class Convoys {
         convoy.endNanos = nowNanos + patienceNanos; // An owner answers without waiting for anybody.
       }
       convoy.wasDelayed |= convoy.lacked.residence.isDelayed;
-      convoy.isHalted = convoy.lacked.residence.reservedBytes > 0 && nowNanos < convoy.endNanos;
+      convoy.isHalted = convoy.lacked.residence.reservedBytes > 0;
+      if (convoy.isHalted && nowNanos >= convoy.endNanos) {
+        List<Parcel> first =
+            convoy.behind.subList(0, Math.min(convoy.behind.size(), convoy.timedOutCount));
+        first.forEach(timedOut);
+        convoy.timedOutCount = Math.max(convoy.timedOutCount, GROWTH * first.size());
+        first.clear();
+        convoy.isHalted = !convoy.behind.isEmpty(); // So ages decide in the end, as without it.
+
+        convoy.endNanos = nowNanos + patienceNanos;
+      }
       if (convoy.isHalted) {
         wakeAtNanos = Math.min(wakeAtNanos, convoy.endNanos);
       } else {
-        convoy.behind.forEach(convoy.lacked.residence.reservedBytes > 0 ? timedOut : released);
+        convoy.behind.forEach(released);
         convoy.behind.clear();
       }
     }
