@@ -19,7 +19,7 @@ Unless it says otherwise, each figure is one run, with the log and the driver on
 | A least time between two writes to each socket, as in the prototype | The receiver still wakes for each of its peers. Not built |
 | **One bundle for each peer in each turn of the engine thread, and a least time for the turn** | A resting thread is not in `epoll_wait`, so nobody wakes it. Its store reads come in larger groups too |
 
-`TurnPacer` gives a turn `frameMicros` for each frame that it sends, up to 4 ms. It saves up idle time, so a lone request does not wait. At 45,000 offered:
+`TurnPacer` gives a turn `frameMicros` for each frame that it sends, up to 4 ms. It saves up idle time, so a lone request hardly waits: at 40 a second, one ran in 8 ms with pacing and 7 without. At 45,000 offered:
 
 | `frameMicros` | frames in 100 requests | engine thread, µs a sale | hosts | median wait, ms |
 | --- | --- | --- | --- | --- |
@@ -31,11 +31,11 @@ Bundles, pacing and the pipeline below came in one change, after admission by ti
 
 ## Threads
 
-A second thread costs wake-ups and cache misses, so each is used only in a turn that has much work (`minPipelinedBytes`).
+A second thread costs wake-ups and cache misses, so it is used only in a turn that has much work (`minPipelinedBytes`).
 
 - **A busy host** has its envelopes decoded and its results encoded by two other threads. On a lone worker, they took 0.7 and 3.6 µs a sale off it, and left it 5.9. The limit is 2.5.
-- **A busy shard's origin** runs beside its owner, and the two join within the turn, so no leg is added. On three overloaded workers the helper did 3.0 µs a sale, and the engine thread 19.
-  A lone worker's engine thread took 13.1 µs with it and 14.4 without. That is within the noise, so **its gain is not established.** Trials stay on the engine thread, since another crash marker would change a file that workers check at their start.
+- **A busy shard's origin** ran beside its owner in 36c63e69, and the two joined within the turn, so that no leg was added. The engine thread took 13.1 µs a sale with that and 14.4 without on a lone worker, and 14.9 and 16.3 on two.
+  But with ten workers on a quiet host it stayed at 27, while the helper added 3.6. That run was capped by the log, as below. Little work was left at origins by then, so **we removed it.**
 
 Several shards in one worker were not built.
 

@@ -15,7 +15,6 @@ import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
-import baton.engine.run.SpareThreads;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.nio.ByteBuffer;
@@ -121,7 +120,7 @@ final class ThreadedActors implements AutoCloseable {
     thread.advanceBy(
         () -> {
           long nowNanos = System.nanoTime();
-          shard.receiveAll(inbox, List.of(), SpareThreads.NONE, nowNanos);
+          shard.receiveAll(inbox, nowNanos);
           inbox.clear();
           Burst calls = burst;
           calls

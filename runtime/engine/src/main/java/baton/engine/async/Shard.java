@@ -17,10 +17,8 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
-import baton.engine.run.SpareThreads;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -48,7 +46,6 @@ public final class Shard {
   private final ColdReads coldReads = new ColdReads();
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
-  private final AsyncOutbox originOutbox;
   private final KnownBusy knownBusy;
   private final ObjectOwner owner;
   private final Visits visits;
@@ -60,9 +57,8 @@ public final class Shard {
     codec = new AsyncCodec(context.types());
     outbox = new AsyncOutbox(context.topology(), self);
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
-    originOutbox = new AsyncOutbox(context.topology(), self);
     knownBusy = new KnownBusy(context.tuning().hintMillis());
-    origin = new RequestOrigin(context, originOutbox, marker, counters);
+    origin = new RequestOrigin(context, outbox, marker, counters);
     visits = new Visits(context, owner, knownBusy::contains, outbox, marker, counters);
   }
 
@@ -82,29 +78,14 @@ public final class Shard {
   }
 
   public void receive(Envelope envelope, long nowNanos) {
-    receiveAll(List.of(envelope), List.of(), SpareThreads.NONE, nowNanos);
+    receiveAll(List.of(envelope), nowNanos);
   }
 
-  /**
-   * Takes envelopes and submissions. The origin and the owner share nothing, so the origin's part
-   * may run on a spare thread. Trials wait for the caller's thread, which has the crash marker.
-   */
-  public void receiveAll(
-      List<Envelope> envelopes,
-      List<ClientRequest> submissions,
-      SpareThreads threads,
-      long nowNanos) {
-    List<AsyncMessage.ToOrigin> forOrigin = new ArrayList<>();
-    List<AsyncMessage.ToOrigin> forTrials = new ArrayList<>();
+  /** It is quicker than one by one, since the store is read in groups that span them. */
+  public void receiveAll(List<Envelope> envelopes, long nowNanos) {
     knownBusy.advance(nowNanos);
-    envelopes.forEach(envelope -> sort(envelope, forOrigin));
-    threads.runBoth(
-        () -> emptyInbox(coldReads, nowNanos),
-        () -> {
-          toOrigin(forOrigin, forTrials, nowNanos);
-          submissions.forEach(request -> submit(request, nowNanos));
-        });
-    forTrials.forEach(message -> origin.receive(message, nowNanos));
+    envelopes.forEach(envelope -> sort(envelope, nowNanos));
+    emptyInbox(coldReads, nowNanos);
   }
 
   /**
@@ -122,26 +103,15 @@ public final class Shard {
     emptyInbox(null, nowNanos);
   }
 
-  private void sort(Envelope envelope, List<AsyncMessage.ToOrigin> forOrigin) {
+  private void sort(Envelope envelope, long nowNanos) {
     for (AsyncMessage message : codec.decode(envelope)) {
       if (message instanceof AsyncMessage.Busy busy) {
         knownBusy.note(busy);
       }
       if (message instanceof AsyncMessage.ToOrigin each) {
-        forOrigin.add(each);
+        origin.receive(each, nowNanos);
       } else {
         owner.inbox().add(envelope.from(), message);
-      }
-    }
-  }
-
-  private void toOrigin(
-      List<AsyncMessage.ToOrigin> messages, List<AsyncMessage.ToOrigin> forTrials, long nowNanos) {
-    for (AsyncMessage.ToOrigin message : messages) {
-      if (origin.mayStartTrial(message)) {
-        forTrials.add(message);
-      } else {
-        origin.receive(message, nowNanos);
       }
     }
   }
@@ -161,10 +131,8 @@ public final class Shard {
   public Output advance(long nowNanos) {
     long wakeAtNanos = origin.advance(nowNanos);
     ObjectOwner.Part part = owner.advance(origin.settledPosition());
-    List<Envelope> envelopes = outbox.take();
-    envelopes.addAll(originOutbox.take());
     return new Output(
-        envelopes,
+        outbox.take(),
         origin.takeReports(),
         origin.takeAnswers(),
         origin.takeLogs(),

@@ -61,28 +61,10 @@ final class HelperThreads {
 
   void runAll(int taskCount, SpareThreads.Task task) {
     Work work = new Work(taskCount, task);
-    offer(work, helpers.size());
-    finish(work);
-  }
-
-  void runBoth(Runnable own, Runnable other) {
-    Work work = new Work(1, (_, _) -> other.run());
-    offer(work, Math.min(1, helpers.size()));
-    try {
-      own.run();
-    } finally {
-      finish(work);
-    }
-  }
-
-  private void offer(Work work, int helperCount) {
-    for (int i = 0; i < helperCount; i++) {
+    for (int i = 0; i < helpers.size(); i++) {
       int thread = i + 1;
       helpers.get(i).execute(() -> work.takePart(thread));
     }
-  }
-
-  private static void finish(Work work) {
     work.takePart(0);
     try {
       work.unfinished.await();

@@ -143,11 +143,6 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
-  public void runBoth(Runnable own, Runnable other) {
-    spareThreads.runBoth(own, other);
-  }
-
-  @Override
   public CrashMarkers markers() {
     return markers;
   }

@@ -145,18 +145,6 @@ public final class RequestOrigin {
     }
   }
 
-  /** Whether that message could start a trial, which runs the application's code. */
-  public boolean mayStartTrial(AsyncMessage.ToOrigin message) {
-    long age =
-        switch (message) {
-          case AsyncMessage.Arrived arrived -> arrived.ticket().age();
-          case AsyncMessage.Lent lent -> lent.age();
-          case AsyncMessage.Busy busy -> busy.age();
-          default -> AsyncMessage.Busy.UNASKED;
-        };
-    return age != AsyncMessage.Busy.UNASKED && !requestOf(age).isPredicted();
-  }
-
   public void receive(AsyncMessage.ToOrigin message, long monotonicNanos) {
     nowNanos = monotonicNanos;
     scout.setClocks(nowNanos, timeMillis);

@@ -5,7 +5,6 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.SchedulerContext;
-import java.util.List;
 
 /**
  * Moves submissions from the admission queue to the shard, as far as time and memory allow. What
@@ -55,19 +54,18 @@ final class Intake {
         && roomInMemory() > 0;
   }
 
-  /** The caller must give them to the shard before it calls anything else here. */
-  List<ClientRequest> take(long nowNanos) {
-    if (!isDue(nowNanos)) {
-      if (admission.queuedCount() > 0) {
-        admission.heldBack();
+  void admit(long nowNanos) {
+    if (isDue(nowNanos)) {
+      int maxCount = Math.max(1, roomInMemory()); // The heap may just have filled.
+      int timely = Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE);
+      for (ClientRequest request : admission.take(Math.min(timely, maxCount), maxCount)) {
+        shard.submit(request, nowNanos);
       }
-      return List.of();
+      movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;
+      assuredAtNanos = nowNanos + ASSURED_NANOS;
+    } else if (admission.queuedCount() > 0) {
+      admission.heldBack();
     }
-    movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;
-    assuredAtNanos = nowNanos + ASSURED_NANOS;
-    int maxCount = Math.max(1, roomInMemory());
-    int timely = Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE);
-    return admission.take(Math.min(timely, maxCount), maxCount);
   }
 
   void tick(long nowNanos) {

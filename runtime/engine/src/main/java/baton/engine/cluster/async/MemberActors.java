@@ -7,7 +7,6 @@ import baton.engine.async.host.HostEncoder;
 import baton.engine.async.owner.ColdReads;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
-import baton.engine.batch.ClientRequest;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
@@ -16,7 +15,6 @@ import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
-import baton.engine.run.SpareThreads;
 import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
@@ -42,7 +40,6 @@ final class MemberActors implements HostLane.Results {
   private final HostLane host;
   private final HostLane slowHost;
   private final List<Envelope> shardInbox = new ArrayList<>();
-  private long shardInboxBytes;
   private long shardNanos = AsyncContext.NEVER;
   private long timerNanos = AsyncContext.NEVER;
 
@@ -80,18 +77,18 @@ final class MemberActors implements HostLane.Results {
   void receive(Envelope envelope) {
     if (topology.isShard(envelope.to())) {
       shardInbox.add(envelope);
-      shardInboxBytes += envelope.bytes().length;
     } else {
       (topology.isSlowHost(envelope.to()) ? slowHost : host).receive(envelope);
     }
   }
 
   void admit() {
-    deliverToShard(intake.take(context.clock().monotonicNanos()));
+    deliverToShard();
+    intake.admit(context.clock().monotonicNanos());
   }
 
   void advanceShard() {
-    deliverToShard(List.of());
+    deliverToShard();
     Shard.Output output = shard.advance(context.clock().monotonicNanos());
     shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
@@ -154,18 +151,9 @@ final class MemberActors implements HostLane.Results {
     failed.accept(failure);
   }
 
-  /** Waking a spare thread pays only for much work, as when this one cannot keep up. */
-  private void deliverToShard(List<ClientRequest> submissions) {
-    if (!shardInbox.isEmpty() || !submissions.isEmpty()) {
-      boolean isMuch = shardInboxBytes >= 2L * context.settings().batches().minPipelinedBytes();
-      shard.receiveAll(
-          shardInbox,
-          submissions,
-          isMuch ? platform : SpareThreads.NONE,
-          context.clock().monotonicNanos());
-      shardInbox.clear();
-      shardInboxBytes = 0;
-    }
+  private void deliverToShard() {
+    shard.receiveAll(shardInbox, context.clock().monotonicNanos());
+    shardInbox.clear();
   }
 
   private void startFetching(ColdReads.Fetch fetch) {
