@@ -32,10 +32,13 @@ The sequencer places nothing while any worker has too many changes that its disk
 With [the next](194-frames-threads-and-manifests.md) [two](195-predicted-keys.md) pages' changes, three workers on eight busy cores were given `--rate 100000,500000 --in-flight 400000`. They sold 72,477 and then 77,130 a second, and passed the audit.
 The worst seconds sold 58,033 and 56,508. Another client sent 600 posts meanwhile. Each was answered or refused within 1.31 s, and each post of one call within 0.36 s. That is one run.
 
-**Not measured:** a frozen worker, and a heap that is really full. A workload that runs fewer than about 1,000 requests a second on each worker is outpaced by the assured turns, and is then bounded only by count.
+**Not measured:** a frozen worker, and a heap that is really full. A workload that runs fewer than about 300 requests a second on each worker is outpaced by the assured turns, and is then bounded only by count.
 
 ## What failed
 
 **The window alone made the rate worse.** The same command sold in every second, but only 291 to 22,348, and 6,755 on average where it had been 11,819. Short queues had taken away the only batching that there was, and a request now took 4.75 packets.
+
+The promise check then found a cold, starved cluster silent for 6.4 s, while about 14,000 requests ran. By reading, a few quick requests could open the window wide before any slow one had been measured.
+It is now also bounded by what ran in the last second, and an assured turn has 32 requests where it had 128. That run has not been repeated here.
 
 `DrainRate` counted a stall as backlog only if the last take had left some. This scheduler takes each post as it comes, so it measured an endless rate and shed nothing.

@@ -17,24 +17,35 @@ final class AdmissionWindow {
   /** After this long, what has been measured counts half. */
   private static final long HALF_LIFE_NANOS = 250_000_000;
 
+  /**
+   * Quick requests end first, and say nothing of the slow ones among them. So the window is also
+   * never wider than this many times the recent count, which is about what ran in the last second.
+   */
+  private static final int RECENT_COUNTS_IN_A_SECOND = 3;
+
   // Sums over the requests that have run lately.
+  private double count;
   private double underWaySum;
   private double nanosSum;
 
-  private long halveAtNanos = Long.MIN_VALUE;
+  private long period;
 
   /** A request that was admitted then, with that many under way, has run. */
   void ran(long admittedNanos, int underWayCount, long nowNanos) {
-    if (nowNanos >= halveAtNanos) {
-      halveAtNanos = nowNanos + HALF_LIFE_NANOS;
-      underWaySum /= 2;
-      nanosSum /= 2;
+    if (nowNanos / HALF_LIFE_NANOS != period) {
+      double kept = Math.pow(0.5, (double) Math.abs(nowNanos / HALF_LIFE_NANOS - period));
+      period = nowNanos / HALF_LIFE_NANOS;
+      count *= kept;
+      underWaySum *= kept;
+      nanosSum *= kept;
     }
+    count++;
     underWaySum += underWayCount;
     nanosSum += nowNanos - admittedNanos;
   }
 
   int limit() {
-    return (int) Math.max(MIN_LIMIT, TARGET_NANOS * underWaySum / Math.max(1, nanosSum));
+    double timely = TARGET_NANOS * underWaySum / Math.max(1, nanosSum);
+    return (int) Math.clamp(timely, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
   }
 }

@@ -57,8 +57,10 @@ final class Intake {
   void admit(long nowNanos) {
     if (isDue(nowNanos)) {
       int maxCount = Math.max(1, roomInMemory()); // The heap may just have filled.
-      int timely = Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE);
-      for (ClientRequest request : admission.take(Math.min(timely, maxCount), maxCount)) {
+      int timely =
+          Math.min(maxCount, Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE));
+      // An assured turn is kept short, or else such turns would outpace a slow workload.
+      for (ClientRequest request : admission.take(timely, shard.room() > 0 ? maxCount : timely)) {
         shard.submit(request, nowNanos);
       }
       movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;

@@ -29,9 +29,18 @@ class AdmissionWindowTest {
     assertThat(window.limit()).isBetween(9 * MIN_LIMIT, 10 * MIN_LIMIT);
   }
 
+  @Test
+  void aFewQuickRequestsDoNotOpenItWide() {
+    for (int i = 0; i < 10; i++) {
+      window.ran(0, MIN_LIMIT, TARGET_NANOS / 100);
+    }
+
+    assertThat(window.limit()).isEqualTo(MIN_LIMIT + 30);
+  }
+
   private void runForThreeSeconds(int underWayCount, long eachNanos) {
-    for (int i = 0; i < 3_000; i++) {
-      nowNanos += 1_000_000;
+    for (int i = 0; i < 30_000; i++) {
+      nowNanos += 100_000;
       window.ran(nowNanos - eachNanos, underWayCount, nowNanos);
     }
   }
