@@ -52,6 +52,7 @@ The study of appends had assumed compressed input, and the log's client does com
 
 With that and [predicted keys](195-predicted-keys.md), the quiet host sold 230,000 a second with six workers, 251,000 with ten and 244,000 with fourteen, and no thread was full. By estimate, the hot host ran 90,000 to 100,000 a second in all three.
 Its batches were too large for a manifest before compression, so it appended them, and the log's client sent only 32 KB for each round trip. That is now 512 KB, and a worker may put about 6 MB a second of such batches into manifests.
+Ten workers then sold 311,000 and 331,000, at 72 and 69 µs. The busiest engine thread was 84% full, and the hot host's 86%.
 
 ## What failed, and our wrong guesses
 
