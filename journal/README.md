@@ -264,6 +264,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 166 | [Log nodes that move, and followers on slow links](166-log-nodes-that-move.md) |
 | 167 | [Stopping and starting log nodes](167-stopping-and-starting-log-nodes.md) |
 | 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
+| 222 | [Checking the promises under both schedulers](222-checking-both-schedulers.md) |
 
 ## The ways in
 
