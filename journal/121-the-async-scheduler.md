@@ -85,7 +85,13 @@ start with those. The log used as much CPU in all as under rounds, for a thirtee
 The aim is 2.5 µs on the hot thread and 25 in all. At best `actors` showed about 6 and 44 for checkouts with one host, on the busy machine above.
 With three hosts it showed 85 to 98 in all, and over one miss a request. Three real workers on those four cores fell to 36 to 206 sales in some seconds, of 5,000 offered. We did not find out whether the machine or placement was the cause.
 
-**On real workers** it now passes [the whole suite](179-the-suite-on-the-async-scheduler.md). The straggler detector watches only the engine's thread, and not a host's.
+**On real workers.** [The suite and the faults](179-the-suite-on-the-async-scheduler.md) say what has passed. This is left:
+
+1. Run the fault scenarios that have not met it, such as `town`, `outages`, `log-trouble` and `hostile`. The scenario `replay`, `breakdown.py`, `phases.py` and three panels of the dashboard still read counters that only rounds have.
+2. Run 100,000 seeds of each simulator, and the whole long suite again with it as the default. `FaultCampaignTest`'s list of its rare paths has never been checked.
+3. Its leader writes no `Delay` lines for a slow run or commit. The straggler detector watches only the engine's thread, and not a host's.
+4. Identical reads are not merged into one run, as they are under rounds.
+5. The manual still describes rounds, as where a request that needs a larger worker gets a 503.
 
 **To win, and become the default.**
 

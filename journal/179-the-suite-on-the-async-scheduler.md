@@ -40,8 +40,12 @@ And each reservation skipped 65,536 positions, of which a restored cluster may u
 These ran on four cores of a host whose load was 60 to 150, at several commits of the day, so no time here is a figure.
 
 - The fault scenarios `brief`, `dev-power`, `requests kestrel`, `holds`, `runs` and `runs-and-indexes` passed. Only the last had the replay side by side. The others were not run.
+- A judge that knows only the contract passed `onsale`, `onsale-with-reports`, `exchange`, `raffle`, `shop`, `social`, `festival` and `hot-buyers`, each with 20,000 requests and nine kinds of fault. Many of the faults came after the load.
+  With three clusters on those cores, `shop` had a median wait of 61 s. Side by side and without faults, it had 14 s under rounds and 17 s under async.
 - `benchmarks/storm.py` killed a worker with 1,509,605 continuations in flight, and each of 2.4 million requests took effect once. A first try, with smaller heaps, stopped admitting at 1.18 million in flight, and was given up.
 - `chains` spread its returns evenly: 5,407 to 5,496 on each of four workers. A request of `loops-100` sent 28 continuations of 1,251 bytes in all, and one of `loops-1000` 29 of 1,299, since a traveller stops after 32 hops and its objects are then brought to a host.
+
+As the code changed, 1,650 fresh seeds of `simulate schedule` and 460 of `simulate faults` passed, and none failed.
 
 ## Tests that differ between the two
 
