@@ -82,8 +82,7 @@ start with those. The log used as much CPU in all as under rounds, for a thirtee
 
 ## What is left
 
-The aim is 2.5 µs on the hot thread and 25 in all. At best `actors` showed about 6 and 44 for checkouts with one host, on the busy machine above.
-With three hosts it showed 85 to 98 in all, and over one miss a request. Three real workers on those four cores fell to 36 to 206 sales in some seconds, of 5,000 offered. We did not find out whether the machine or placement was the cause.
+The aim is 2.5 µs on the hot thread and 25 in all. On a quiet host of 32 cores, ten workers at 05e53d18 sold 311,000 and 331,000 a second, at 72 and 69 µs a sale with the log. The busiest engine thread and the hot thread were each about 85% busy.
 
 **On real workers.** [The suite and the faults](179-the-suite-on-the-async-scheduler.md) say what has passed. This is left:
 
@@ -95,18 +94,19 @@ With three hosts it showed 85 to 98 in all, and over one miss a request. Three r
 
 **To win, and become the default.**
 
-1. **Threads.** A worker has one shard, on the engine's thread, which also does the network and admission. `HostLane` runs decoder, host and encoder in one job, and every envelope passes through the engine's thread.
-   Give each actor a thread and a queue, as `actors` does. Several shards need an overlay, a `PendingIndex` and a crash marker each, and one `Ready.Cut` for all of them.
-2. **Keys that cannot be guessed** are now [found by looking ahead](186-placement.md).
-3. **Bad stand-ins** are avoided for the classes that scouts no longer guess, and remain for the others.
-4. **Placement** is [by the hosts' rank](186-placement.md), which also says what it still lacks.
-5. **Long chains** of dependent keys run again from the start at each miss, which is quadratic. A slow host could resume the continuation instead. A workflow that is always heavy should go straight to a slow host.
+1. **A collapse when a hot event opens.** One run in six at 79cd7d5b sold 9,000 a second, with 44 misses in 100 requests. [Convoys have changed since](186-placement.md), on a guess at the cause. Repeat the opening many times.
+2. **Mixes that lose to rounds.** One short run each at d47e80ee on eight workers gave, in thousands a second against 0.2.1: `onsale-long` 97 and 117, `festival` 58 and 88, `hot-buyers` 60 and 104, `tariff` 55 and 99, `shop` 47 and 54, and `raffle` 62 and 67, with a longest wait of 2.4 s.
+   It drew on `rates`, and won on `exchange`, `social`, `clearing` and `maps`. No profile but the checkout has been compared. Much is lost in the first seconds, while groups find their hosts.
+3. **Long chains** of cold keys cost two round trips a link at a host, and run again from the start at each. `provenance` and `raffle-long` are very slow. A slow host could resume the continuation instead.
+4. **Threads.** A worker has one shard, on the engine's thread, which also does the network and admission, and takes 24 µs a sale.
+   Several shards need an overlay, a `PendingIndex` and a crash marker each, and one `Ready.Cut` for all of them.
+5. **A long request** holds its objects, and [its position too](185-memory-at-hosts.md#long-requests) if it reads the time. A workflow that is always heavy should go straight to a slow host.
 6. **Shared reads** depend on the undo log's view of a write, which counts a temporary array. Compare the encodings before upgrading a copy.
 7. Then measure every mix against rounds, make it the default, and [delete rounds](120-the-schedulers-interface.md). `BatchSettings.asyncScheduler` goes with them.
 
 **To grow.**
 
-1. A host encodes its saves, and most of what it gives back, on its own thread.
+1. The hot thread takes 3.7 µs a checkout in `actors`, and 6 to 12 on dense mixes, which all gather on it. It encodes its own saves, and most of what it gives back.
 2. Replay runs [side by side](180-replay-side-by-side.md), but its hottest lane takes too long.
 3. Each actor sends a mark to each shard, and the sequencer sends each manifest to each actor. Beyond some dozens of workers, add marks and seals up by row, and pass commits down the tree.
 4. A failure still ends the generation and voids all loans, and a frozen leader stops everybody.

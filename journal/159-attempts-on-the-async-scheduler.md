@@ -13,9 +13,9 @@ We found no lost request, wrong answer, early reply, differing replay or deadloc
 | attempt | what happened | now |
 | --- | --- | --- |
 | One key is read at every position, as when clients poll a request's ID | An owner forgot its keys strictly in turn, and that one's stamp never settled. A record is never hot, so it stayed at its owner, and every later key stayed on the heap behind it. | Fixed: it goes to the back of the queue. `HomesTest` failed before. |
-| `baton dev` with a heap of 384 MB, 400 entities of 1 MB, and one post with a call to each | The process ran out of memory. Rounds committed all 400. | Open |
-| The same with 16,000 entities of 24 KB, in 16 posts at once | Likewise. Rounds committed all 16,000. | Open |
-| One request that ran for 17 s, under a raised `loopTurns` | Others were answered, but the settled position and the snapshot stood still until it ended. Effects and the feed wait for those. Under rounds, snapshots went on. | Open |
+| `baton dev` with a heap of 384 MB, 400 entities of 1 MB, and one post with a call to each | The process ran out of memory. Rounds committed all 400. | [Fixed](185-memory-at-hosts.md) |
+| The same with 16,000 entities of 24 KB, in 16 posts at once | Likewise. Rounds committed all 16,000. | [Fixed](185-memory-at-hosts.md) |
+| One request that ran for 17 s, under a raised `loopTurns` | Others were answered, but the settled position and the snapshot stood still until it ended. Effects and the feed wait for those. Under rounds, snapshots went on. | [Fixed](185-memory-at-hosts.md#long-requests), unless it reads the time or its position |
 | A worker 200 ms away, during a replay in slices (`ReplayTest`) | The cluster did not serve within the 20 s that rounds meet by dismissing it. | Open |
 | Overload (`SheddingTest`) | A post that rounds refuse after a pause had no answer by then. We did not look for the cause. | Open |
 

@@ -53,7 +53,7 @@ On `rates`, the four hosts took 0.3 µs a request each. `maps` took 28,000 to 83
    Both together took the waits from 400 in 100 to 2.1, and the misses from 4.5 to 0.7.
 4. **Prefetching a batch's luggage into the cache,** as `gather` does, gained nothing: 5.5 to 6.7 µs without, and 5.2 to 6.9 with, in three alternating runs of `hot-buyers`. It is not kept.
 5. **A convoy's patience ran from its start.** On a whole host, one run stalled when the hot event opened, with 14 misses and 1.2 bars in 100. By reading, a loaded owner's slow answer ended the convoy, whose whole queue then unpacked.
-   Now it runs only while another holder has the object, and then unpacks a few at first. A first version of that never ended the convoy, and hung in seed 85 of the indexes. We did not reproduce that stall. Since then 1,500 storms no longer notice a convoy that never gives up, so `ConvoysTest` judges that rule, and no planted bug does. So nothing shows that a campaign reaches a hang which needs it.
+   Now it runs only while another holder has the object, and then unpacks a few at first. A first version of that never ended the convoy, and hung in seed 85 of the indexes. We did not reproduce that stall. Already before that, 1,500 storms had stopped noticing a convoy that never gives up, so `ConvoysTest` judges that rule, and no planted bug does. So nothing shows that a campaign reaches a hang which needs it.
 6. **Sealing retries before new requests** is kept on reasoning alone. In two runs on a crowded machine, the p99 of `festival` was once worse and once far better.
 
 ## What is left
