@@ -5,7 +5,7 @@ A model that wrote none of that ran [the independent check](results/promise-chec
 
 ## The runs
 
-Every run is listed, in order. They ran two at a time on six cores of a host of 32, so no time here is a figure. The first three also shared four of those cores with other tests.
+Every run is listed, in order. They ran two at a time, and at times beside a build, on six cores of a host of 32, so no time here is a figure. The first three also shared four of those cores with other tests.
 The load is the host's, sampled every 15 s. "Held" counts promises; a plan does not check the others. With `BATON_SCHEDULER=async`, every worker's `baton_hosted_requests_total` was above zero.
 
 | commit | plan or scenario | seed | scheduler | load | request IDs | held | broken |
@@ -17,6 +17,9 @@ The load is the host's, sampled every 15 s. "Held" counts promises; a plan does 
 | 79cd7d5b | [default](results/promise-checks/default-13697-async.txt) | 13697 | asynchronous | 107 to 246 | 131,653 | 74 | **P11 hot, P13 chains** |
 | 1af7dc43 | [storm](results/promise-checks/storm-27480-async.txt) | 27480 | asynchronous | 124 to 246 | 12,276 | 52 | none |
 | 05e53d18 | [rolling](results/promise-checks/rolling-16261.txt) | 16261 | default | 107 to 163 | 65,965 | 54 | none |
+| 7cd3db27 | [arcade](results/promise-checks/arcade-5680.txt) | 5680 | default | 60 to 160 |  |  | none |
+| 4a907f27 | [holds](results/promise-checks/holds-1.txt) | 1 | default | 75 to 104 |  |  | none |
+| 44ac2649 | [cold](results/promise-checks/cold-7203-async.txt) | 7203 | asynchronous | 69 to 90 | 27,473 | 40 | **P11 hot, P13 chains** |
 
 No run showed lost data or a wrong answer. These broke a limit on time:
 
@@ -25,6 +28,20 @@ No run showed lost data or a wrong answer. These broke a limit on time:
   We had guessed that the cores would bear two runs beside the tests, and they did not.
 - **`default` 13697, with the asynchronous scheduler, broke P11 and P13.** The cold cluster answered nobody for 6.4 s, where 5 are allowed, although it gave about 14,000 requests their times meanwhile. One worker hosted nine tenths of that spell's requests.
   Our guess, which we did not test, is that cold origins open too many requests at once. A walk and a chain waited 35 and 37 s.
+- **`cold` 7203 broke the same two,** with 10.5 s of silence and a wait of 58 s. It is the first spell of `default` alone, after a change to the origins' window that was meant to help. It ran beside another run's faults, so it cannot show whether that change does.
+
+`default` 11899, on 44ac2649, [broke P67](#an-empty-log-node-crashed). It had not ended when this page was written, so the table lacks it.
+
+`holds` and `arcade` are the project's own scenarios, with their own judges. `arcade` had 14 faults of its 52, for lack of time, and 1,388,195 requests.
+It passed, but its clients saw stalls of 107 s and 65 s around the two losses of power. In the first, all workers had just been killed too, and workers served for about 30 s of it.
+
+[The hang on an old disk beside an empty one](156-checking-the-promises-again.md#an-old-disk-beside-an-empty-one) is gone. In one run of the same script on 40560d69, the cluster served after 17 s, with its data.
+
+## An empty log node crashed
+
+In `default` 11899, log node 0 had just started on an empty folder when node 2 lost power. Node 1 gave up being the controller, and told node 0 so by `EndQuorumEpoch`.
+Node 0 had fetched no list of voters yet, so Kafka's Raft client knew no address for node 1, and ended the process with `Unknown leader endpoints`. The check started it again, and it began to catch up.
+The stack has only Kafka's code, so we take the bug to be old, but we did not try an earlier release. It is a known issue, and has no test.
 
 ## A plan for what is new
 
