@@ -140,9 +140,8 @@ class FeedAndBackupTest {
     Map<Path, Object> firstFiles = modifiedTimes(backup);
     addUntilBases(2);
     addSome();
-    List<Long> batch =
+    List<Long> sentTogether =
         adds.subList(adds.size() - 30, adds.size()).stream().map(Add::position).sorted().toList();
-    long middle = batch.get(15);
     Tallies.writeSource(folder.resolve("app"), "two");
     Await.until(() -> echo(1).equals("two"));
     addSome();
@@ -154,6 +153,7 @@ class FeedAndBackupTest {
     refusesEachDamagedFile(backup);
     assertThat(Commands.run("restore", backup, "--log", data).errors()).contains("not empty");
 
+    long middle = oneWithinABatch(sentTogether, backup);
     Path restored = folder.resolve("restored");
     run("restore", backup, "--log", restored, "--to-position", middle);
     assertThat(Commands.run("backup", "--log", restored, "-o", backup).errors())
@@ -411,6 +411,23 @@ class FeedAndBackupTest {
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();
+  }
+
+  /**
+   * Returns the first of the positions, from the middle one round, at which a restore cuts a batch
+   * short. Calls that were sent together may have run in several batches.
+   */
+  private long oneWithinABatch(List<Long> positions, Path backup) throws Exception {
+    for (int i = 0; i < positions.size(); i++) {
+      long position = positions.get((positions.size() / 2 + i) % positions.size());
+      Path trial = folder.resolve("trial-" + position);
+      run("restore", backup, "--log", trial, "--to-position", position);
+      if (logStateOf(trial).batches().stream()
+          .anyMatch(batch -> batch.digest() == LoggedBatch.UNKNOWN_DIGEST)) {
+        return position;
+      }
+    }
+    throw new AssertionError("No restore to any of " + positions + " cut a batch short.");
   }
 
   private static ControlLogState logStateOf(Path data) throws IOException {
