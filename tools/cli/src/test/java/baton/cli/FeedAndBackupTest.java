@@ -422,8 +422,14 @@ class FeedAndBackupTest {
       long position = positions.get((positions.size() / 2 + i) % positions.size());
       Path trial = folder.resolve("trial-" + position);
       run("restore", backup, "--log", trial, "--to-position", position);
-      if (logStateOf(trial).batches().stream()
-          .anyMatch(batch -> batch.digest() == LoggedBatch.UNKNOWN_DIGEST)) {
+      ControlLogState restored = logStateOf(trial);
+      List<LoggedBatch> batches = restored.batches();
+      long end =
+          batches.isEmpty()
+              ? restored.snapshot().orElseThrow().position()
+              : batches.getLast().endPosition();
+      assertThat(end).isEqualTo(position + 1);
+      if (batches.stream().anyMatch(batch -> batch.digest() == LoggedBatch.UNKNOWN_DIGEST)) {
         return position;
       }
     }
