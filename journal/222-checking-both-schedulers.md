@@ -18,7 +18,8 @@ The load is the host's, sampled every 15 s. "Held" counts promises; a plan does 
 | 1af7dc43 | [storm](results/promise-checks/storm-27480-async.txt) | 27480 | asynchronous | 124 to 246 | 12,276 | 52 | none |
 | 05e53d18 | [rolling](results/promise-checks/rolling-16261.txt) | 16261 | default | 107 to 163 | 65,965 | 54 | none |
 | 7cd3db27 | [arcade](results/promise-checks/arcade-5680.txt) | 5680 | default | 60 to 160 |  |  | none |
-| 4a907f27 | [holds](results/promise-checks/holds-1.txt) | 1 | default | 75 to 104 |  |  | none |
+| 4a907f27 | [holds](results/promise-checks/holds-1.txt) | | default | 75 to 104 |  |  | none |
+| 44ac2649 | [default](results/promise-checks/default-11899.txt) | 11899 | default | 14 to 112 | 287,623 | 75 | **P13 chains, P67 no-crash** |
 | 44ac2649 | [cold](results/promise-checks/cold-7203-async.txt) | 7203 | asynchronous | 69 to 90 | 27,473 | 40 | **P11 hot, P13 chains** |
 
 No run showed lost data or a wrong answer. These broke a limit on time:
@@ -29,8 +30,8 @@ No run showed lost data or a wrong answer. These broke a limit on time:
 - **`default` 13697, with the asynchronous scheduler, broke P11 and P13.** The cold cluster answered nobody for 6.4 s, where 5 are allowed, although it gave about 14,000 requests their times meanwhile. One worker hosted nine tenths of that spell's requests.
   Our guess, which we did not test, is that cold origins open too many requests at once. A walk and a chain waited 35 and 37 s.
 - **`cold` 7203 broke the same two,** with 10.5 s of silence and a wait of 58 s. It is the first spell of `default` alone, after a change to the origins' window that was meant to help. It ran beside another run's faults, so it cannot show whether that change does.
-
-`default` 11899, on 44ac2649, [broke P67](#an-empty-log-node-crashed). It had not ended when this page was written, so the table lacks it.
+- **`default` 11899 broke P13** on the cold cluster, where a walk waited 47 s beside the end of `arcade`. Under overload it waited 16 s, at 7,657 requests a second, which is no worse than at the last check.
+  But the cold spell ran 39 requests a second, and 41 in `default` 22344, against 558 and 671 at the last check. Shared cores may explain that, and we have not ruled out a slower start. This run also [broke P67](#an-empty-log-node-crashed).
 
 `holds` and `arcade` are the project's own scenarios, with their own judges. `arcade` had 14 faults of its 52, for lack of time, and 1,388,195 requests.
 It passed, but its clients saw stalls of 107 s and 65 s around the two losses of power. In the first, all workers had just been killed too, and workers served for about 30 s of it.
