@@ -78,3 +78,14 @@ The others were made by the authors of the code.
 We ran the model without its exclusion, and 17 of about 264,000 seeds lost a committed record of the controller. In 14, all three disks had been replaced at some time. In the seeds 214,711, 227,412 and 248,453 only two had.
 In the first of those, two nodes ran on old copies, and then one got its later folder back. The manual excluded only copies of all the folders, and spoke only of a crash. It now excludes this too, which makes the manual true and mends nothing.
 We did not try it on real nodes, so we do not know whether a request can be lost that way.
+
+## Has the cold start become slower?
+
+The cold spells above ran about 40 requests a second, where the last check's ran over 550. So we ran `cold` three times at once, with the new seed 14726, each on eight cores of its own on an almost idle host.
+The old and new builds agree, which points to the shared cores. All three held every promise that the plan checks. That does not undo the failures on busy cores.
+
+| | requests a second | longest silence | longest wait |
+| --- | --- | --- | --- |
+| 6fff35fc | 2,234 | 0.9 s | 16.6 s |
+| 44ac2649 | 2,123 | 1.0 s | 16.8 s |
+| 44ac2649, asynchronous | 1,714 | 1.0 s | 14.9 s |
