@@ -46,4 +46,4 @@ A loop over a sorted field that stops at the first overlap or tier is the same c
 No code shows an order in a list that a client sorted, or in one choice by a bound, as `name.compareTo(pivot) < 0 ? low : high`. Counting those would refuse an edit to almost any comparison.
 A scan by a stream is not followed, nor is a sorted list that is passed on twice. A comparator in one entity is not tried on the values of others, unless a walk calls it.
 
-What is written during a deploy is searched by the leader, which compares it with other such values, and not with those of entities that stayed unchanged.
+What is written during a deploy is searched by the leader, which compares it with other such values, and not with those of entities that stayed unchanged. [Page 227](227-one-search-to-the-switch.md) has since ended that.

@@ -1,7 +1,8 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.code.Deployer;
 import baton.engine.cluster.code.ProgramCache;
-import baton.engine.cluster.code.TrailingSearch;
+import baton.engine.cluster.code.SwitchApproval;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -15,6 +16,8 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.wire.WireFrame;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -25,6 +28,7 @@ import java.util.function.Consumer;
  */
 final class RoleStateMachine implements FailoverHandler.Outcomes {
   private final WorkerServices services;
+  private final Deployer deployer;
   private final MembershipState membership;
   private final Consumer<Generation> ended;
 
@@ -33,14 +37,15 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private LeaderElect leaderElect;
   private Generation generation;
 
-  /** Null unless this worker leads a generation that is about to deploy. */
-  private TrailingSearch search;
+  /** For each deploy that this worker has been asked for in this generation, by its code's hash. */
+  private final Map<String, SwitchApproval> approvals = new HashMap<>();
 
   /**
    * @param ended told of each generation that this worker is done with
    */
-  RoleStateMachine(WorkerServices services, Consumer<Generation> ended) {
+  RoleStateMachine(WorkerServices services, Deployer deployer, Consumer<Generation> ended) {
     this.services = services;
+    this.deployer = deployer;
     this.ended = ended;
     membership = services.membership();
     seek();
@@ -84,6 +89,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       return;
     }
     switch (frame) {
+      case WireFrame.Deploy request when isIn(request.generation()) ->
+          deployAskedFor(from, request);
       case WireFrame.InGeneration inner when isIn(inner.generation()) -> generation.receive(inner);
       case WireFrame.Ping ping
           when ping.generation() >= 0 && leaderElect == null && !isEarly(ping) ->
@@ -98,6 +105,9 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       case WireFrame.NotLeading(long itsGeneration) ->
           asOutsider(outsider -> outsider.notLeading(itsGeneration));
       case WireFrame.WarmUp warm -> warm(from, warm);
+      case WireFrame.FinishSearch question -> deployer.finishSearch(from, question);
+      case WireFrame.SearchReport report when leaderElect != null -> leaderElect.told(report);
+      case WireFrame.SearchReport _ -> {}
     }
   }
 
@@ -106,7 +116,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     if (joiner != null) {
       membership.admitted();
     }
-    Optional<TrailingSearch> searchSoFar = Optional.ofNullable(search);
+    Map<String, SwitchApproval> askedFor = Map.copyOf(approvals);
     endRole();
     membership.use(wonClaim.logState().generation());
     services
@@ -125,7 +135,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.frameSender(),
             services.localStore(),
             wonClaim,
-            searchSoFar,
+            askedFor,
             this::founded);
   }
 
@@ -251,7 +261,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     long watermark = services.localStore().lowestWatermark(warm.partitions());
     Optional<ProgramCache.Loaded> next = services.programCache().get(warm.code());
     if (next.isPresent() && watermark >= 0) {
-      long reached = Math.min(watermark, searchAhead(warm, next.get()));
+      long reached = Math.min(watermark, deployer.searchAhead(warm.code().hash(), warm.snapshot()));
       services
           .frameSender()
           .send(
@@ -260,27 +270,12 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     }
   }
 
-  /** The leader of a deploy also leads the next generation, and so must search the state. */
-  private long searchAhead(WireFrame.WarmUp warm, ProgramCache.Loaded next) {
-    if (generation == null
-        || generation.roster().indexOf(services.self()) != BroadcastTree.LEADER
-        || generation.roster().code().hash().equals(warm.code().hash())) {
-      return Long.MAX_VALUE;
-    }
-    Optional<ProgramCache.Loaded> present = services.programCache().get(generation.roster().code());
-    if (present.isEmpty()) {
-      return 0;
-    } else if (search == null || !search.isFor(warm.code())) {
-      search =
-          new TrailingSearch(
-              services.clock(),
-              services.newJobs().get(),
-              services.ports().log(),
-              warm.code(),
-              present.get().program(),
-              next.program());
-    }
-    return search.advanceTo(warm.snapshot());
+  /** The leader of a deploy also leads the next generation, and must then know whom to ask. */
+  private void deployAskedFor(String from, WireFrame.Deploy request) {
+    approvals.put(
+        request.code().hash(),
+        new SwitchApproval(services.clock(), services.frameSender(), from, request));
+    generation.receive(request);
   }
 
   private void becomeOutsider(String why) {
@@ -327,7 +322,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     joiner = null;
     leaderElect = null;
     generation = null;
-    search = null;
+    approvals.clear();
   }
 
   private void asOutsider(Consumer<Joiner> action) {

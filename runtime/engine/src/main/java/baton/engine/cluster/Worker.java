@@ -107,7 +107,7 @@ public final class Worker {
             new CrashReports(clock, telemetry, platform),
             programListener);
     statusBuilder = new StatusBuilder(clock, telemetry, admission, localStore);
-    roles = new RoleStateMachine(services, statusBuilder::ended);
+    roles = new RoleStateMachine(services, deployer, statusBuilder::ended);
     leaveReminder = new Periodic(clock);
   }
 

@@ -2,8 +2,7 @@ package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.cluster.code.TrailingSearch;
-import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.code.StateSearch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -66,7 +65,7 @@ class TrailingSearchTest {
   void anEntityThatFailsTheKeyCheckSinceTheReviewPreventsTheSwitch() {
     addDelta(1);
     List<Ref> changed = List.of(new Ref(Kind.METHOD, "Email", "equals"));
-    SearchPlan plan = new SearchPlan(new TreeMap<>(), changed, Set.of(), 0);
+    SearchPlan plan = new SearchPlan(new TreeMap<>(), changed, Set.of());
 
     assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.empty())).isTrue();
     assertThat(allowsSwitch(plan, (Program.StateCheck) (_, _, _) -> Optional.of("two are equal")))
@@ -80,7 +79,7 @@ class TrailingSearchTest {
           return new BitSet();
         };
     return allowsSwitch(
-        new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of(), 0), reader);
+        new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of()), reader);
   }
 
   private boolean allowsSwitch(SearchPlan plan, Object reader) {
@@ -90,8 +89,7 @@ class TrailingSearchTest {
                 Program.class.getClassLoader(),
                 new Class<?>[] {Program.class},
                 (_, method, _) -> method.getName().equals("resource") ? plan.toBytes() : reader);
-    DeployedCode code = new DeployedCode(BlobRef.NONE, "next", 0);
-    return new TrailingSearch(null, null, log, code, next, next).verdictAt(latest).get();
+    return new StateSearch(log, next, next).allowsSwitchAt(0, latest);
   }
 
   /** It has one entity, and claims to be of that size. */

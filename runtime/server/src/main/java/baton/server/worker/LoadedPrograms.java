@@ -24,11 +24,7 @@ final class LoadedPrograms implements ProgramLoader {
 
   @Override
   public Review review(
-      byte[] presentCode,
-      byte[] nextCode,
-      BitSet storedKinds,
-      long snapshotNumber,
-      AcceptedLosses consent) {
-    return Compatibility.review(presentCode, nextCode, storedKinds, snapshotNumber, consent);
+      byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
+    return Compatibility.review(presentCode, nextCode, storedKinds, consent);
   }
 }

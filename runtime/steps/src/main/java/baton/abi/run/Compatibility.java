@@ -59,16 +59,6 @@ public final class Compatibility {
   /** What would come of replacing the jar that runs now by a jar from the compiler. */
   public static Review review(
       byte[] presentJar, byte[] newJar, BitSet storedKinds, AcceptedLosses consent) {
-    return review(presentJar, newJar, storedKinds, 0, consent);
-  }
-
-  /** The same in a cluster, where the kinds are those of the snapshot with that number. */
-  public static Review review(
-      byte[] presentJar,
-      byte[] newJar,
-      BitSet storedKinds,
-      long snapshotNumber,
-      AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
     CompiledProgram compiled = CompiledProgram.load(newJar, false);
     if (compiled.isOfEarlierCompiler()) {
@@ -113,7 +103,7 @@ public final class Compatibility {
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
-    SearchPlan search = metered(next, () -> upgrade.searchPlan(snapshotNumber, consent));
+    SearchPlan search = metered(next, () -> upgrade.searchPlan(consent));
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));

@@ -24,28 +24,19 @@ import java.util.TreeMap;
  *     pass the {@link KeyCheck}.
  * @param escapedOrders the old version's types whose stored values must also pass the {@link
  *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
- * @param searchedThrough the number of the snapshot whose state was searched in the review
  */
 public record SearchPlan(
     SortedMap<Integer, String> droppedKinds,
     List<Ref> changedCallbacks,
-    Set<String> escapedOrders,
-    long searchedThrough) {
+    Set<String> escapedOrders) {
   /** A deploy adds this to the jar that it logs. */
   public static final String RESOURCE = "META-INF/baton/search-plan";
 
   public static final SearchPlan NONE =
-      new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of(), 0);
+      new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
 
   public boolean isEmpty() {
     return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
-  }
-
-  /** Whether an entity that passes one search passes the other. */
-  public boolean hasTargetsOf(SearchPlan other) {
-    return droppedKinds.equals(other.droppedKinds)
-        && changedCallbacks.equals(other.changedCallbacks)
-        && escapedOrders.equals(other.escapedOrders);
   }
 
   /** Null stands for a jar that no deploy has added to. */
@@ -55,17 +46,16 @@ public record SearchPlan(
     }
     SortedMap<Integer, String> kinds = new TreeMap<>();
     ByteReader in = new ByteReader(bytes);
-    long searchedThrough = in.readLong();
     List<Ref> changedCallbacks = CodeGraph.read(in);
     Set<String> escapedOrders = CodeGraph.readNames(in);
     while (in.hasMore()) {
       kinds.put(in.readBelow(Integer.MAX_VALUE), in.readString());
     }
-    return new SearchPlan(kinds, changedCallbacks, escapedOrders, searchedThrough);
+    return new SearchPlan(kinds, changedCallbacks, escapedOrders);
   }
 
   public byte[] toBytes() {
-    ByteWriter out = new ByteWriter().writeLong(isEmpty() ? 0 : searchedThrough);
+    ByteWriter out = new ByteWriter();
     CodeGraph.write(out, changedCallbacks);
     CodeGraph.writeNames(out, escapedOrders);
     droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));

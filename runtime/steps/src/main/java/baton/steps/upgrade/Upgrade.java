@@ -193,7 +193,7 @@ public final class Upgrade {
   }
 
   /** What {@link #obstacles} has let pass, since only the state itself can show it to be safe. */
-  public SearchPlan searchPlan(long snapshotNumber, AcceptedLosses consent) {
+  public SearchPlan searchPlan(AcceptedLosses consent) {
     SortedMap<Integer, String> names = new TreeMap<>();
     stored
         .namesByNumber()
@@ -206,8 +206,7 @@ public final class Upgrade {
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
     Set<String> orders = escapedOrders(changed, consent);
     List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
-    return new SearchPlan(
-        names, Stream.concat(changed.stream(), lost.stream()).toList(), orders, snapshotNumber);
+    return new SearchPlan(names, Stream.concat(changed.stream(), lost.stream()).toList(), orders);
   }
 
   private Set<String> escapedOrders(List<Ref> changed, AcceptedLosses consent) {

@@ -71,14 +71,9 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
   /** Every other release is amended, as a jar is that takes over a dictionary. */
   @Override
   public Review review(
-      byte[] presentCode,
-      byte[] nextCode,
-      BitSet storedKinds,
-      long snapshotNumber,
-      AcceptedLosses consent) {
+      byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
     if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
-      SearchPlan dropped =
-          new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of(), snapshotNumber);
+      SearchPlan dropped = new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of());
       byte[] bytes = dropped.toBytes();
       byte[] logged = ByteBuffer.allocate(1 + bytes.length).put(nextCode[0]).put(bytes).array();
       return new Review(List.of(), List.of(), logged, dropped);

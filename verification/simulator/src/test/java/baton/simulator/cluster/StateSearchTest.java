@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,60 @@ class StateSearchTest extends ClusterFixture {
 
     assertRefused();
     assertThat(notices).contains(LifecycleEvent.PLANNED_CHANGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatTheSwitchReadsIsComparedWithWhatTheReviewSaw(int member) {
+    findAClashWithWhatWasMetBefore(() -> notices.contains(LifecycleEvent.CLAIM_WON));
+    cluster.settings = cluster.settings.with("snapshotMillis", 3_000);
+    form(3);
+    clients.sendOver(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+
+    deploy(member, SimulatedReleases.droppingAKind(1));
+    eventLoop.runFor(10 * SECOND);
+
+    assertRefused();
+  }
+
+  /** After the shorter review the warm-up reads the rest. The longer one is repeated. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 12})
+  void soIsWhatIsWrittenDuringALongReview(int seconds) {
+    boolean[] isLater = {false};
+    findAClashWithWhatWasMetBefore(() -> isLater[0]);
+    form(3);
+    clients.sendOver(4 * SECOND);
+    eventLoop.runFor(2 * SECOND);
+    cluster.log.takeDown(Streams.CODE, seconds * SECOND);
+
+    deploy(1, SimulatedReleases.droppingAKind(1));
+    eventLoop.after(SECOND, () -> isLater[0] = true);
+    eventLoop.runFor(20 * SECOND);
+
+    assertRefused();
+  }
+
+  @Test
+  void theOldCodeStaysIfTheReviewerDiesAtTheSwitch() {
+    form(3);
+    clients.sendOver(4 * SECOND);
+    eventLoop.runFor(SECOND);
+    SimulatedMachine reviewer = machineOf(1);
+    cluster.noticeObserver =
+        notice -> {
+          if (notice == LifecycleEvent.CLAIM_WON && reviewer.process().isPresent()) {
+            reviewer.stop();
+          }
+        };
+
+    deployAndWait();
+    eventLoop.runFor(20 * SECOND);
+
+    assertThat(reviewer.process()).isEmpty();
+    assertThat(oracle.hasRun(1)).isFalse();
+    assertThat(clients.openCount()).isZero();
   }
 
   @Test
@@ -285,12 +341,31 @@ class StateSearchTest extends ClusterFixture {
     readKindsBy((_, _, _) -> BitSet.valueOf(new long[] {1}));
   }
 
+  /** Like the check of an order, it objects only to a pair of values that one check has met. */
+  private void findAClashWithWhatWasMetBefore(BooleanSupplier isLater) {
+    readKindsByEachOf(
+        () -> {
+          BitSet met = new BitSet();
+          return (_, _, _) -> {
+            if (isLater.getAsBoolean()) {
+              return met;
+            }
+            met.set(0);
+            return new BitSet();
+          };
+        });
+  }
+
   private void readKindsBy(Program.KindReader reader) {
+    readKindsByEachOf(() -> reader);
+  }
+
+  private void readKindsByEachOf(Supplier<Program.KindReader> newReader) {
     Program program = programs.get(1);
     InvocationHandler handler =
         (_, method, arguments) ->
             method.getName().equals("newLiveKindReader")
-                ? reader
+                ? newReader.get()
                 : method.invoke(program, arguments);
     programs.set(
         1,

@@ -8,8 +8,11 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
+import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.WireFrame.SearchReport.Finding;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -70,6 +73,28 @@ public final class Deployer {
     for (Deployment deployment : underWay()) {
       deployment.tick(roster, running.code(), latest, settledPosition, reminderMillis);
     }
+  }
+
+  /** As {@link TrailingSearch#advanceTo}, if this worker is searching the state for that code. */
+  public long searchAhead(String codeHash, Snapshot latest) {
+    return searchFor(codeHash).map(search -> search.advanceTo(latest)).orElse(Long.MAX_VALUE);
+  }
+
+  public void finishSearch(String leaderAddress, WireFrame.FinishSearch question) {
+    Consumer<Finding> report =
+        finding ->
+            frameSender.send(
+                leaderAddress,
+                new WireFrame.SearchReport(
+                    question.codeHash(), question.snapshot().number(), finding));
+    searchFor(question.codeHash())
+        .ifPresentOrElse(
+            search -> search.finishAt(question.snapshot(), report),
+            () -> report.accept(Finding.NOT_PASSED));
+  }
+
+  private Optional<TrailingSearch> searchFor(String codeHash) {
+    return underWay().stream().flatMap(each -> each.searchFor(codeHash).stream()).findFirst();
   }
 
   private List<Deployment> underWay() {

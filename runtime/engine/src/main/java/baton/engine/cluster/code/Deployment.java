@@ -18,6 +18,7 @@ import baton.engine.cluster.wire.WireFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,6 +61,9 @@ final class Deployment {
 
   /** Null while a review is under way. */
   private Reviewer.Verdict accepted;
+
+  /** Null unless the accepted review has searched the state. */
+  private TrailingSearch trailingSearch;
 
   /** The generation whose leader was asked to switch to the accepted code, or null. */
   private Long askedIn;
@@ -118,6 +122,10 @@ final class Deployment {
     return joins;
   }
 
+  Optional<TrailingSearch> searchFor(String codeHash) {
+    return Optional.ofNullable(trailingSearch).filter(_ -> accepted.code().hash().equals(codeHash));
+  }
+
   void giveUpIfStuck() {
     if (clock.now() >= giveUpAt) {
       finish(
@@ -157,6 +165,8 @@ final class Deployment {
       finish(accepted.result());
     } else if (!present.blobRef().equals(replaced)) {
       finish(DeployResult.refused("Another deploy came first."));
+    } else if (trailingSearch != null && trailingSearch.isRunning()) {
+      return; // Another review would use the same search.
     } else if (isCatchingUp || latest.storedKinds().size() > accepted.code().storedKindCount()) {
       startReview(present, presentBytes, latest);
     } else if (accepted.hasSearched() && askedIn != null && askedIn != roster.generation()) {
@@ -165,7 +175,8 @@ final class Deployment {
       askedIn = roster.generation();
       frameSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Deploy(roster.generation(), replaced, accepted.code()));
+          new WireFrame.Deploy(
+              roster.generation(), replaced, accepted.code(), accepted.hasSearched()));
     }
   }
 
@@ -190,6 +201,7 @@ final class Deployment {
     askedIn = null;
     replaced = present.blobRef();
     accepted = null;
+    trailingSearch = null;
     attempt(snapshot -> reviewer.review(present, presentBytes, snapshot), latest, clock.now());
   }
 
@@ -233,6 +245,9 @@ final class Deployment {
       return;
     }
     accepted = verdict;
+    if (verdict.hasSearched()) {
+      trailingSearch = new TrailingSearch(clock, jobs, verdict.search(), verdict.searchedThrough());
+    }
     isCatchingUp =
         verdict.hasSearched() && millis >= LONG_REVIEW_MILLIS && millis < reviewMillis / 10 * 9;
     reviewMillis = millis;

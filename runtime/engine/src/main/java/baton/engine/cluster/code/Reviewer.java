@@ -7,8 +7,8 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
 import baton.steps.upgrade.Review;
-import baton.steps.upgrade.SearchPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,10 +19,18 @@ import java.util.Optional;
  * for a later snapshot, does only what is left. One job at a time may use it.
  */
 final class Reviewer {
-  /** {@code code} is null if nothing is to be deployed. */
-  record Verdict(DeployResult result, DeployedCode code, boolean hasSearched) {
+  /**
+   * @param code null if nothing is to be deployed
+   * @param search null if the state need not be searched
+   * @param searchedThrough the number of the snapshot whose state has passed that search
+   */
+  record Verdict(DeployResult result, DeployedCode code, StateSearch search, long searchedThrough) {
     Verdict(DeployResult result) {
-      this(result, null, false);
+      this(result, null, null, 0);
+    }
+
+    boolean hasSearched() {
+      return search != null;
     }
   }
 
@@ -35,10 +43,13 @@ final class Reviewer {
 
   private BitSet comparedKinds = new BitSet();
 
-  /** The snapshot whose state has passed the search by that plan. */
-  private long searchedThrough;
+  /** Null until the state is first searched. */
+  private StateSearch search;
 
-  private SearchPlan searched = SearchPlan.NONE;
+  /** The code for which that search has passed a whole snapshot, or null, and that snapshot. */
+  private byte[] searchedCode;
+
+  private long searchedThrough;
 
   /** Null unless a search is under way. */
   private StateSearch.Pass pass;
@@ -58,7 +69,7 @@ final class Reviewer {
 
   /** The snapshot from which a search of that one reads. It may go on from before its base. */
   long oldestNeededFor(Snapshot reviewed) {
-    boolean goesOn = !searched.isEmpty() && searchedThrough >= reviewed.oldestKeptNumber();
+    boolean goesOn = searchedCode != null && searchedThrough >= reviewed.oldestKeptNumber();
     return Math.min(reviewed.base().number(), goesOn ? searchedThrough : Long.MAX_VALUE);
   }
 
@@ -76,9 +87,7 @@ final class Reviewer {
     }
     Review review;
     try {
-      review =
-          programLoader.review(
-              presentBytes, request.code(), storedKinds, latest.number(), request.consent());
+      review = programLoader.review(presentBytes, request.code(), storedKinds, request.consent());
     } catch (RuntimeException e) {
       return new Verdict(DeployResult.refused(cannotLoad(e)));
     }
@@ -105,7 +114,8 @@ final class Reviewer {
             Blobs.write(log, Streams.CODE, review.code()),
             DeployedCode.joinHashes(hash, ProgramCache.hashOf(review.code())),
             storedKinds.cardinality()),
-        searches);
+        searches ? search : null,
+        searchedThrough);
   }
 
   /**
@@ -141,12 +151,7 @@ final class Reviewer {
 
   private Optional<String> obstacleInState(byte[] presentBytes, Review review, Snapshot latest) {
     if (pass == null) {
-      StateSearch search =
-          new StateSearch(log, programLoader.load(presentBytes), programLoader.load(review.code()));
-      pass =
-          review.search().hasTargetsOf(searched) && searchedThrough >= latest.oldestKeptNumber()
-              ? search.between(searchedThrough, latest)
-              : search.through(latest);
+      pass = newPass(presentBytes, review.code(), latest);
     }
     while (pass.advance()) {
       stepCount++;
@@ -154,10 +159,20 @@ final class Reviewer {
     Optional<String> obstacle = pass.obstacle();
     pass = null;
     if (obstacle.isEmpty()) {
-      searched = review.search();
+      searchedCode = review.code();
       searchedThrough = latest.number();
     }
     return obstacle;
+  }
+
+  /** A search goes on only with the code that it began with, whose values it has kept. */
+  private StateSearch.Pass newPass(byte[] presentBytes, byte[] reviewed, Snapshot latest) {
+    if (Arrays.equals(reviewed, searchedCode) && searchedThrough >= latest.oldestKeptNumber()) {
+      return search.between(searchedThrough, latest);
+    }
+    searchedCode = null;
+    search = new StateSearch(log, programLoader.load(presentBytes), programLoader.load(reviewed));
+    return search.through(latest);
   }
 
   private static Optional<String> joined(List<String> obstacles) {

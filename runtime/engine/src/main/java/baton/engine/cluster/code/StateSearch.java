@@ -25,10 +25,12 @@ import java.util.Optional;
 /**
  * Searches the snapshots in the log for an entity that stands in the way of a deploy, by its {@link
  * SearchPlan}. The review searches the whole state while the cluster serves. The old code runs on
- * meanwhile, so a {@link TrailingSearch} follows it, and the switch searches the rest. Only jobs
- * may search.
+ * meanwhile, so a {@link TrailingSearch} goes on from there to the switch.
+ *
+ * <p>Every pass uses the same check, since that remembers the values which it has met and compares
+ * later ones with them. Only jobs may search, and one at a time.
  */
-final class StateSearch {
+public final class StateSearch {
   /** Nobody is served during the switch, so that gives up sooner than read more. */
   private static final long MAX_BYTES_AT_SWITCH = 32 << 20;
 
@@ -39,20 +41,14 @@ final class StateSearch {
   private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
-  private final Program present;
-  private final Program next;
   private final SearchPlan plan;
+  private final Program.StateCheck check;
 
   /** The next program is the one that the review gave. */
-  StateSearch(Log log, Program present, Program next) {
-    this.present = present;
+  public StateSearch(Log log, Program present, Program next) {
     this.log = log;
-    this.next = next;
     plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
-  }
-
-  boolean isNeeded() {
-    return !plan.isEmpty();
+    check = newCheck(present, next);
   }
 
   /** Over the whole state of that snapshot. */
@@ -70,18 +66,13 @@ final class StateSearch {
     return new Pass(deltasAfter(number, last));
   }
 
-  /** The number of the snapshot whose state the review searched. */
-  long reviewedThrough() {
-    return plan.searchedThrough();
-  }
-
   /** Whether what was written between those two snapshots holds none. */
   boolean findsNoneBetween(long number, Snapshot last) {
     return between(number, last).findsNone();
   }
 
   /** The same, but it is also false if that would hold up the switch for too long. */
-  boolean allowsSwitchAt(long searchedThrough, Snapshot last) {
+  public boolean allowsSwitchAt(long searchedThrough, Snapshot last) {
     List<SnapshotPart> parts = deltasAfter(searchedThrough, last);
     boolean isShort =
         last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
@@ -109,7 +100,6 @@ final class StateSearch {
 
   /** Only an entity's last form counts, unless there are too many to keep track of. */
   final class Pass {
-    private final Program.StateCheck check = newCheck();
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private final Deque<List<SnapshotPart>> steps;
 
@@ -145,14 +135,14 @@ final class StateSearch {
         String entity = name.typeName() + "/" + name.key();
         obstacles.remove(entity);
         if (!change.isDeletion()) {
-          obstacleIn(check, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+          obstacleIn(name, change.value()).ifPresent(why -> obstacles.put(entity, why));
         }
       }
     }
   }
 
   /** Each half decodes the entity, so only those that the plan needs are run. */
-  private Program.StateCheck newCheck() {
+  private Program.StateCheck newCheck(Program present, Program next) {
     List<Program.StateCheck> checks = new ArrayList<>();
     if (!plan.droppedKinds().isEmpty()) {
       Program.KindReader reader = next.newLiveKindReader();
@@ -167,7 +157,7 @@ final class StateSearch {
         checks.stream().flatMap(each -> each.obstacleIn(typeName, key, state).stream()).findFirst();
   }
 
-  private Optional<String> obstacleIn(Program.StateCheck check, StateKey name, byte[] state) {
+  private Optional<String> obstacleIn(StateKey name, byte[] state) {
     String entity = name.typeName() + "/" + name.key();
     try {
       return check.obstacleIn(name.typeName(), name.key(), state);

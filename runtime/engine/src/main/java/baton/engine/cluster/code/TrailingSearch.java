@@ -1,41 +1,40 @@
 package baton.engine.cluster.code;
 
-import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.WorkerClock;
-import baton.steps.program.Program;
-import java.util.function.Supplier;
+import baton.engine.cluster.wire.WireFrame.SearchReport.Finding;
+import java.util.function.Consumer;
 
 /**
- * Carries a deploy's {@link StateSearch} on through the deltas that follow its review, while the
- * leader warms up and the cluster still serves. Without it, a busy cluster would write more during
- * the review than the switch may read.
+ * Carries a review's {@link StateSearch} on through the deltas that follow it: first while the
+ * workers warm up and the cluster still serves, and then at the switch. Without the first part, a
+ * busy cluster would write more during the review than the switch may read.
  */
-public final class TrailingSearch {
+final class TrailingSearch {
   /** Joins and leaves wait for a deploy, so one that cannot catch up must end. */
   private static final long MAX_MILLIS = 20_000;
 
   private final WorkerClock clock;
   private final Jobs jobs;
-  private final String hash;
   private final StateSearch search;
   private long giveUpAt = WorkerClock.NEVER;
   private long searchedThrough;
   private boolean isRunning;
+  private boolean hasRefused;
 
-  public TrailingSearch(
-      WorkerClock clock, Jobs jobs, Log log, DeployedCode code, Program present, Program next) {
+  /** Answers the leader's latest question once the running job has ended. */
+  private Runnable answer = () -> {};
+
+  TrailingSearch(WorkerClock clock, Jobs jobs, StateSearch search, long searchedThrough) {
     this.clock = clock;
     this.jobs = jobs;
-    hash = code.hash();
-    search = new StateSearch(log, present, next);
-    searchedThrough = search.reviewedThrough();
+    this.search = search;
+    this.searchedThrough = searchedThrough;
   }
 
-  public boolean isFor(DeployedCode code) {
-    return hash.equals(code.hash());
+  boolean isRunning() {
+    return isRunning;
   }
 
   /**
@@ -43,9 +42,9 @@ public final class TrailingSearch {
    * reached. That is {@link Long#MAX_VALUE} if there is nothing to wait for, and then the switch
    * decides.
    */
-  public long advanceTo(Snapshot latest) {
+  long advanceTo(Snapshot latest) {
     giveUpAt = Math.min(giveUpAt, clock.now() + MAX_MILLIS);
-    if (!search.isNeeded() || clock.now() >= giveUpAt) {
+    if (clock.now() >= giveUpAt) {
       return Long.MAX_VALUE;
     }
     if (!isRunning && searchedThrough < latest.number()) {
@@ -54,25 +53,49 @@ public final class TrailingSearch {
       jobs.attempt(
           () -> search.findsNoneBetween(from, latest),
           foundNone -> {
-            isRunning = false;
             if (foundNone) {
               searchedThrough = latest.number();
             } else {
               giveUpAt = clock.now();
             }
+            jobEnded();
           },
-          () -> isRunning = false);
+          this::jobEnded);
     }
     return searchedThrough;
   }
 
-  public boolean isNeeded() {
-    return search.isNeeded();
+  /**
+   * Searches the rest, up to the switch's snapshot. It reports at once, and again when it knows.
+   */
+  void finishAt(Snapshot last, Consumer<Finding> report) {
+    if (hasRefused || searchedThrough > last.number()) {
+      report.accept(Finding.NOT_PASSED);
+    } else if (searchedThrough == last.number()) {
+      report.accept(Finding.PASSED);
+    } else {
+      report.accept(Finding.SEARCHING);
+      answer = () -> finishAt(last, report);
+      if (!isRunning) {
+        searchTheRest(last);
+      }
+    }
   }
 
-  /** The rest of the search, for a job. */
-  public Supplier<Boolean> verdictAt(Snapshot last) {
+  private void searchTheRest(Snapshot last) {
+    isRunning = true;
     long from = searchedThrough;
-    return () -> search.allowsSwitchAt(from, last);
+    Consumer<Boolean> decide =
+        isAllowed -> {
+          hasRefused = !isAllowed;
+          searchedThrough = isAllowed ? last.number() : from;
+          jobEnded();
+        };
+    jobs.attempt(() -> search.allowsSwitchAt(from, last), decide, () -> decide.accept(false));
+  }
+
+  private void jobEnded() {
+    isRunning = false;
+    answer.run();
   }
 }

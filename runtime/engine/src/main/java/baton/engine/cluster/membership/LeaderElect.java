@@ -1,6 +1,6 @@
 package baton.engine.cluster.membership;
 
-import baton.engine.cluster.code.TrailingSearch;
+import baton.engine.cluster.code.SwitchApproval;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
@@ -72,6 +72,7 @@ public final class LeaderElect {
   private long lastArrivalAt;
   private DeployedCode code;
   private int version;
+  private Optional<SwitchApproval> approval = Optional.empty();
 
   public LeaderElect(
       ClusterMember self,
@@ -85,7 +86,7 @@ public final class LeaderElect {
       FrameSender frameSender,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
-      Optional<TrailingSearch> search,
+      Map<String, SwitchApproval> approvalsByHash,
       Consumer<InitialState> founded) {
     this.self = self;
     this.settings = settings;
@@ -126,7 +127,7 @@ public final class LeaderElect {
         if (logState.isAllInSnapshot()
             && last.storedKinds().size() == plan.code().storedKindCount()
             && !plan.code().hash().equals(code.hash())) {
-          switchCodeIfSafe(plan, last, search.filter(each -> each.isFor(plan.code())));
+          switchCodeIfSafe(plan, last, approvalsByHash);
         } else {
           record(plan.assignments());
         }
@@ -134,20 +135,21 @@ public final class LeaderElect {
     }
   }
 
-  /**
-   * This worker began the search as it warmed up. Whoever deploys asks again if the old code stays.
-   */
-  private void switchCodeIfSafe(Roster plan, Snapshot last, Optional<TrailingSearch> search) {
+  /** Whoever deploys asks again if the old code stays. */
+  private void switchCodeIfSafe(
+      Roster plan, Snapshot last, Map<String, SwitchApproval> approvalsByHash) {
     Consumer<Boolean> proceed =
         isSafe -> {
           code = isSafe ? code.replacedBy(plan.code(), last.position()) : code;
           record(plan.assignments());
         };
-    if (search.isPresent() && search.get().isNeeded()) {
-      jobs.attempt(search.get().verdictAt(last), proceed, () -> proceed.accept(false));
-    } else {
-      proceed.accept(search.isPresent());
-    }
+    approval = Optional.ofNullable(approvalsByHash.get(plan.code().hash()));
+    approval.ifPresentOrElse(
+        each -> each.ask(last, timeouts, proceed), () -> proceed.accept(false));
+  }
+
+  public void told(WireFrame.SearchReport report) {
+    approval.ifPresent(each -> each.told(report));
   }
 
   public long generation() {
@@ -179,6 +181,7 @@ public final class LeaderElect {
   public void tick() {
     jobs.tick();
     controlLog.tick();
+    approval.ifPresent(SwitchApproval::tick);
     if (gathering && announcements.isDue(gatheringTimeoutMillis / ANNOUNCEMENT_COUNT)) {
       missing()
           .forEach(member -> frameSender.send(member, new WireFrame.NewLeader(generation(), self)));

@@ -21,13 +21,8 @@ public interface ProgramLoader {
   List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds);
 
   /**
-   * What would come of replacing the code that runs now, given the kinds that had been stored by
-   * the snapshot of that number. Throws as {@link #load} does.
+   * What would come of replacing the code that runs now, given the kinds that have been stored.
+   * Throws as {@link #load} does.
    */
-  Review review(
-      byte[] presentCode,
-      byte[] nextCode,
-      BitSet storedKinds,
-      long snapshotNumber,
-      AcceptedLosses consent);
+  Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent);
 }

@@ -130,8 +130,30 @@ public sealed interface WireFrame {
   record RaiseVersion(@Tag(1) long generation) implements InGeneration {}
 
   @Tag(14)
-  record Deploy(@Tag(1) long generation, @Tag(2) BlobRef replaced, @Tag(3) DeployedCode code)
+  record Deploy(
+      @Tag(1) long generation,
+      @Tag(2) BlobRef replaced,
+      @Tag(3) DeployedCode code,
+      @Tag(4) boolean needsSearch)
       implements InGeneration {}
+
+  /** From a new leader to the worker that reviewed that code: may it run from that snapshot on? */
+  @Tag(25)
+  record FinishSearch(@Tag(1) String codeHash, @Tag(2) Snapshot snapshot) implements WireFrame {}
+
+  /** The answer to {@link FinishSearch}. */
+  @Tag(26)
+  record SearchReport(@Tag(1) String codeHash, @Tag(2) long snapshotNumber, @Tag(3) Finding finding)
+      implements WireFrame {
+    public enum Finding {
+      @Tag(1)
+      SEARCHING,
+      @Tag(2)
+      PASSED,
+      @Tag(3)
+      NOT_PASSED
+    }
+  }
 
   /** The generation has drained, and the plan's first member should start the next. */
   @Tag(15)
