@@ -93,12 +93,19 @@ final class GraphChanges {
         .toList();
   }
 
-  /** The next version's classes in which a binary search remains, but has another comparator. */
-  List<Class<?>> classesWithChangedSearches() {
+  /**
+   * The next version's classes in which a binary search remains, but has another comparator.
+   *
+   * @param classNames those of which a stored comparator can consist
+   */
+  List<Class<?>> classesWithChangedSearches(Set<String> classNames) {
+    Set<Pair> met = changesAmong(classNames);
+    Predicate<Pair> counts = used -> (used.was.needsAnObject() ? met : changed).contains(used);
     return old.keySet().stream()
         .filter(Ref::isSearch)
         .map(this::pairOf)
-        .filter(pair -> changed.contains(pair) && next.containsKey(pair.now))
+        .filter(pair -> next.containsKey(pair.now))
+        .filter(pair -> differs(pair) || dependenciesOf(pair).stream().anyMatch(counts))
         .<Class<?>>map(pair -> successorOf(pair.was.className()))
         .distinct()
         .toList();

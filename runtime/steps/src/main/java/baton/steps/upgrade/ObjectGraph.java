@@ -47,10 +47,36 @@ final class ObjectGraph {
     return found;
   }
 
+  /**
+   * A list that equals another value's only if the two are alike in every field. The application's
+   * own {@code equals} may overlook a field that a comparator reads.
+   */
+  static List<Object> contentOf(CodecTable codecs, Object value) {
+    List<Object> content = new ArrayList<>();
+    Map<Object, Integer> numbers = new IdentityHashMap<>(4);
+    List<Object> open = new ArrayList<>(List.of(value));
+    for (int i = 0; i < open.size(); i++) {
+      Object each = open.get(i);
+      if (each == null || numbers.putIfAbsent(each, i) != null) {
+        content.add(numbers.get(each));
+      } else if (each instanceof Entity entity) {
+        content.add(List.of(each.getClass(), entity.key()));
+      } else if (each instanceof Enum<?> constant) {
+        content.add(List.of(each.getClass(), constant.name()));
+      } else {
+        Collection<?> parts = partsOf(codecs, each);
+        open.addAll(parts);
+        boolean isPlain = parts.isEmpty() && each.getClass().getModule().isNamed();
+        content.add(List.of(each.getClass(), parts.size(), isPlain ? each : fieldsOf(each, true)));
+      }
+    }
+    return content;
+  }
+
   private static Collection<?> partsOf(CodecTable codecs, Object value) {
     return switch (value) {
       case Object[] array -> Arrays.asList(array);
-      case Object own when !own.getClass().getModule().isNamed() -> fieldsOf(own);
+      case Object own when !own.getClass().getModule().isNamed() -> fieldsOf(own, false);
       case Object function when codecs.capturesOf(function) != null -> codecs.capturesOf(function);
       case Collection<?> collection -> collection;
       case Map<?, ?> map -> map.entrySet();
@@ -61,13 +87,15 @@ final class ObjectGraph {
   }
 
   /** The values of the fields that the application or a stand-in declares. */
-  private static List<Object> fieldsOf(Object value) {
+  private static List<Object> fieldsOf(Object value, boolean arePrimitive) {
     List<Object> values = new ArrayList<>();
     for (Class<?> type = value.getClass();
         !type.getModule().isNamed();
         type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
-        if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
+        if (!Modifier.isStatic(field.getModifiers())
+            && field.getType().isPrimitive() == arePrimitive
+            && !(arePrimitive && field.getName().startsWith("baton$"))) {
           values.add(StoredClasses.read(field, value));
         }
       }

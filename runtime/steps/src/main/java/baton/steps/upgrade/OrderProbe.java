@@ -5,6 +5,7 @@ import static baton.steps.upgrade.GenericTypes.nameOf;
 import baton.abi.codec.StoredClasses;
 import baton.steps.upgrade.CodeGraph.Ref;
 import baton.steps.upgrade.KeyCheck.Sandbox;
+import baton.steps.upgrade.SharedComparators.Problem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,9 +22,14 @@ import java.util.stream.Stream;
  * Tries whether the values in one entity compare under the next version as they did, by their
  * natural order and by each comparator that the entity holds. A list or a tree that is kept sorted
  * from outside does not show that it is, so any two values count, wherever they lie. Their natural
- * order is also tried against the values of other entities.
+ * order, and each comparator that has changed, is also tried on the values of other entities.
  */
 final class OrderProbe {
+  static final String FAILS =
+      "the effect cannot be tried, since comparing throws, or needs an entity or the request";
+  static final String TOO_MANY =
+      "the effect cannot be tried, since the state holds too many different ones";
+
   /** Stands for the place of a comparator where there is none. */
   private static final String NATURAL = "";
 
@@ -110,14 +116,38 @@ final class OrderProbe {
       for (String order :
           Stream.concat(Stream.of(NATURAL), comparators.values().stream()).toList()) {
         if (problemWith(order, family.getValue()) instanceof String problem) {
-          return Optional.of(
-              "The new code has changed how it compares the values of %s in %s: %s. They may have been kept in the old order, as for a binary search, a tree or a library's ranges. Leave the old code as it was, and add a new class. If nothing stored depends on that order, deploy with --drop %s."
-                  .formatted(
-                      nameOf(family.getKey()), entity, problem, consentFor(family.getKey())));
+          return Optional.of(sentenceOf(new Problem(family.getKey(), problem), entity));
         }
       }
     }
-    return Optional.empty();
+    return problemOfComparators(families).map(problem -> sentenceOf(problem, entity));
+  }
+
+  private static String sentenceOf(Problem problem, String entity) {
+    return "The new code has changed how it compares the values of %s in %s: %s. They may have been kept in the old order, as for a binary search, a tree or a library's ranges. Leave the old code as it was, and add a new class. If nothing stored depends on that order, deploy with --drop %s."
+        .formatted(nameOf(problem.family()), entity, problem.text(), consentFor(problem.family()));
+  }
+
+  private Optional<Problem> problemOfComparators(Map<Class<?>, List<String>> families) {
+    List<Problem> problems = new ArrayList<>();
+    next.byPlace.forEach(
+        (place, value) -> {
+          if (value instanceof Comparator<?> now
+              && old.byPlace.get(place) instanceof Comparator<?> was
+              && hasChanged.test(was, Ref::maySort)) {
+            shared.comparators.addComparator(was, now).ifPresent(problems::add);
+          }
+        });
+    families.forEach(
+        (family, places) -> {
+          for (String place : places) {
+            shared
+                .comparators
+                .addValue(family, old.byPlace.get(place), next.byPlace.get(place))
+                .ifPresent(problems::add);
+          }
+        });
+    return problems.stream().findFirst();
   }
 
   /** The end of a sentence, or null. */
@@ -141,14 +171,14 @@ final class OrderProbe {
           ? problemAmongEntities(sorted)
           : null;
     } catch (IllegalArgumentException failed) {
-      return "the effect cannot be tried, since comparing throws, or needs an entity or the request";
+      return FAILS;
     }
   }
 
   private String problemAmongEntities(List<String> places) {
     for (String place : places) {
       if (shared.isFull()) {
-        return "the effect cannot be tried, since the state holds too many different ones";
+        return TOO_MANY;
       } else if (!shared.admits(old.byPlace.get(place), next.byPlace.get(place))) {
         return "one of them and one of another entity are no longer in the same order";
       }

@@ -3,10 +3,8 @@ package baton.steps.upgrade;
 import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.lang.reflect.Array;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The distinct values that a search of the state has met, in their old natural order. One structure
@@ -14,49 +12,43 @@ import java.util.stream.Stream;
  */
 final class SharedOrders {
   /** For each version. It holds about 250,000 small values. */
-  private static final long MAX_BYTES = 32 << 20;
+  static final long MAX_BYTES = 32 << 20;
 
-  private static final int BYTES_OF_AN_OBJECT = 64;
+  static final int BYTES_OF_AN_OBJECT = 64;
 
+  final SharedComparators comparators;
   private final Sandbox old;
   private final Sandbox next;
-
-  /** Each value of the old version's leads to the same value of the next's. */
-  private final Map<Class<?>, TreeMap<Object, Object>> byFamily = new HashMap<>();
+  private final Map<Class<?>, Ranking> byFamily = new HashMap<>();
 
   private long bytes;
 
   SharedOrders(Sandbox old, Sandbox next) {
     this.old = old;
     this.next = next;
+    comparators = new SharedComparators(old, next);
   }
 
   boolean isFull() {
     return bytes > MAX_BYTES;
   }
 
-  /**
-   * Adds a value, unless it compares otherwise than before with one of its neighbours.
-   *
-   * @throws IllegalArgumentException as {@link OrderProbe#compare} does
-   */
+  /** As {@link Ranking#admits}. */
   boolean admits(Object was, Object now) {
-    TreeMap<Object, Object> met =
+    Ranking met =
         byFamily.computeIfAbsent(
-            OrderProbe.familyOf(was.getClass()),
-            _ -> new TreeMap<>((a, b) -> OrderProbe.compare(old, null, a, b)));
-    boolean keepsItsPlace =
-        Stream.of(met.floorEntry(was), met.higherEntry(was))
-            .filter(Objects::nonNull)
-            .allMatch(
-                neighbour ->
-                    OrderProbe.compare(old, null, was, neighbour.getKey())
-                        == OrderProbe.compare(next, null, now, neighbour.getValue()));
-    if (keepsItsPlace && met.putIfAbsent(was, now) == null) {
-      bytes += BYTES_OF_AN_OBJECT;
-      ObjectGraph.from(old.codecs(), was).forEach(part -> bytes += estimatedBytesOf(part));
+            OrderProbe.familyOf(was.getClass()), _ -> new Ranking(old, null, next, null));
+    int size = met.size();
+    boolean keepsItsPlace = met.admits(was, now);
+    if (met.size() > size) {
+      bytes += bytesToKeep(ObjectGraph.from(old.codecs(), was));
     }
     return keepsItsPlace;
+  }
+
+  /** An estimate for a value that consists of those objects. */
+  static long bytesToKeep(List<Object> parts) {
+    return BYTES_OF_AN_OBJECT + parts.stream().mapToLong(SharedOrders::estimatedBytesOf).sum();
   }
 
   private static long estimatedBytesOf(Object part) {

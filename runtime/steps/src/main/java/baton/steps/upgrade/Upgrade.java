@@ -140,7 +140,7 @@ public final class Upgrade {
 
   /** Neither are these, the changes to the comparators that binary searches are given. */
   public List<String> obstaclesToSearches(AcceptedLosses consent) {
-    return graphChanges().classesWithChangedSearches().stream()
+    return graphChanges().classesWithChangedSearches(ReachedClasses.of(old, stored)).stream()
         .map(type -> nameOf(type).replace('$', '.'))
         .filter(name -> !consent.allowsDropping(name + ".binarySearch"))
         .map(

@@ -26,6 +26,7 @@ public final class CodeGraphBuilder {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Originals originals;
+  private final Walks found;
   private final Set<String> escapedOrders;
   private final Map<Ref, Node> nodes = new LinkedHashMap<>();
   private final Map<Ref, Method> code = new HashMap<>();
@@ -39,7 +40,7 @@ public final class CodeGraphBuilder {
     originals = new Originals(application);
     open.addAll(dispatchOf(Hierarchy.OBJECT, ""));
     escapedOrders = EscapedOrders.of(originals); // Later passes rename the calls that it looks for.
-    Walks found = new Walks(originals);
+    found = new Walks(originals);
     found.all().forEach(walk -> walks.put(refOf(walk.steering()), walk));
     open.addAll(walks.keySet());
     SearchOrders.of(originals, found).forEach(order -> open.add(refOf(order)));
@@ -193,6 +194,9 @@ public final class CodeGraphBuilder {
                 originals.boundTargetOf(call) instanceof Method callee
                     && callees.add(refOf(callee)));
     KeptHashCodes.writersOfResult(method, originals).forEach(writer -> callees.add(refOf(writer)));
+    if (method.node().name.startsWith(CodeGraph.SEARCH)) {
+      return new Node(body, callees, SearchOrders.usesOf(method, originals, found));
+    }
     return new Node(
         body, callees, walk == null ? MethodUses.of(method, originals) : walk.uses(originals));
   }

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -24,6 +26,7 @@ final class Originals {
   final Application application;
   private final Map<String, ClassNode> classes = new HashMap<>();
   private final Map<String, List<Method>> instanceMethods = new HashMap<>();
+  private final Map<String, List<Method>> ownTargets = new HashMap<>();
 
   Originals(Application application) {
     this.application = application;
@@ -124,6 +127,26 @@ final class Originals {
             || target.isConstructor()
             || (find(call.owner).access & ACC_FINAL) != 0;
     return call.getOpcode() == INVOKESPECIAL || (isBound && !isHashCode(call)) ? target : null;
+  }
+
+  /** The methods of the application's author that the call may run. */
+  List<Method> ownTargetsOf(MethodInsnNode call) {
+    return ownTargets.computeIfAbsent(
+        call.owner + "." + call.name + call.desc,
+        _ ->
+            application.hierarchy().subtypes(call.owner).stream()
+                .map(type -> resolve(new MethodInsnNode(0, type.name, call.name, call.desc)))
+                .filter(target -> target != null && !isDependency(target.owner()))
+                .distinct()
+                .toList());
+  }
+
+  /** The call that a lambda or a method reference makes. Null if the site is neither. */
+  static MethodInsnNode callOf(InvokeDynamicInsnNode site) {
+    return site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
+            && site.bsmArgs[1] instanceof Handle body
+        ? new MethodInsnNode(0, body.getOwner(), body.getName(), body.getDesc(), body.isInterface())
+        : null;
   }
 
   static boolean isHashCode(MethodInsnNode call) {

@@ -7,6 +7,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.steps.upgrade.CodeGraph;
+import baton.steps.upgrade.CodeGraph.Ref;
 import java.util.*;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
@@ -44,6 +45,24 @@ final class SearchOrders {
     return orders;
   }
 
+  /** What one of those depends on. If it reads a field, it may give any stored comparator. */
+  static List<Ref> usesOf(Method order, Originals originals, Walks walks) {
+    Set<Ref> uses = new LinkedHashSet<>(MethodUses.of(order, originals));
+    for (AbstractInsnNode each : order.node().instructions) {
+      if (!(each instanceof InvokeDynamicInsnNode)
+          && !Walks.givesANumber(each)
+          && walks.runs(each, SearchOrders::mayReadAComparator)) {
+        uses.addAll(UntriedOrders.comparators(originals, false));
+      }
+    }
+    return List.copyOf(uses);
+  }
+
+  private static boolean mayReadAComparator(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == GETFIELD
+        && !((FieldInsnNode) instruction).desc.matches(".|Ljava/(lang/(?!Object)|math/|time/).*");
+  }
+
   /**
    * A library's search counts too, and so does a walk. Kotlin adds to the name of one with default
    * arguments.
@@ -57,7 +76,7 @@ final class SearchOrders {
           Math.max(
               parameters.indexOf(Type.getType(Comparator.class)),
               call.name.startsWith("binarySearch") ? parameters.indexOf(KOTLIN_FUNCTION) : -1);
-      if (index >= 0 && (call.name.startsWith("binarySearch") || walks.mayRunOne(call))) {
+      if (index >= 0 && (call.name.startsWith("binarySearch") || walks.maySearch(call))) {
         expressions.add(operandOf(call, parameters.size() - 1 - index, method));
       } else if (call.name.startsWith("binarySearch") && call.desc.contains("Ljava/lang/")) {
         List<AbstractInsnNode> natural = naturalOrdersOfEntities(method, originals);

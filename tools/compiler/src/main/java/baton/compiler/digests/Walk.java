@@ -28,16 +28,6 @@ record Walk(
   /** No parameter has this number. */
   private static final int FIRST_VARIABLE = 256;
 
-  /** The interfaces of which a comparator may be composed, and their methods. */
-  private static final Map<String, String> COMPARATOR_PARTS =
-      new TreeMap<>(
-          Map.of(
-              "java/util/Comparator", "compare",
-              "java/util/function/Function", "apply",
-              "java/util/function/ToIntFunction", "applyAsInt",
-              "java/util/function/ToLongFunction", "applyAsLong",
-              "java/util/function/ToDoubleFunction", "applyAsDouble"));
-
   /** The slice alone, with its variables numbered anew, so that the rest may be edited. */
   Method steering() {
     MethodNode whole = method.node();
@@ -82,10 +72,10 @@ record Walk(
       }
     }
     if (makesCall("java/(util/Comparator|lang/(Comparable|Enum)).compare(To)?")) {
-      uses.addAll(untried("java/lang/Comparable", "compareTo", originals));
+      uses.addAll(UntriedOrders.natural(originals, spansEntities(hierarchy)));
     }
     if (makesCall("java/util/Comparator.compare")) {
-      COMPARATOR_PARTS.forEach((type, name) -> uses.addAll(untried(type, name, originals)));
+      uses.addAll(UntriedOrders.comparators(originals, spansEntities(hierarchy)));
     }
     if (spansEntities(hierarchy) && makesCall(".*/(Objects?.equals|Intrinsics.areEqual)")) {
       uses.add(new Ref(Kind.DISPATCH, Names.binary(Hierarchy.OBJECT), "equals"));
@@ -102,29 +92,5 @@ record Walk(
 
   private boolean spansEntities(Hierarchy hierarchy) {
     return nodeClasses.stream().anyMatch(hierarchy::isEntity);
-  }
-
-  /** A deploy tries only the application's own values, and only within one entity. */
-  private List<Ref> untried(String supertype, String name, Originals originals) {
-    Hierarchy hierarchy = originals.application.hierarchy();
-    return hierarchy.subtypes(supertype).stream()
-        .filter(type -> spansEntities(hierarchy) || !takesOwnValues(type, name, originals))
-        .map(type -> new Ref(Kind.METHOD, Names.binary(type.name), name))
-        .toList();
-  }
-
-  /** A generic method shows what it takes by the cast of its first argument. */
-  private static boolean takesOwnValues(ClassNode type, String name, Originals originals) {
-    return ((type.access & ACC_ENUM) != 0 && name.equals("compareTo"))
-        || originals.instanceMethodsOf(type.name).stream()
-            .filter(each -> each.node().name.equals(name))
-            .flatMap(each -> Instructions.of(each.node(), VarInsnNode.class).stream())
-            .anyMatch(
-                load ->
-                    load.var == 1
-                        && load.getNext() instanceof TypeInsnNode cast
-                        && cast.getOpcode() == CHECKCAST
-                        && originals.application.contains(cast.desc)
-                        && !originals.application.hierarchy().mayBeEntity(cast.desc));
   }
 }

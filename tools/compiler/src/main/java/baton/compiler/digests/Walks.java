@@ -2,53 +2,35 @@ package baton.compiler.digests;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import java.util.*;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.*;
 
 /**
  * Finds the application's own searches, as of a tree, a skip list, a heap or a sorted array. Each
  * is a loop or a recursion that takes steps, and chooses them by comparing a key with what it reads
  * on the way. A step follows a link, or halves, doubles or wraps an index, and its result feeds the
- * next step. Or else it takes the next element of one of the {@link SortedFields}.
+ * next step. Or else it takes the next element of one of the {@link SortedLists}.
  */
 final class Walks {
   private final Originals originals;
-  private final Hierarchy hierarchy;
-  private final SortedFields sortedFields;
-  private final Set<Method> givenSorted = new HashSet<>();
+  private final Set<AbstractInsnNode> sortedLists;
   private final Map<Method, Slicer> slicers = new HashMap<>();
-  private final Map<String, List<Method>> targets = new HashMap<>();
   private final Map<Method, Set<Method>> reached = new HashMap<>();
   private final Map<Method, Walk> walks = new LinkedHashMap<>();
 
   Walks(Originals originals) {
     this.originals = originals;
-    hierarchy = originals.application.hierarchy();
-    sortedFields = new SortedFields(hierarchy);
     List<Method> methods =
         originals.ownClasses().stream()
             .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
             .toList();
-    methods.forEach(method -> sortedFields.addThoseOf(method, this::slicerOf));
-    methods.stream().flatMap(this::calleesGivenSortedBy).forEach(givenSorted::add);
+    sortedLists = SortedLists.in(methods, originals, this::slicerOf);
     List<Method> iterated = methods.stream().flatMap(this::lambdasIteratedBy).toList();
     methods.forEach(method -> addWalkOf(method, iterated.contains(method)));
-  }
-
-  private Stream<Method> calleesGivenSortedBy(Method method) {
-    return codeOf(method)
-        .filter(sortedFields::isReadOfOne)
-        .flatMap(
-            read ->
-                Instructions.calls(method.node()).stream()
-                    .filter(call -> slicerOf(method).originsOf(call).contains(read)))
-        .flatMap(call -> targetsOf(call).stream());
   }
 
   /** A library gives such a lambda its own result again, so its return is like a recursive call. */
@@ -64,8 +46,15 @@ final class Walks {
     return walks.values();
   }
 
-  boolean mayRunOne(MethodInsnNode call) {
-    return methodsRunBy(call).anyMatch(walks::containsKey);
+  /** Whether the call may run a walk, or a binary search by a comparator. */
+  boolean maySearch(MethodInsnNode call) {
+    return methodsRunBy(call).anyMatch(walks::containsKey)
+        || runs(
+            call,
+            each ->
+                each instanceof MethodInsnNode inner
+                    && inner.name.startsWith("binarySearch")
+                    && inner.desc.contains("Ljava/util/Comparator;"));
   }
 
   private void addWalkOf(Method method, boolean isIterated) {
@@ -157,8 +146,12 @@ final class Walks {
     }
     Set<AbstractInsnNode> data = slicerOf(method).dataOf(instruction);
     return (!isLookup(instruction) || data.stream().anyMatch(IincInsnNode.class::isInstance))
-        && (givenSorted.contains(method)
-            || data.stream().anyMatch(each -> runs(each, sortedFields::isReadOfOne)));
+        && data.stream()
+            .anyMatch(each -> sortedLists.contains(each) || runs(each, this::readsSorted));
+  }
+
+  private boolean readsSorted(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == GETFIELD && sortedLists.contains(instruction);
   }
 
   /** Its caller may hold the loop. */
@@ -192,7 +185,7 @@ final class Walks {
             && slicer.dataOf(exit).stream().anyMatch(Walks::movesAnIndex));
   }
 
-  private static boolean givesANumber(AbstractInsnNode step) {
+  static boolean givesANumber(AbstractInsnNode step) {
     return switch (step) {
       case FieldInsnNode read -> read.desc.length() == 1;
       case MethodInsnNode call -> call.desc.matches(".*\\).");
@@ -255,7 +248,7 @@ final class Walks {
     return owners;
   }
 
-  private boolean runs(AbstractInsnNode instruction, Predicate<AbstractInsnNode> test) {
+  boolean runs(AbstractInsnNode instruction, Predicate<AbstractInsnNode> test) {
     return codeRunBy(instruction).anyMatch(test);
   }
 
@@ -275,22 +268,13 @@ final class Walks {
 
   /** The application's own methods that a call may run, or that a lambda consists of. */
   private List<Method> targetsOf(AbstractInsnNode instruction) {
-    if (instruction instanceof InvokeDynamicInsnNode site
-        && site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
-        && site.bsmArgs[1] instanceof Handle body) {
-      return targetsOf(new MethodInsnNode(0, body.getOwner(), body.getName(), body.getDesc()));
-    }
-    return instruction instanceof MethodInsnNode call && originals.application.contains(call.owner)
-        ? targets.computeIfAbsent(call.owner + "." + call.name + call.desc, _ -> dispatch(call))
-        : List.of();
-  }
-
-  private List<Method> dispatch(MethodInsnNode call) {
-    return hierarchy.subtypes(call.owner).stream()
-        .map(type -> originals.resolve(new MethodInsnNode(0, type.name, call.name, call.desc)))
-        .filter(target -> target != null && !originals.isDependency(target.owner()))
-        .distinct()
-        .toList();
+    return switch (instruction) {
+      case InvokeDynamicInsnNode site when Originals.callOf(site) instanceof MethodInsnNode body ->
+          targetsOf(body);
+      case MethodInsnNode call when originals.application.contains(call.owner) ->
+          originals.ownTargetsOf(call);
+      default -> List.of();
+    };
   }
 
   private Slicer slicerOf(Method method) {

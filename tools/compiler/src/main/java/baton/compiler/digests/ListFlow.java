@@ -1,0 +1,302 @@
+package baton.compiler.digests;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.code.Code;
+import java.util.*;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.analysis.*;
+
+/**
+ * The value-flow graph of the lists and arrays in the application's own code. It follows them
+ * through fields, arguments, results, lambdas and containers, and through copies, which keep their
+ * order. It tells neither two objects of a class nor two calls of a method apart, so it may find a
+ * flow that never happens.
+ */
+final class ListFlow {
+  /** Containers are followed to this depth, since a recursion could nest them without end. */
+  private static final int MAX_DEPTH = 6;
+
+  /** A library's methods whose result is a part or a view of the first operand, and no copy. */
+  private static final String VIEWS =
+      "get.*|compute.*|merge|next|peek.*|orElse.*|find.*|values|entrySet|(listI|i)terator|subList|reversed|asList|requireNonNull.*";
+
+  /** Those that put their other operands into the first. */
+  private static final String STORES =
+      "<init>|add.*|put.*|set.*|push|offer.*|compute.*|merge|replace.*";
+
+  private static final Pattern NO_CONTAINERS =
+      Pattern.compile(
+          "java/(lang/(?!Object|Iterable).*|(math|time|util/function)/.*|util/Comparator)");
+
+  private static final int RESULT = -1;
+
+  /**
+   * A parameter, by its index among a call's operands, or the result. The callee is a method, the
+   * site of a lambda, or the name and descriptor that lambdas implement.
+   */
+  private record Port(Object callee, int index) {}
+
+  /** Stands for a change to the object at a place, which also shows wherever that came from. */
+  private record Changed(Object place) {}
+
+  /** A list at a place, such as an instruction or a field, inside so many containers. */
+  private record Fact(Object place, int depth) {}
+
+  /** It adds containers or takes them away, and is taken only if the least depth remains. */
+  private record Edge(Object to, int deeper, int leastDepth) {}
+
+  private final Originals originals;
+  private final Hierarchy hierarchy;
+  private final Map<Object, List<Edge>> edges = new HashMap<>();
+  private final Map<MethodInsnNode, List<Set<?>>> operandsOfCalls = new HashMap<>();
+
+  /** The places that may outlive a request: fields, captures and the variables of runs. */
+  private final Set<Object> stored = new HashSet<>();
+
+  /** The places whose types rule out a list. */
+  private final Set<Object> closed = new HashSet<>();
+
+  ListFlow(List<Method> methods, Originals originals) {
+    this.originals = originals;
+    hierarchy = originals.application.hierarchy();
+    for (Method method : methods) {
+      OperandRecorder found = new OperandRecorder(method);
+      for (int i = 0; i < found.parameters.size(); i++) {
+        OperandRecorder.Parameter parameter = found.parameters.get(i);
+        share(Set.of(new Port(method, i)), typed(parameter.source(), parameter.type()), 0);
+      }
+      found.byInstruction.forEach((at, operands) -> add(method, at, operands));
+      if (method.node().name.equals("run")
+          && hierarchy.isSubtype(method.owner().name, OptIns.RUN)) {
+        stored.addAll(found.byInstruction.keySet());
+      }
+    }
+  }
+
+  /** They include one for each method reference. */
+  Set<MethodInsnNode> calls() {
+    return operandsOfCalls.keySet();
+  }
+
+  /**
+   * The instructions that may give a list after it was stored, if it is an operand of one of the
+   * first calls or the result of one of the second.
+   */
+  Set<AbstractInsnNode> storedFrom(List<MethodInsnNode> changing, List<MethodInsnNode> making) {
+    List<Fact> sources = new ArrayList<>();
+    changing.stream()
+        .flatMap(call -> listsGivenTo(call).stream())
+        .forEach(place -> sources.add(new Fact(new Changed(place), 0)));
+    making.forEach(call -> sources.add(new Fact(call, 0)));
+    List<Fact> kept =
+        Slicer.closure(sources, this::consequencesOf).stream()
+            .filter(fact -> stored.contains(fact.place))
+            .toList();
+    return Slicer.closure(kept, this::consequencesOf).stream()
+        .filter(fact -> fact.depth == 0 && fact.place instanceof AbstractInsnNode)
+        .map(fact -> (AbstractInsnNode) fact.place)
+        .collect(Collectors.toSet());
+  }
+
+  /** A library takes the list first. The application's own sort may take it anywhere. */
+  private List<?> listsGivenTo(MethodInsnNode call) {
+    return operandsOfCalls.get(call).stream()
+        .limit(originals.ownTargetsOf(call).isEmpty() || !isOwn(call.owner) ? 1 : Long.MAX_VALUE)
+        .flatMap(Set::stream)
+        .toList();
+  }
+
+  private List<Fact> consequencesOf(Fact fact) {
+    List<Fact> found = new ArrayList<>();
+    if (fact.place instanceof Changed(Object place)) {
+      found.add(new Fact(place, fact.depth));
+    }
+    for (Edge edge : edges.getOrDefault(fact.place, List.of())) {
+      int depth = fact.depth + edge.deeper;
+      Object place = edge.to instanceof Changed changed ? changed.place : edge.to;
+      if (depth >= edge.leastDepth && depth <= MAX_DEPTH && !closed.contains(place)) {
+        found.add(new Fact(edge.to, depth));
+      }
+    }
+    return found;
+  }
+
+  private void add(Method method, AbstractInsnNode at, List<Set<?>> operands) {
+    switch (at) {
+      case MethodInsnNode call -> addCall(call, operands);
+      case InvokeDynamicInsnNode site when Originals.callOf(site) instanceof MethodInsnNode body ->
+          addLambda(site, body, operands);
+      case FieldInsnNode access when hierarchy.resolve(access) instanceof Field field -> {
+        String name = typed(field.owner().name + "." + access.name, Type.getType(access.desc));
+        if (!field.is(ACC_STATIC)) {
+          stored.add(name);
+        }
+        if (at.getOpcode() == PUTFIELD || at.getOpcode() == PUTSTATIC) {
+          share(operands.getLast(), name, 0);
+        } else {
+          share(Set.of(name), at, 0);
+        }
+      }
+      case TypeInsnNode cast when at.getOpcode() == CHECKCAST ->
+          share(operands.getFirst(), typed(at, Type.getObjectType(cast.desc)), 0);
+      case VarInsnNode _ when at.getOpcode() == ALOAD -> share(operands.getFirst(), at, 0);
+      case InsnNode _ when at.getOpcode() == AALOAD -> share(operands.getFirst(), at, -1);
+      case InsnNode _ when at.getOpcode() == AASTORE ->
+          store(operands.getLast(), operands.getFirst(), 1);
+      case InsnNode _ when at.getOpcode() == ARETURN ->
+          share(operands.getFirst(), new Port(method, RESULT), 0);
+      default -> {}
+    }
+  }
+
+  /** A lambda is a call of its body, with its captures and then its own parameters. */
+  private void addLambda(InvokeDynamicInsnNode site, MethodInsnNode body, List<Set<?>> captures) {
+    Type erased = (Type) site.bsmArgs[0];
+    Type[] parameters = ((Type) site.bsmArgs[2]).getArgumentTypes();
+    List<Set<?>> operands = new ArrayList<>();
+    for (Set<?> value : captures) {
+      Object capture = new Object();
+      stored.add(capture);
+      share(value, capture, 0);
+      operands.add(Set.of(capture));
+    }
+    for (int i = 1; i <= parameters.length; i++) {
+      Port parameter = typed(new Port(site, i), parameters[i - 1]);
+      share(Set.of(new Port(site.name + erased, i)), parameter, 0);
+      operands.add(Set.of(parameter));
+    }
+    if (((Handle) site.bsmArgs[1]).getTag() == H_NEWINVOKESPECIAL) {
+      operands.addFirst(Set.of(body));
+    }
+    addCall(body, operands);
+    share(Set.of(body), new Port(site, RESULT), 0);
+    share(Set.of(body), new Port(site.name + erased, RESULT), 0);
+  }
+
+  private void addCall(MethodInsnNode call, List<Set<?>> operands) {
+    operandsOfCalls.put(call, operands);
+    List<Object> callees = new ArrayList<>(originals.ownTargetsOf(call));
+    if (call.itf) {
+      callees.add(call.name + call.desc);
+    }
+    for (Object callee : callees) {
+      for (int i = 0; i < operands.size(); i++) {
+        share(operands.get(i), new Port(callee, i), 0);
+      }
+      share(Set.of(new Port(callee, RESULT)), call, 0);
+    }
+    if (!operands.isEmpty()
+        && !(originals.resolve(call) instanceof Method target && isOwn(target.owner().name))) {
+      addLibraryCall(call, operands);
+    }
+  }
+
+  /**
+   * A library's code is not read. Its erased types stand for it: an {@code Object} is an element,
+   * and any other type is a container, whose elements may end up in the result.
+   */
+  private void addLibraryCall(MethodInsnNode call, List<Set<?>> operands) {
+    if (call.name.equals("arraycopy")) {
+      store(operands.get(0), operands.get(2), 0);
+      return;
+    }
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    int receivers = operands.size() - parameters.length;
+    Object contents = new Object();
+    Object added = new Object();
+    for (int i = 0; i < operands.size(); i++) {
+      int deeper = i >= receivers && parameters[i - receivers].equals(Code.OBJECT) ? 1 : 0;
+      share(operands.get(i), i == 0 ? contents : added, deeper);
+      for (Object operand : operands.get(i)) {
+        if (operand instanceof InvokeDynamicInsnNode site && Originals.callOf(site) != null) {
+          IntStream.rangeClosed(1, ((Type) site.bsmArgs[0]).getArgumentCount())
+              .forEach(index -> share(Set.of(contents), new Port(site, index), -1));
+          share(Set.of(new Port(site, RESULT)), added, call.name.startsWith("flatMap") ? 0 : 1);
+        }
+      }
+    }
+    if (call.name.matches(STORES)) {
+      store(Set.of(added), operands.getFirst(), 0);
+    }
+    Type result = Type.getReturnType(call.desc);
+    if (mayHoldAList(result)) {
+      int deeper =
+          switch (call.name) {
+            case "entrySet" -> 1;
+            case "clone", "collect" -> 0;
+            default -> result.equals(Code.OBJECT) ? -1 : 0;
+          };
+      if (call.name.matches(VIEWS)) {
+        share(Set.of(contents, added), call, deeper);
+      } else {
+        copy(Set.of(contents, added), call, deeper);
+      }
+      if (call.name.equals("collect")) {
+        copy(Set.of(contents), call, 1); // It may group them.
+      }
+    }
+  }
+
+  /** Both places have the same object, so a change at the second shows at the first. */
+  private void share(Set<?> from, Object to, int deeper) {
+    for (Object each : from) {
+      link(each, to, deeper, 0);
+      link(new Changed(to), new Changed(each), -deeper, 0);
+    }
+  }
+
+  /** A copy is shallow, so only a change to what it contains shows in the original. */
+  private void copy(Set<?> from, Object to, int deeper) {
+    for (Object each : from) {
+      link(each, to, deeper, 0);
+      link(new Changed(to), new Changed(each), -deeper, 1);
+    }
+  }
+
+  /** It copies into a container that exists, and so changes that. */
+  private void store(Set<?> from, Set<?> containers, int deeper) {
+    for (Object container : containers) {
+      copy(from, container, deeper);
+      for (Object each : from) {
+        link(each, new Changed(container), deeper, 0);
+      }
+    }
+  }
+
+  private void link(Object from, Object to, int deeper, int leastDepth) {
+    edges.computeIfAbsent(from, _ -> new ArrayList<>()).add(new Edge(to, deeper, leastDepth));
+  }
+
+  private <P> P typed(P place, Type type) {
+    if (!mayHoldAList(type)) {
+      closed.add(place);
+    }
+    return place;
+  }
+
+  /** What the application's own objects hold is followed through their fields. */
+  private boolean mayHoldAList(Type type) {
+    if (type.getSort() != Type.OBJECT) {
+      return type.getSort() == Type.ARRAY;
+    }
+    String name = type.getInternalName();
+    return isOwn(name)
+        ? hierarchy.isSubtype(name, "java/lang/Iterable")
+            || hierarchy.isSubtype(name, "java/util/Map")
+        : !NO_CONTAINERS.matcher(name).matches();
+  }
+
+  private boolean isOwn(String className) {
+    return originals.find(className) instanceof ClassNode type && !originals.isDependency(type);
+  }
+}
