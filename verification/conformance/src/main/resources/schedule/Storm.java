@@ -87,6 +87,12 @@ public final class Storm {
     return made("t" + Request.time().toEpochMilli() / 16).turn() + (steps > 1 ? dial(number).turn() : 0);
   }
 
+  /** Only reads that key, so that many such requests get through. */
+  @Workflow(readOnly = true)
+  public static boolean glance(int number, int steps) {
+    return Entity.find(Dial.class, "t" + Request.time().toEpochMilli() / 16).isPresent();
+  }
+
   /** Takes long to find out that it needs the keys which later tallies use meanwhile. */
   @Workflow
   public static long forecast(int number, int steps) {

@@ -1,5 +1,6 @@
 package baton.conformance.schedule;
 
+import baton.engine.async.common.AsyncTuning;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -22,7 +23,9 @@ public enum AsyncCampaign {
    * It crashes once a reservation is overtaken, which a crash at a random time hardly ever meets.
    */
   STORM_WITH_CRASHES(Scenarios::storm),
-  STORM(Scenarios::storm);
+  STORM(Scenarios::storm),
+  /** A storm whose slow request ends only at a reserved position. */
+  FORECASTS(Scenarios::forecasts);
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
   private final Function<SplittableRandom, Scenario> scenarios;
@@ -35,8 +38,17 @@ public enum AsyncCampaign {
   public Map<String, Long> run(long seed, Consumer<String> trace) {
     Scenario scenario =
         this == MIXED ? Scenarios.of(seed) : scenarios.apply(new SplittableRandom(~seed));
-    return this == STORM || this == STORM_WITH_CRASHES
-        ? AsyncSeededRun.runStorm(scenario, seed, this == STORM_WITH_CRASHES, trace)
-        : AsyncSeededRun.run(scenario, seed, trace);
+    return switch (this) {
+      case STORM, STORM_WITH_CRASHES ->
+          AsyncSeededRun.runStorm(scenario, seed, this == STORM_WITH_CRASHES, trace);
+      case FORECASTS ->
+          AsyncSeededRun.runTunedStorm(
+              scenario,
+              seed,
+              AsyncTuning.DEFAULT.with("strikesBeforeOverdue", 1).with("strikesBeforeReserving", 1),
+              1_500,
+              trace);
+      default -> AsyncSeededRun.run(scenario, seed, trace);
+    };
   }
 }

@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import baton.abi.EntityType;
 import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncTuning;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
@@ -92,7 +93,11 @@ public final class AsyncSeededRun {
   private long lastAnswerMicros;
   private int crashesLeft;
   private boolean crashesWhenOvertaken;
+  private int maxOvertakers = MAX_OVERTAKERS;
   private int fillerCount;
+
+  /** Null if each generation draws its own. */
+  private AsyncTuning fixedTuning;
 
   private AsyncSeededRun(Scenario scenario, long seed, boolean isStorm, Consumer<String> trace) {
     this.scenario = scenario;
@@ -124,6 +129,15 @@ public final class AsyncSeededRun {
       Scenario scenario, long seed, boolean crashesWhenOvertaken, Consumer<String> trace) {
     AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace);
     storm.crashesWhenOvertaken = crashesWhenOvertaken;
+    return storm.run();
+  }
+
+  /** A storm whose tuning is known, so that a request may be held to a shorter wait. */
+  public static Map<String, Long> runTunedStorm(
+      Scenario scenario, long seed, AsyncTuning tuning, int maxOvertakers, Consumer<String> trace) {
+    AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace);
+    storm.fixedTuning = tuning;
+    storm.maxOvertakers = maxOvertakers;
     return storm.run();
   }
 
@@ -186,6 +200,11 @@ public final class AsyncSeededRun {
   }
 
   private void startGeneration() {
+    if (fixedTuning != null) {
+      cluster =
+          new AsyncCluster(loop, history, fixedTuning, Tuning.DEFAULT, isTracing, this::answered);
+      return;
+    }
     Tuning budgets =
         random.nextBoolean() ? Tuning.DEFAULT : RandomTuning.tighten(Tuning.DEFAULT, random);
     budgets = random.nextInt(8) == 0 ? budgets.with("cacheBytes", random.nextInt(2_000)) : budgets;
@@ -268,9 +287,9 @@ public final class AsyncSeededRun {
         name + " came before a request that was answered before it was sent");
     if (isStorm && !open.isEmpty()) {
       long overtakers = answerCount - open.iterator().next().answersBefore;
-      require(overtakers < MAX_OVERTAKERS, open.iterator().next().submission.name() + " starves");
+      require(overtakers < maxOvertakers, open.iterator().next().submission.name() + " starves");
     }
-    if (isStorm && answerCount - question.answersBefore >= MAX_OVERTAKERS / 8) {
+    if (isStorm && answerCount - question.answersBefore >= maxOvertakers / 8) {
       loop.count("overtaken_by_" + Long.highestOneBit(answerCount - question.answersBefore), 1);
     }
     highestAnswered = Math.max(highestAnswered, reply.position());

@@ -399,6 +399,17 @@ public final class Scenarios {
     return numbered("storm " + kinds, Storms.FORMS, calls);
   }
 
+  /** A storm in which later requests keep reading the keys that a slow one will write. */
+  public static Scenario forecasts(SplittableRandom random) {
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));
+    for (int left = 40; left > 0; left--) {
+      String kind = left == 5 ? "forecast" : "glance";
+      calls.add(Call.of("Storm", kind, random.nextInt(3), 1));
+    }
+    return numbered("forecasts", Storms.FORMS, calls);
+  }
+
   private static Call walk(SplittableRandom random, int from, int knots) {
     return Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
   }

@@ -35,7 +35,19 @@ class AsyncPlantedBugsTest {
 
   /** Seeds of a storm are short, and some of its bugs are rare. */
   private static final Map<String, Integer> MAX_SEEDS =
-      Map.of("RACES", 400, "READS", 400, "PENDING", 200, "PATTERNS", 400, "STORM", 1_500);
+      Map.of(
+          "RACES",
+          400,
+          "READS",
+          400,
+          "PENDING",
+          200,
+          "PATTERNS",
+          400,
+          "STORM",
+          1_500,
+          "FORECASTS",
+          20);
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
@@ -91,7 +103,7 @@ class AsyncPlantedBugsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM"})
+  @EnumSource(names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS"})
   void theSameSeedsPassWithNothingPlanted(AsyncCampaign campaign) throws Exception {
     assertThat(firstFailure(campaign.name())).isNull();
   }
