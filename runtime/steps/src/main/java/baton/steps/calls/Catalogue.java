@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The workflows of one program. Safe to share between threads. */
 public final class Catalogue {
@@ -152,12 +153,17 @@ public final class Catalogue {
 
   /** Only the JSON of that answer, which is not checked against its type. */
   public String answerJsonIn(String typeName, PendingEffect effect, int status, String body) {
+    return answerShape(typeName, effect)
+        .map(shape -> ResponseReader.answerIn(shape, status, body))
+        .orElse("null");
+  }
+
+  /** The effect's type of answer, or nothing for an {@code Effect<Void>}. */
+  public Optional<Shape> answerShape(String typeName, PendingEffect effect) {
     Member[] parameters =
-        endpointOf(new InternalCall.Answer(typeName, "", effect.className(), effect.id(), body))
+        endpointOf(new InternalCall.Answer(typeName, "", effect.className(), effect.id(), ""))
             .parameters;
-    return parameters.length == 1
-        ? "null"
-        : ResponseReader.answerIn(parameters[1].shape(), status, body);
+    return parameters.length == 1 ? Optional.empty() : Optional.of(parameters[1].shape());
   }
 
   /**

@@ -23,6 +23,7 @@ import java.time.temporal.TemporalAccessor;
 import java.util.Date;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -79,7 +80,11 @@ public final class TextForms {
 
   /** Ends a sentence about what was expected. Empty for a class that has no such text. */
   public static String hintFor(Class<?> type) {
-    return FORMS.get(type) instanceof Form form ? ", such as \"" + form.example() + "\"" : "";
+    return exampleOf(type).map(example -> ", such as \"" + example + "\"").orElse("");
+  }
+
+  public static Optional<String> exampleOf(Class<?> type) {
+    return Optional.ofNullable(FORMS.get(type)).map(Form::example);
   }
 
   /** As {@code toString}, except that a time always has its seconds, and a date is an instant. */

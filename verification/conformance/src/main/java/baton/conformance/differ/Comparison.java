@@ -69,7 +69,7 @@ final class Comparison {
     this.program = program;
     this.progress = progress;
     this.random = new Random(application.name().hashCode());
-    this.runEvents = new RunEvents(random);
+    this.runEvents = new RunEvents(program.catalogue(), random);
   }
 
   /** Tells {@code progress} what it is about to run, for the sake of a run that never ends. */
