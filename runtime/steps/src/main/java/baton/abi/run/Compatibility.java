@@ -14,6 +14,7 @@ import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.FieldRetirement;
 import baton.steps.upgrade.HashChanges;
+import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SearchPlan;
@@ -183,6 +184,7 @@ public final class Compatibility {
         StoredCode.fromBytes(program.resource(StoredCode.RESOURCE)),
         DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)),
         CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
-        HashChanges.namesIn(program.resource(HashChanges.RESOURCE)));
+        HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
+        IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)));
   }
 }

@@ -11,27 +11,84 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Compares the indexes of two versions. The classes of stored values are reviewed like any others,
  * but which index holds them shows only in the declared type of a static, such as {@code
- * Index<Order>}. So that type counts as a field's does.
+ * Index<Order>}, or in an {@link IndexUse}. So that type counts as a field's does.
  */
 final class IndexChanges {
-  /** An index that both versions declare, with the types of its values. */
+  /** An index that both versions use, with the types of its values. */
   record Kept(String name, DeclaredType was, DeclaredType now) {}
 
-  private final SortedMap<String, List<DeclaredType>> before;
-  private final SortedMap<String, List<DeclaredType>> after;
+  /**
+   * The types that a version gives to each index's values: all, those it reads, and its statics'.
+   */
+  private record Types(
+      SortedMap<String, List<DeclaredType>> all,
+      SortedMap<String, List<DeclaredType>> read,
+      SortedMap<String, List<DeclaredType>> statics) {
+    static Types of(Version version) {
+      CodecTable codecs = version.codecs();
+      Types types = new Types(declaredIn(codecs), declaredIn(codecs), declaredIn(codecs));
+      for (IndexUse use : version.indexUses()) {
+        if (classNamed(use.className(), codecs) instanceof Class<?> type) {
+          // A supertype such as Record or Number says too little about what is stored.
+          if (codecs.classes().contains(type) || !Modifier.isAbstract(type.getModifiers())) {
+            add(types.all, use.index(), type);
+          }
+          if (use.isRead()) {
+            add(types.read, use.index(), type);
+          }
+        }
+      }
+      return types;
+    }
+
+    /** A use knows no type arguments, so it gives way to a static of the same class. */
+    private static void add(
+        SortedMap<String, List<DeclaredType>> types, String index, Class<?> type) {
+      List<DeclaredType> known = types.computeIfAbsent(index, _ -> new ArrayList<>());
+      if (known.stream().noneMatch(each -> each.raw() == type)) {
+        known.add(new DeclaredType(type, List.of(), null));
+      }
+    }
+
+    Optional<DeclaredType> onlyStaticOf(String index) {
+      Set<DeclaredType> declared = Set.copyOf(statics.getOrDefault(index, List.of()));
+      return declared.size() == 1 ? declared.stream().findAny() : Optional.empty();
+    }
+
+    List<DeclaredType> readFrom(String index) {
+      return read.getOrDefault(index, List.of());
+    }
+  }
+
+  private final Types before;
+  private final Types after;
+  private final ClassMapping mapping;
   private final StoredTypes stored;
 
-  IndexChanges(CodecTable old, CodecTable next, StoredTypes stored) {
-    before = declaredIn(old);
-    after = declaredIn(next);
+  IndexChanges(Version old, Version next, ClassMapping mapping, StoredTypes stored) {
+    before = Types.of(old);
+    after = Types.of(next);
+    this.mapping = mapping;
     this.stored = stored;
+  }
+
+  /** Null if the compiler has left the class out, since only a signature names it. */
+  private static Class<?> classNamed(String name, CodecTable codecs) {
+    Class<?> node = codecs.classes().stream().filter(HiddenIndex::isNode).findAny().orElseThrow();
+    try {
+      return Class.forName(name, false, node.getClassLoader());
+    } catch (ClassNotFoundException leftOut) {
+      return null;
+    }
   }
 
   /** The types of values by the index's name. Several statics may name one index. */
@@ -51,22 +108,36 @@ final class IndexChanges {
     return declared;
   }
 
-  /**
-   * Those that may have entries. Where a version gives one name several types, only its groups tell
-   * them apart, and so nothing can be compared.
-   */
+  /** One for each type that may have entries. */
   List<Kept> kept() {
     List<Kept> kept = new ArrayList<>();
-    before.forEach(
-        (name, was) -> {
-          List<DeclaredType> now = after.getOrDefault(name, List.of());
-          if (Set.copyOf(was).size() == 1
-              && Set.copyOf(now).size() == 1
-              && mayBeStored(was.getFirst())) {
-            kept.add(new Kept(name, was.getFirst(), now.getFirst()));
-          }
-        });
+    before.all.forEach(
+        (name, types) ->
+            types.stream()
+                .filter(this::mayBeStored)
+                .forEach(
+                    was ->
+                        successorOf(name, was)
+                            .ifPresent(now -> kept.add(new Kept(name, was, now)))));
     return kept;
+  }
+
+  /**
+   * The type that the next version reads such values as. A static succeeds a static. Apart from
+   * that, each group of an index may have a type of its own, so this is one that they fit, or else
+   * one that the old version did not read.
+   */
+  private Optional<DeclaredType> successorOf(String name, DeclaredType was) {
+    if (before.onlyStaticOf(name).equals(Optional.of(was))
+        && after.onlyStaticOf(name).isPresent()) {
+      return after.onlyStaticOf(name);
+    }
+    List<DeclaredType> readBefore = before.readFrom(name).stream().map(mapping::unchanged).toList();
+    List<DeclaredType> read = after.readFrom(name);
+    return Stream.concat(
+            read.stream().filter(now -> mapping.fits(was, now)),
+            read.stream().filter(now -> !readBefore.contains(now)))
+        .findFirst();
   }
 
   private boolean mayBeStored(DeclaredType value) {
@@ -77,9 +148,9 @@ final class IndexChanges {
 
   /** The types of values of the indexes that only the old version declares. */
   List<DeclaredType> valuesOfRemoved() {
-    return before.keySet().stream()
-        .filter(name -> !after.containsKey(name))
-        .flatMap(name -> before.get(name).stream())
+    return before.all.keySet().stream()
+        .filter(name -> !after.all.containsKey(name))
+        .flatMap(name -> before.all.get(name).stream())
         .toList();
   }
 
@@ -108,11 +179,11 @@ final class IndexChanges {
 
   List<String> sentences() {
     List<String> sentences = new ArrayList<>();
-    after.keySet().stream()
-        .filter(name -> !before.containsKey(name))
+    after.all.keySet().stream()
+        .filter(name -> !before.all.containsKey(name))
         .forEach(name -> sentences.add("Starts using the index %s.".formatted(name)));
-    before.keySet().stream()
-        .filter(name -> !after.containsKey(name))
+    before.all.keySet().stream()
+        .filter(name -> !after.all.containsKey(name))
         .forEach(
             name -> sentences.add("Stops using the index %s, whose entries stay.".formatted(name)));
     return sentences;

@@ -68,7 +68,7 @@ public final class Upgrade {
     stored = new StoredTypes(old.codecs(), storedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     successors = codeChanges.successorsOfValues(stored);
-    indexes = new IndexChanges(old.codecs(), next.codecs(), stored);
+    indexes = new IndexChanges(old, next, mapping, stored);
     dropped = new DroppedValues(old, mapping, stored, indexes);
     waits = new WaitChanges(mapping, stored);
   }

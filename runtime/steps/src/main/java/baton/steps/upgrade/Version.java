@@ -1,6 +1,7 @@
 package baton.steps.upgrade;
 
 import baton.abi.codec.CodecTable;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -13,4 +14,5 @@ public record Version(
     StoredCode code,
     DeployHistory history,
     CodeGraph graph,
-    Set<String> escapedHashes) {}
+    Set<String> escapedHashes,
+    List<IndexUse> indexUses) {}

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deploy does to the entries that earlier versions left in an index. */
 class IndexDeploysTest {
@@ -80,12 +81,80 @@ class IndexDeploysTest {
     assertThat(deploys.deploy(without(""))).isEmpty();
   }
 
+  /** Each reads the values as an Integer, and then as a Long. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static long get() { return Index.<Integer>named(NAME).find(1).get(); }",
+        "static long get() { for (Integer n : Index.<Integer>named(NAME).all().page(null, 9).values()) return n; return 0; }",
+        "static long get() { return Index.<Integer>named(NAME).find(1).map(n -> n + 0L).get(); }",
+        "static Optional<Integer> get() { return Index.<Integer>named(NAME).find(1); }",
+        "static String get() { Index<Integer> local = Index.named(NAME); Object n = local.find(1).get(); return n.toString(); }",
+        "static long get() { return counts().find(1).get(); } static Index<Integer> counts() { return Index.named(NAME); }",
+        "static long get() { return first(Index.named(NAME), 1L); } static long first(Index<Integer> in, long key) { return in.find(key).get(); }",
+        "static long get() { return new Holder().counts.find(1).get(); } static class Holder { Index<Integer> counts = Index.named(NAME); }"
+      })
+  void anIndexThatNoStaticHoldsKeepsItsTypeToo(String reader) {
+    String writer =
+        """
+        static final String NAME = "counts";
+        @Workflow public static void put() { Index.named(NAME).put(1, 5); }
+        @Workflow public
+        """;
+    assertThat(deploys.deploy(with("Note", writer + reader, NOTE))).isEmpty();
+    deploys.write("put", "[]");
+
+    assertThat(deploys.deploy(with("Note", writer + reader.replace("Integer", "Long"), NOTE)))
+        .singleElement()
+        .asString()
+        .contains("The values of the index counts were Integer and are now Long");
+
+    assertThat(deploys.deploy(with("Note", WRITES + writer + reader, NOTE))).isEmpty();
+    assertThat(deploys.read("get", "[]")).isEqualTo("5");
+  }
+
   @Test
-  void knownIssueAnIndexThatIsNoStaticMayChangeItsType() {
+  void aStaticMayGiveWayToCallsThatNameTheIndexWithTheSameType() {
+    String reader =
+        """
+        @Workflow public static void put() { Index.named("notes").put(1, new Note(1, "n")); }
+        @Workflow public static Optional<%1$s> one() { return Index.<%1$s>named("notes").find(1); }
+        """;
+
+    assertThat(deploys.deploy(program(reader.formatted("String"), NOTE)))
+        .anyMatch(each -> each.contains("were Note and are now String"));
+    assertThat(deploys.deploy(program(reader.formatted("Note"), NOTE))).isEmpty();
+    assertThat(deploys.read("one", "[]")).isEqualTo("{number:1,text:n}");
+  }
+
+  @Test
+  void theGroupsOfAComputedNameMayEachHaveAType() {
+    String group =
+        """
+        static Index<%2$s> %1$s(String shop) { return Index.<%2$s>named("of-" + shop).of("%1$s"); }
+        @Workflow public static void put%1$s() { %1$s("s").put(1, %3$s); }
+        """;
+    String names = group.formatted("names", "String", "\"n\"");
+    assertThat(
+            deploys.deploy(with("Note", names + group.formatted("counts", "Integer", "5"), NOTE)))
+        .isEmpty();
+    deploys.write("putcounts", "[]");
+
+    assertThat(deploys.deploy(with("Note", names + group.formatted("counts", "Long", "5L"), NOTE)))
+        .anyMatch(each -> each.contains("index of-* were Integer and are now Long"));
+    assertThat(
+            deploys.deploy(with("Note", names + group.formatted("counts", "Number", "5L"), NOTE)))
+        .isEmpty();
+    assertThat(deploys.deploy(with("Note", names, NOTE))).isEmpty();
+  }
+
+  @Test
+  void knownIssueAnIndexWhoseNameIsPassedInMayChangeItsType() {
     String members =
         """
-        @Workflow public static void put() { Index.<%1$s>named("counts").put(1, %1$s.valueOf(5)); }
-        @Workflow public static long get() { return Index.<%1$s>named("counts").find(1).get(); }
+        static <V> Index<V> index(String name) { return Index.named(name); }
+        @Workflow public static void put() { Main.<%1$s>index("counts").put(1, %1$s.valueOf(5)); }
+        @Workflow public static long get() { return Main.<%1$s>index("counts").find(1).get(); }
         """;
     assertThat(deploys.deploy(with("Note", members.formatted("Integer"), NOTE))).isEmpty();
     deploys.write("put", "[]");
