@@ -260,6 +260,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 160 | [A deploy compares the code that steers a search](160-walks.md) |
 | 161 | [Searches again: fewer ordinary loops, more structures](161-walks-again.md) |
 | 227 | [One search, from the review to the switch](227-one-search-to-the-switch.md) |
+| 228 | [Indexes with no static, shared answers and upper-case IDs](228-erased-indexes-and-shared-answers.md) |
 | 226 | [Following a sorted list, and a comparator, to wherever they are used](226-orders-that-are-passed-on.md) |
 | 154 | [Attempts to break the rules for the log](154-attempts-on-the-log.md) |
 | 164 | [Copies of the code that 0.2 logged](164-copies-of-old-code.md) |

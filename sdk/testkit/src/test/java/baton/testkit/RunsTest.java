@@ -8,6 +8,7 @@ import baton.abi.jar.ProgramIndex;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.program.Program;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,12 +81,17 @@ class RunsTest {
       }
 
       class Lender extends Run<Integer> {
-        Answer<Integer> kept;
+        Object kept;
         Lender(String key) { super(key); }
-        @Workflow public static void lend() { new Lender("l").start(); }
+        @Workflow public static void lend(String way) { Lender l = new Lender("l"); l.kept = way; l.start(); }
+        @Workflow public void take() { kept = Entity.get(Lender.class, "l").kept; }
         @Override protected Integer run() {
           Answer<Integer> answer = ask(new Sale.Charge(1));
-          new Lender("other").kept = answer;
+          Lender other = new Lender("other");
+          other.kept = kept.equals("list") ? new ArrayList<>(List.of(answer))
+              : kept.equals("lambda") ? (Runnable) () -> answer.get() : answer;
+          if (kept.equals("briefly")) other.kept = null;
+          kept = answer;
           return await("answer", answer);
         }
       }
@@ -267,15 +273,29 @@ class RunsTest {
     assertThat(kit.run(Call.of("Peek", "peek", 10)).committed()).isTrue();
   }
 
-  /** It would be better to refuse the stretch that gives the answer away. */
-  @Test
-  void knownIssueAnAnswerThatAnotherEntityStoresCannotBeFilled() {
-    Testkit kit = new CompiledTestkit(COMPILED, Mode.REMOTE);
-    kit.run(Call.of("Lender", "lend")).result();
+  @ParameterizedTest
+  @EnumSource(Mode.class)
+  void anotherEntityMayNotStoreAnAnswerThatIsNotReady(Mode mode) {
+    Testkit kit = new CompiledTestkit(COMPILED, mode);
+    for (String way : List.of("field", "list", "lambda")) {
+      assertThat(kit.run(Call.of("Lender", "lend", way)).errorMessage())
+          .as(way)
+          .contains("storing an Answer that is not ready in another entity");
+      assertThat(kit.state()).isEmpty();
+    }
+  }
 
-    Reply reply = kit.answer("Lender/l", kit.pendingEffects("Lender/l").getFirst().id(), "7");
+  @ParameterizedTest
+  @EnumSource(Mode.class)
+  void aRunGoesOnAfterAnotherEntityHasTriedToTakeItsAnswer(Mode mode) {
+    Testkit kit = new CompiledTestkit(COMPILED, mode);
+    kit.run(Call.of("Lender", "lend", "briefly")).result();
+    assertThat(kit.run(Call.on("Lender", "other", "take")).errorMessage()).contains("not ready");
 
-    assertThat(reply.errorMessage()).contains("a change to a shared StoredAnswer");
+    kit.answer("Lender/l", kit.pendingEffects("Lender/l").getFirst().id(), "7").result();
+
+    assertThat(kit.run(Call.on("Lender", "other", "take")).committed()).isTrue();
+    assertThat(kit.state().get("Lender/other")).contains("Answer[7]");
   }
 
   /** A worker backs off from a failing wake only for as long as its due time stays the same. */

@@ -358,9 +358,18 @@ public final class Pins {
     originals.forEach(
         (number, original) -> {
           if (shared.contains(number)) {
+            refuseIfPendingAnswer(original);
             borrows.pin(original);
           }
         });
+  }
+
+  /** A frozen answer could never be filled, so its effect would stay pending for ever. */
+  private void refuseIfPendingAnswer(Object original) {
+    if (CompiledAnswers.isAnswer(original) && !CompiledAnswers.isReady(original)) {
+      throw context.meter.unsupported(
+          "storing an Answer that is not ready in another entity: only the run that asked can hold it until it is filled. Await it, and pass on what get() returns");
+    }
   }
 
   private void keepThoseHeld(Map<Long, Object> originals, Cell owner) {

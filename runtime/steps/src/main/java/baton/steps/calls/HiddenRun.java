@@ -5,6 +5,7 @@ import baton.RunStatus;
 import baton.RunStatus.State;
 import baton.abi.CompiledWait;
 import baton.abi.codec.StoredClasses;
+import baton.abi.values.CompiledAnswers;
 import java.lang.reflect.Field;
 import java.time.Instant;
 import java.util.Map;
@@ -20,7 +21,6 @@ public final class HiddenRun {
   /** The names that the compiler's classes have in an application. */
   public static final String RUN_CLASS = "baton.library.CompiledRun";
 
-  public static final String ANSWER_CLASS = "baton.library.StoredAnswer";
   public static final String WAIT_CLASS = "baton.library.StoredWait";
 
   private final Entity run;
@@ -40,25 +40,13 @@ public final class HiddenRun {
     return type != null && (type.getName().equals(RUN_CLASS) || isRun(type.getSuperclass()));
   }
 
-  public static boolean isAnswer(Object value) {
-    return value.getClass().getName().equals(ANSWER_CLASS);
-  }
-
   /**
    * Whether the field is Baton's own place for answers. Its type would fit anything, but whatever
    * can reach an answer names the answer's type.
    */
   public static boolean holdsAnswers(Field field) {
     return field.getName().equals(HiddenMembers.RUN_FIELD_PREFIX + "Asked")
-        || field.getDeclaringClass().getName().equals(ANSWER_CLASS);
-  }
-
-  public static boolean isReady(Object answer) {
-    return (boolean) HiddenState.read(answer, "isReady");
-  }
-
-  public static Object valueOf(Object answer) {
-    return HiddenState.read(answer, "value");
+        || field.getDeclaringClass().getName().equals(CompiledAnswers.CLASS_NAME);
   }
 
   /** A variable of {@code run()} goes by its name, and any other by its method and its name. */

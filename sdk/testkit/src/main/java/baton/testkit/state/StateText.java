@@ -5,6 +5,7 @@ import baton.Entity;
 import baton.Run;
 import baton.RunStatus;
 import baton.World;
+import baton.abi.values.CompiledAnswers;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.HiddenRun;
@@ -173,10 +174,10 @@ public final class StateText {
           library(table);
       case Answer<?> answer ->
           answer(answer.isReady() ? Collections.singletonList(answer.get()) : List.of());
-      case Object compiled when HiddenRun.isAnswer(compiled) ->
+      case Object compiled when CompiledAnswers.isAnswer(compiled) ->
           answer(
-              HiddenRun.isReady(compiled)
-                  ? Collections.singletonList(HiddenRun.valueOf(compiled))
+              CompiledAnswers.isReady(compiled)
+                  ? Collections.singletonList(CompiledAnswers.valueOf(compiled))
                   : List.of());
       case Optional<?> optional ->
           listed("Optional", optional.stream().toList(), true, this::value);

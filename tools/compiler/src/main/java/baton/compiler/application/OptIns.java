@@ -1,5 +1,6 @@
 package baton.compiler.application;
 
+import baton.abi.values.CompiledAnswers;
 import baton.steps.calls.HiddenRun;
 import java.lang.classfile.ClassSignature;
 import java.lang.classfile.Signature;
@@ -26,7 +27,7 @@ public final class OptIns {
   /** The substitutes for {@code Run} and {@code Answer}, and the class of what a wait stores. */
   public static final String RUN = HiddenRun.RUN_CLASS.replace('.', '/');
 
-  public static final String ANSWER = HiddenRun.ANSWER_CLASS.replace('.', '/');
+  public static final String ANSWER = CompiledAnswers.CLASS_NAME.replace('.', '/');
   public static final String WAIT = HiddenRun.WAIT_CLASS.replace('.', '/');
 
   private static final String OBJECT = "Ljava/lang/Object;";
