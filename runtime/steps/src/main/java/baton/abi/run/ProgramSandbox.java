@@ -6,14 +6,14 @@ import baton.abi.codec.CodecTable;
 import baton.abi.codec.KindCensus;
 import baton.abi.values.Context;
 import baton.steps.Limits;
-import baton.steps.upgrade.KeyCheck;
+import baton.steps.upgrade.Sandbox;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Runs a program's code on private copies of its entities, with no host and no request. */
-final class ProgramSandbox implements KeyCheck.Sandbox {
+final class ProgramSandbox implements Sandbox {
   /** No visit ends here to empty an execution's lists, so it is replaced from time to time. */
   private static final int ENTITIES_FOR_AN_EXECUTION = 1_000;
 

@@ -7,7 +7,6 @@ import baton.abi.util.HashSet;
 import baton.abi.util.OwnKeys;
 import baton.abi.util.PriorityQueue;
 import baton.abi.util.TreeMap;
-import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

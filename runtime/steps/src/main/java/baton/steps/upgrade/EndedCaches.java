@@ -56,7 +56,7 @@ public final class EndedCaches {
 
   /** The obstacle, as a sentence, if there is one. */
   public Optional<String> obstacleIn(
-      KeyCheck.Sandbox old, KeyCheck.Sandbox next, String typeName, String key, byte[] state) {
+      Sandbox old, Sandbox next, String typeName, String key, byte[] state) {
     if (caches.isEmpty()) {
       return Optional.empty();
     }

@@ -2,7 +2,6 @@ package baton.steps.upgrade;
 
 import baton.Abort;
 import baton.abi.JdkNames;
-import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.upgrade.CodeGraph.Ref;
 import baton.steps.upgrade.CollectionProbe.Fault;
@@ -14,7 +13,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,26 +24,6 @@ import java.util.stream.Stream;
  * count. One thread at a time may use it.
  */
 public final class KeyCheck {
-  /** One version's code, run outside any request. */
-  public interface Sandbox {
-    CodecTable codecs();
-
-    /**
-     * Decodes an entity, and gives the collections in its remaining fields. Each has a name for its
-     * place in the stored form, which is the same in every version.
-     */
-    Map<String, Object> collectionsIn(String typeName, String key, byte[] state);
-
-    /** The same, but it gives the comparators and the objects of the application's classes. */
-    Map<String, Object> valuesIn(String typeName, String key, byte[] state);
-
-    /**
-     * Runs the test within the limits of one request. The result is empty if it throws, or uses an
-     * entity or the request.
-     */
-    Optional<Boolean> attempt(BooleanSupplier test);
-  }
-
   private static final String ADVICE =
       " Leave the old code as it was, and fill a new field that uses the new code. Or change the entity first, so that both versions agree on it.";
 

@@ -1,10 +1,12 @@
 package baton.steps.upgrade;
 
 import static baton.steps.upgrade.GenericTypes.nameOf;
+import static baton.steps.upgrade.OrderTrials.FAILS;
+import static baton.steps.upgrade.OrderTrials.TOO_MANY;
+import static baton.steps.upgrade.OrderTrials.consentFor;
+import static baton.steps.upgrade.OrderTrials.familyOf;
 
-import baton.abi.codec.StoredClasses;
 import baton.steps.upgrade.CodeGraph.Ref;
-import baton.steps.upgrade.KeyCheck.Sandbox;
 import baton.steps.upgrade.SharedComparators.Problem;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,18 +26,13 @@ import java.util.stream.Stream;
  * order, and each comparator that has changed, is also tried on the values of other entities.
  */
 final class OrderProbe {
-  static final String FAILS =
-      "the effect cannot be tried, since comparing throws, or needs an entity or the request";
-  static final String TOO_MANY =
-      "the effect cannot be tried, since the state holds too many different ones";
-
   /** Stands for the place of a comparator where there is none. */
   private static final String NATURAL = "";
 
   /** One version's code, and the values that it has decoded, by their places in the stored form. */
   record Values(Sandbox sandbox, Map<String, Object> byPlace) {
     private int compare(String order, String first, String second) {
-      return OrderProbe.compare(
+      return OrderTrials.compare(
           sandbox, (Comparator<?>) byPlace.get(order), byPlace.get(first), byPlace.get(second));
     }
   }
@@ -56,46 +52,6 @@ final class OrderProbe {
     this.next = next;
     this.shared = shared;
     this.hasChanged = hasChanged;
-  }
-
-  /**
-   * The sign of the comparison, which is zero if the order is for another class.
-   *
-   * @param order null for the natural one
-   * @throws IllegalArgumentException if the code throws, or needs an entity or the request
-   */
-  static int compare(Sandbox sandbox, Comparator<?> order, Object first, Object second) {
-    int[] sign = {0};
-    BooleanSupplier comparison =
-        () -> {
-          try {
-            sign[0] = CollectionProbe.compare(order, List.of(first, second), 0, 1);
-          } catch (ClassCastException ofAnotherClass) {
-            // They count as equal.
-          }
-          return true;
-        };
-    if (sandbox.attempt(comparison).isEmpty()) {
-      throw new IllegalArgumentException();
-    }
-    return Integer.signum(sign[0]);
-  }
-
-  /**
-   * The type that brings {@link Comparable} to that class, if any does. Its subtypes compare with
-   * each other, so they are tried together.
-   */
-  static Class<?> familyOf(Class<?> type) {
-    return Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
-        .filter(each -> StoredClasses.isOwn(each) && Comparable.class.isAssignableFrom(each))
-        .findFirst()
-        .<Class<?>>map(OrderProbe::familyOf)
-        .orElse(type);
-  }
-
-  /** What a deploy gives to {@code --drop} to change the order of that class regardless. */
-  static String consentFor(Class<?> type) {
-    return nameOf(familyOf(type)).replace('$', '.') + ".compareTo";
   }
 
   /** The obstacle, as a sentence, if two values of one of the named families compare otherwise. */

@@ -1,6 +1,5 @@
 package baton.steps.upgrade;
 
-import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,8 +15,8 @@ final class Ranking {
 
   /** The comparators are null for the natural order. */
   Ranking(Sandbox old, Comparator<?> was, Sandbox next, Comparator<?> now) {
-    oldOrder = (a, b) -> OrderProbe.compare(old, was, a, b);
-    nextOrder = (a, b) -> OrderProbe.compare(next, now, a, b);
+    oldOrder = (a, b) -> OrderTrials.compare(old, was, a, b);
+    nextOrder = (a, b) -> OrderTrials.compare(next, now, a, b);
     met = new TreeMap<>(oldOrder);
   }
 
@@ -28,7 +27,7 @@ final class Ranking {
   /**
    * Adds a value, unless it compares otherwise than before with one of its neighbours.
    *
-   * @throws IllegalArgumentException as {@link OrderProbe#compare} does
+   * @throws IllegalArgumentException as {@link OrderTrials#compare} does
    */
   boolean admits(Object was, Object now) {
     boolean keepsItsPlace =

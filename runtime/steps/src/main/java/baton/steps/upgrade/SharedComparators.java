@@ -1,6 +1,5 @@
 package baton.steps.upgrade;
 
-import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -89,7 +88,7 @@ final class SharedComparators {
     return comparedFamilies.stream()
         .filter(family -> isFull(family) || isFull(Comparator.class))
         .findFirst()
-        .map(family -> new Problem(family, OrderProbe.TOO_MANY));
+        .map(family -> new Problem(family, OrderTrials.TOO_MANY));
   }
 
   private List<?> shapeOf(Object value) {
@@ -126,7 +125,7 @@ final class SharedComparators {
                   value.family,
                   "by a stored comparator, two of them here or in other entities are no longer in the same order"));
     } catch (IllegalArgumentException failed) {
-      return Optional.of(new Problem(value.family, OrderProbe.FAILS));
+      return Optional.of(new Problem(value.family, OrderTrials.FAILS));
     }
   }
 

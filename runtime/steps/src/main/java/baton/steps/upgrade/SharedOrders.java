@@ -1,6 +1,5 @@
 package baton.steps.upgrade;
 
-import baton.steps.upgrade.KeyCheck.Sandbox;
 import java.lang.reflect.Array;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ final class SharedOrders {
   boolean admits(Object was, Object now) {
     Ranking met =
         byFamily.computeIfAbsent(
-            OrderProbe.familyOf(was.getClass()), _ -> new Ranking(old, null, next, null));
+            OrderTrials.familyOf(was.getClass()), _ -> new Ranking(old, null, next, null));
     int size = met.size();
     boolean keepsItsPlace = met.admits(was, now);
     if (met.size() > size) {

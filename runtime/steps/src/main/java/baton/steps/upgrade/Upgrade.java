@@ -213,8 +213,8 @@ public final class Upgrade {
     boolean maySort = changed.stream().anyMatch(Ref::maySort);
     Set<String> families = new TreeSet<>();
     for (Class<?> type : old.codecs().classes()) {
-      if (maySort && escapes(type, "") && !consent.allowsDropping(OrderProbe.consentFor(type))) {
-        families.add(OrderProbe.familyOf(type).getName());
+      if (maySort && escapes(type, "") && !consent.allowsDropping(OrderTrials.consentFor(type))) {
+        families.add(OrderTrials.familyOf(type).getName());
       }
       if (escapes(type, CodeGraph.EQUALITY)
           && changed.contains(new Ref(CodeGraph.Kind.METHOD, type.getName(), "equals"))
