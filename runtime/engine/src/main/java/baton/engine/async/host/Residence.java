@@ -43,6 +43,9 @@ final class Residence {
   /** Whether it came from its owner, and not as luggage. */
   boolean wasFetched;
 
+  /** Whether it has been here before, so that the host's lists may still have its slot. */
+  boolean hasLeft;
+
   /** Whether it would have gone home, but for {@link Keeping}. */
   boolean isKept;
 

@@ -84,11 +84,15 @@ final class ResidentPolicy {
     }
   }
 
-  /** Whether the request has just made the object, and no other is likely to use it soon. */
+  /**
+   * Whether the request has just made the object, and no other is likely to use it soon. The
+   * encoder then takes the slot over, so nothing on this thread may still act on it.
+   */
   boolean isDoneWith(HostedSlot slot) {
     Residence residence = slot.residence;
     return slot.storedOrNull() == ValueSlot.ABSENT
         && residence.wasFetched
+        && !residence.hasLeft
         && residence.useCount == 1
         && !residence.isBusy
         && residence.pins.isEmpty()

@@ -174,6 +174,7 @@ final class Residents {
     }
     slot.access = HostedSlot.Access.NONE;
     slot.residence.recallAge = Residence.NOBODY;
+    slot.residence.hasLeft = true;
     slot.unload();
     recount(slot);
     forgetIfUnwanted(slot);
