@@ -65,6 +65,17 @@ public final class Storm {
     return value;
   }
 
+  /** Follows a chain that no stand-in can predict, and only then uses the time. */
+  @Workflow
+  public static long trek(int number, int steps) {
+    for (int step = 0; step < steps; step++) {
+      if (made("k" + step).error() != 0) {
+        throw new IllegalStateException("a stand-in");
+      }
+    }
+    return stamp(number, steps);
+  }
+
   /** Uses that many objects besides the dial. */
   @Workflow
   public static long spread(int number, int steps) {

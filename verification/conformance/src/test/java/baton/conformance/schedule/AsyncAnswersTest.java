@@ -87,6 +87,19 @@ class AsyncAnswersTest {
     assertThat(replies.getLast().body()).as("the result of its only run").asString().isEqualTo("6");
   }
 
+  /** A restored cluster commits nothing for a microsecond for each position that is skipped. */
+  @Test
+  void aLongChainThatMeetsNoOtherRequestSkipsNoPositions() {
+    start(Tuning.DEFAULT.with("budgetCalls", 2));
+    ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
+    ask(FORMS.submission("make", Call.of("Storm", "trek", 0, 60)));
+
+    SubmissionReply reply = ask(FORMS.submission("follow", Call.of("Storm", "trek", 0, 60)));
+
+    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
+    assertThat(reply.position()).isLessThan(100);
+  }
+
   private void start(Tuning budgets) {
     cluster =
         new AsyncCluster(

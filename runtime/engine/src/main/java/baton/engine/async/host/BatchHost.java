@@ -536,7 +536,8 @@ public final class BatchHost {
         boolean isExcused =
             convoys.leads(parcel, run.firstLacked())
                 && ++parcel.leadCount % LEADS_FOR_A_STRIKE != 0;
-        if (parcel.isOverdue || !(isExcused || run.isBehindAnother())) {
+        // Further strikes double the lead, which is no help to a run that had no position.
+        if (parcel.isOverdue ? batch != null : !(isExcused || run.isBehindAnother())) {
           strike(parcel);
         }
         reconsider(parcel);
