@@ -77,7 +77,7 @@ class DecoderFuzzTest {
     HealthReport health =
         new HealthReport(
             1,
-            new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250),
+            new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3),
             new HealthReport.LogReachability(true, 0, 900));
     Stream<WireFrame> numbered =
         Stream.of(new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))

@@ -1,11 +1,8 @@
 package baton.server.timing;
 
 import baton.engine.cluster.port.ThreadTimes;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * Measures how much of its time the engine thread runs, is idle, or is kept from running, for the
@@ -14,14 +11,18 @@ import java.nio.file.Path;
 public final class ThreadTimeMeter {
   private static final int CPU_PROBE_STEPS = 4_000;
   private static final int CPU_PROBE_TRIES = 3;
-  private static final Path SCHEDULER_TOTALS = Path.of("/proc/thread-self/schedstat");
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final Schedstat schedstat = new Schedstat();
   private long idleNanos;
   private long lastStalledNanos;
   private long lastQueuedNanos;
   private long heldUpNanos;
   private long cpuProbeState = 1;
+
+  public void started() {
+    schedstat.attach();
+  }
 
   /** Any time beyond what it asked to wait was not idleness. */
   public void waited(long askedNanos, long tookNanos) {
@@ -40,21 +41,12 @@ public final class ThreadTimeMeter {
       cpuProbeNanos = Math.min(cpuProbeNanos, System.nanoTime() - startNanos);
     }
     long stalledNanos = busyNanos - runningNanos;
-    long queuedNanos = queuedNanos();
+    long queuedNanos = schedstat.read().queued();
     // The two overlap. Only the second sees a wait for a processor at the end of a short sleep.
     heldUpNanos += Math.max(stalledNanos - lastStalledNanos, queuedNanos - lastQueuedNanos);
     lastStalledNanos = stalledNanos;
     lastQueuedNanos = queuedNanos;
     return new ThreadTimes(runningNanos, heldUpNanos, cpuProbeNanos);
-  }
-
-  /** How long Linux has kept this thread waiting for a processor. */
-  private long queuedNanos() {
-    try {
-      return Long.parseLong(Files.readString(SCHEDULER_TOTALS).split(" ", -1)[1]);
-    } catch (IOException notLinux) {
-      return lastQueuedNanos;
-    }
   }
 
   /** Each step needs the one before, so the compilers can do little about it. */

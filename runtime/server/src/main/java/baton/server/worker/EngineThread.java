@@ -133,6 +133,7 @@ final class EngineThread {
   }
 
   private void run(Worker worker) {
+    timeMeter.started();
     long tickDueNanos = System.nanoTime();
     while (!end.isDone()) {
       pollSockets(tickDueNanos);

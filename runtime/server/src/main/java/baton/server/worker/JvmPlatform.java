@@ -15,6 +15,7 @@ import baton.engine.run.SpareThreads;
 import baton.server.effects.Webhooks;
 import baton.server.memory.HeapPressure;
 import baton.server.spans.Spans;
+import baton.server.timing.Schedstat;
 import baton.steps.RequestLog;
 import java.security.SecureRandom;
 import java.util.EnumMap;
@@ -46,6 +47,7 @@ final class JvmPlatform implements Platform {
   private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
   private final Map<CodecLane, Executor> codecLanes = new EnumMap<>(CodecLane.class);
   private final Executor replays = newLane("replay");
+  private final Schedstat hostTimes = new Schedstat();
   private final CrashMarkers markers;
   private final EffectReceivers receivers;
   private final Spans spans;
@@ -74,6 +76,7 @@ final class JvmPlatform implements Platform {
     for (RehearsalLane lane : RehearsalLane.values()) {
       lanes.put(lane, newLane("rehearsal"));
     }
+    lanes.get(RehearsalLane.PLAIN).execute(hostTimes::attach);
     for (CodecLane lane : CodecLane.values()) {
       codecLanes.put(lane, newLane(lane.name().toLowerCase(Locale.ROOT)));
     }
@@ -170,6 +173,12 @@ final class JvmPlatform implements Platform {
   @Override
   public ThreadTimes threadTimes() {
     return engine.threadTimes();
+  }
+
+  @Override
+  public ThreadTimes hostThreadTimes() {
+    Schedstat.Nanos nanos = hostTimes.read();
+    return new ThreadTimes(nanos.running(), nanos.queued(), 0);
   }
 
   @Override

@@ -5,12 +5,14 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.membership.Founding;
+import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The simulated machines, with the network and the log that they share. */
@@ -35,6 +37,7 @@ final class SimulatedCluster {
   int zoneCount = 1;
 
   Consumer<LifecycleEvent> noticeObserver = _ -> {};
+  BiConsumer<DelayKind, String> delayObserver = (_, _) -> {};
 
   /** The chance that a job takes very long to start, or to report. */
   double slowdown;

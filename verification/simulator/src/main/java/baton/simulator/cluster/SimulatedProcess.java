@@ -7,6 +7,7 @@ import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.CodecLane;
 import baton.engine.cluster.port.CrashMarkers;
+import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -49,6 +50,8 @@ final class SimulatedProcess implements Platform {
   private long busyUntil;
   private long runningMicros;
   private long heldUpMicros;
+  private long hostHeldUpUntil;
+  private long hostHeldUpMicros;
   private final Map<RehearsalLane, Queue<Job>> lanes = new EnumMap<>(RehearsalLane.class);
   private final Map<CodecLane, Queue<Job>> codecLanes = new EnumMap<>(CodecLane.class);
   private final Queue<Job> replays = new ArrayDeque<>();
@@ -85,6 +88,12 @@ final class SimulatedProcess implements Platform {
   /** Stops only the worker's own thread, as a starved processor or a slow read does. */
   void holdUp(long micros) {
     heldUpMicros += stopThread(micros);
+  }
+
+  /** Stops only its host's thread, from the next job on. The last such stop must have ended. */
+  void holdUpHost(long micros) {
+    hostHeldUpUntil = eventLoop.now() + micros;
+    hostHeldUpMicros += micros;
   }
 
   /** Keeps the worker's own thread running, as a long transaction does. */
@@ -139,8 +148,15 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public void rehearse(RehearsalLane lane, Job job) {
-    if (!cluster.areRehearsalsStuck) {
-      startInTurn(job, lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
+    if (cluster.areRehearsalsStuck) {
+      return;
+    }
+    Queue<Job> waiting = lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
+    if (lane == RehearsalLane.PLAIN && eventLoop.now() < hostHeldUpUntil) {
+      waiting.add(job);
+      eventLoop.at(hostHeldUpUntil, () -> start(() -> waiting.remove().run()));
+    } else {
+      startInTurn(job, waiting);
     }
   }
 
@@ -186,6 +202,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public ThreadTimes hostThreadTimes() {
+    return new ThreadTimes(0, hostHeldUpMicros * 1_000, 0);
+  }
+
+  @Override
   public long wallMillis() {
     return machine.wallMillis();
   }
@@ -228,6 +249,11 @@ final class SimulatedProcess implements Platform {
       cluster.poisonRequests.requirePoisonRequestIn(detail);
     }
     cluster.noticeObserver.accept(notice);
+  }
+
+  @Override
+  public void delayed(DelayKind delay, long millis, String detail) {
+    cluster.delayObserver.accept(delay, detail);
   }
 
   /** Returns how much longer that makes it. */

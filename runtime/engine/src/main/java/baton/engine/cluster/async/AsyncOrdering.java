@@ -54,6 +54,7 @@ final class AsyncOrdering implements Ordering {
   private final ManifestWriter manifests;
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
+  private final BatchDelays delays;
 
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
@@ -125,6 +126,8 @@ final class AsyncOrdering implements Ordering {
             first.timeMillis(),
             clock.realMillis());
     announcement = new Periodic(clock);
+    delays =
+        new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
     reached =
         new CutPoint(
@@ -283,6 +286,7 @@ final class AsyncOrdering implements Ordering {
   }
 
   void closed(int worker, AsyncControl.Closed closed) {
+    delays.closed(closed.firstPosition(), worker, clock.monotonicNanos());
     boolean wasReserving = !sequencer.allowsCut();
     sequencer.reported(closed.firstPosition());
     sendOutput();
@@ -350,6 +354,7 @@ final class AsyncOrdering implements Ordering {
       if (range.isVoid()) {
         manifests.reported(firstPosition, new long[0], List.of(), 0, 0, LoggedBatch.UNKNOWN_RUNNER);
       } else {
+        delays.placed(firstPosition, clock.monotonicNanos());
         placedCount += range.endPosition() - firstPosition;
         context.telemetry().count("batches_opened", 1);
         context.telemetry().count("positions_opened", range.endPosition() - firstPosition);
@@ -359,6 +364,7 @@ final class AsyncOrdering implements Ordering {
   }
 
   private void committed(Manifest manifest) {
+    delays.committed(manifest, clock.monotonicNanos());
     sequencer.committed(
         manifest.settledPosition(),
         manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());

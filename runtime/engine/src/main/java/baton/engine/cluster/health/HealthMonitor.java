@@ -37,13 +37,14 @@ public final class HealthMonitor {
   private final long periodMillis;
   private final Map<Integer, HealthReport> subtree = new TreeMap<>();
   private HealthReport.SpeedSample speed =
-      new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED);
+      new HealthReport.SpeedSample(0, 0, 0, 0, 0, HealthReport.SpeedSample.UNMEASURED, 0, 0);
   private boolean hadLogTrouble;
 
   // The open window. It goes by real time, since {@code WorkerClock.now} leaves out the time for
   // which this worker was stalled.
   private long openedMillis;
   private ThreadTimes threadTimesAtOpening;
+  private ThreadTimes hostTimesAtOpening;
   private int tickCount;
   private int diskBehindTicks;
 
@@ -64,7 +65,7 @@ public final class HealthMonitor {
     roundTrips = new RoundTrips(channel.roster().size() - 1);
     turn = new Periodic(clock);
     periodMillis = Timeouts.of(settings, channel.roster().size()).healthUpdateMillis();
-    openWindow(platform.threadTimes());
+    openWindow(platform.threadTimes(), platform.hostThreadTimes());
   }
 
   public void probeLog() {
@@ -117,6 +118,8 @@ public final class HealthMonitor {
   private void closeWindow(long millis) {
     ThreadTimes total = platform.threadTimes();
     ThreadTimes threadTimes = total.since(threadTimesAtOpening);
+    ThreadTimes hostTotal = platform.hostThreadTimes();
+    ThreadTimes hostTimes = hostTotal.since(hostTimesAtOpening);
     long nanosInAPercent = millis * 10_000;
     speed =
         new HealthReport.SpeedSample(
@@ -125,13 +128,16 @@ public final class HealthMonitor {
             (int) (threadTimes.heldUpNanos() / nanosInAPercent),
             100 * diskBehindTicks / tickCount,
             threadTimes.cpuProbeNanos(),
-            roundTrips.takeLatencyMicros().orElse(HealthReport.SpeedSample.UNMEASURED));
-    openWindow(total);
+            roundTrips.takeLatencyMicros().orElse(HealthReport.SpeedSample.UNMEASURED),
+            (int) (hostTimes.runningNanos() / nanosInAPercent),
+            (int) (hostTimes.heldUpNanos() / nanosInAPercent));
+    openWindow(total, hostTotal);
   }
 
-  private void openWindow(ThreadTimes total) {
+  private void openWindow(ThreadTimes total, ThreadTimes hostTotal) {
     openedMillis = clock.realMillis();
     threadTimesAtOpening = total;
+    hostTimesAtOpening = hostTotal;
     tickCount = 0;
     diskBehindTicks = 0;
   }

@@ -10,19 +10,26 @@ import java.util.Locale;
  * object.
  */
 enum SlownessSignal {
-  /** Its thread gets far less of the time that it asks for. */
+  /**
+   * Its own thread, or its host's, gets far less of the time that it asks for. The two are one
+   * signal, since most hosts are idle, and beside those alone the busy host of any crowded machine
+   * would look slow.
+   */
   HELD_UP(2.5, 4) {
     /** Keeps the ratio of a nearly idle thread from being noise. */
     private static final double MIN_RUNNING_PERCENT = 5;
 
     @Override
     double slowness(SpeedSample speed) {
-      return 1 + speed.heldUpPercent() / (speed.runningPercent() + MIN_RUNNING_PERCENT);
+      return 1
+          + Math.max(
+              speed.heldUpPercent() / (speed.runningPercent() + MIN_RUNNING_PERCENT),
+              speed.hostHeldUpPercent() / (speed.hostRunningPercent() + MIN_RUNNING_PERCENT));
     }
 
     @Override
     boolean matters(SpeedSample speed) {
-      return speed.heldUpPercent() >= 40;
+      return Math.max(speed.heldUpPercent(), speed.hostHeldUpPercent()) >= 40;
     }
   },
 
@@ -38,7 +45,7 @@ enum SlownessSignal {
 
     @Override
     boolean matters(SpeedSample speed) {
-      return speed.runningPercent() >= 50;
+      return Math.max(speed.runningPercent(), speed.hostRunningPercent()) >= 50;
     }
   },
 

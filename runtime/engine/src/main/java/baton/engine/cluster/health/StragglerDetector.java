@@ -18,7 +18,7 @@ import java.util.TreeSet;
 
 /**
  * Runs on the leader, and removes from the generation the members that are far slower than the
- * median or that alone cannot reach the log, since every batch waits for every member. Trouble that
+ * median or that alone cannot reach the log, since requests wait for their objects. Trouble that
  * all members share removes nobody.
  */
 public final class StragglerDetector {

@@ -2,13 +2,13 @@ package baton.engine.cluster.port;
 
 /**
  * The kinds of delay that a worker reports when they are long. The leader reports the first two,
- * which say what part of a batch was slow. The others show the cause: all workers wait for the
- * slowest, but only that one reports it.
+ * which say what part of a batch was slow. The others show the cause: many workers may wait for a
+ * slow one, but only that one reports it.
  */
 public enum DelayKind {
-  /** The batch's rounds. */
+  /** From when a batch got its positions until the leader heard that it had run. */
   RUN,
-  /** From the end of those until its manifest is committed. */
+  /** From then until its manifest is committed. */
   DURABILITY,
   /** A message was on its way for longer than is usual on its link. */
   NETWORK,

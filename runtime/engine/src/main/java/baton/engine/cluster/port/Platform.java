@@ -56,6 +56,9 @@ public interface Platform extends SpareThreads {
   /** Asked a few times a second. */
   ThreadTimes threadTimes();
 
+  /** Those of the thread that runs the requests on busy objects, which has no probe of its own. */
+  ThreadTimes hostThreadTimes();
+
   /** For the time of a batch. It may jump either way. */
   long wallMillis();
 

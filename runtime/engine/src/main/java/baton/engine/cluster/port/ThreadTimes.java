@@ -1,8 +1,8 @@
 package baton.engine.cluster.port;
 
 /**
- * Measurements of the worker's own thread, for finding stragglers. The first two are totals since
- * it started.
+ * Measurements of one of the worker's threads, for finding stragglers. The first two are totals
+ * since it started.
  *
  * @param runningNanos on a processor
  * @param heldUpNanos neither running nor idle: stopped, throttled, collected, or waiting for a disk

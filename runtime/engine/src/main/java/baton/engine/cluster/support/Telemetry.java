@@ -25,9 +25,13 @@ public final class Telemetry {
     platform.notice(event, detail);
   }
 
+  public boolean isLong(long millis) {
+    return millis >= minReportedDelayMillis;
+  }
+
   /** Reports the time if it is long. */
   public void took(DelayKind kind, long millis, Supplier<String> detail) {
-    if (millis >= minReportedDelayMillis) {
+    if (isLong(millis)) {
       platform.delayed(kind, millis, detail.get());
     }
   }

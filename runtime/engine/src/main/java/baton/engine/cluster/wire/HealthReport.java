@@ -11,6 +11,7 @@ public record HealthReport(
    * @param window counts from one in each generation
    * @param diskBehindPercent with a snapshot waiting for nothing but this worker's disk
    * @param latencyMicros to its peers, by {@link RoundTrips}, or {@link #UNMEASURED}
+   * @param hostRunningPercent as {@code runningPercent}, but of its host's thread and not its own
    */
   public record SpeedSample(
       @Tag(1) int window,
@@ -18,7 +19,9 @@ public record HealthReport(
       @Tag(3) int heldUpPercent,
       @Tag(4) int diskBehindPercent,
       @Tag(5) long cpuProbeNanos,
-      @Tag(6) long latencyMicros) {
+      @Tag(6) long latencyMicros,
+      @Tag(7) int hostRunningPercent,
+      @Tag(8) int hostHeldUpPercent) {
     public static final long UNMEASURED = Long.MAX_VALUE;
   }
 
