@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `baton bench` on a cluster on this Linux host, and says where each run's time went.
 
-Arguments go to `baton bench`. For each rate it prints the result, the time of a batch, collector
+Arguments go to `baton bench`. For each rate it prints the result, the time of a manifest, collector
 pauses, and microseconds of CPU a sale by kind of thread. TIMEOUT_SECONDS bounds the whole run.
 """
 import collections
@@ -70,10 +70,9 @@ def batch_line(run, seconds):
     requests = max(total("baton_transactions_total"), 1)
     return (
         f" {run['usage']['batches'] / seconds:.0f} batches/s"
-        f" run {mean_millis('baton_run_nanos', 'baton_batches_total'):.1f}"
-        f" log {mean_millis('baton_log_nanos', 'baton_batches_opened'):.1f}"
-        f" snap {1e6 * mean_millis('baton_snapshot_millis', 'baton_snapshots_committed'):.0f} ms,"
-        f" {run['usage']['roundsPerBatch']:.0f} rounds; GC {pauses:.0f} in {paused:.2f} s,"
+        f" manifest {mean_millis('baton_manifest_nanos', 'baton_manifests_committed'):.1f}"
+        f" snap {1e6 * mean_millis('baton_snapshot_millis', 'baton_snapshots_committed'):.0f} ms;"
+        f" GC {pauses:.0f} in {paused:.2f} s,"
         f" {total('jvm_gc_memory_allocated') / requests / 1e3:.1f} kB/req;"
         f" JIT {total('jvm_compilation_seconds'):.0f} s; {total('baton_recoveries'):.0f} recoveries"
     )

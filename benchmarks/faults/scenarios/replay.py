@@ -1,6 +1,6 @@
 """Kills a worker while a mix runs flat out, and compares the replay with the first run.
 
-Both are in microseconds of a batch's time for each position, from the leader's counters.
+Both are in elapsed microseconds for each position, by the leader's counters. So with --rate the first only reflects that rate.
 A run with only a few hundred positions to replay says nothing; repeat it with a larger --count.
 A kill just after a snapshot would leave nothing to replay. So the one snapshot is cut by count, halfway, and the kill comes well away from it.
 It fails if nothing was replayed, if a node stops, or if the mix's replies are not those of the serial run.
@@ -55,14 +55,14 @@ def measure(mix, flags, cleanup):
     try:
         workers = cluster.leader_first()
         leader, victim = workers[:2]
-        readings = [counters(leader)]
+        readings = [(time.monotonic_ns(), counters(leader))]
         while (sum(counters(node).get("submissions_answered", 0) for node in workers) < opening_count + 0.7 * flags.count
                or not is_between_cuts(leader)):
             if driver.poll() is not None:
                 cluster.fail(f"the mix ended before the kill: {driver.stdout.read()}")
                 return False
             time.sleep(0.25)
-            readings.append(counters(leader))
+            readings.append((time.monotonic_ns(), counters(leader)))
         served_count = leader.output.read_text().count("serving: in")
         victim.kill()
         deadline = time.monotonic() + cluster.timeout_seconds
@@ -72,8 +72,8 @@ def measure(mix, flags, cleanup):
                 return False
             time.sleep(0.05)
         time.sleep(1.5)  # The counters are published about once a second.
-        early, late, after = readings[-min(9, len(readings))], readings[-1], counters(leader)
-        first = (late["run_nanos"] - early["run_nanos"]) / (late["positions_opened"] - early["positions_opened"])
+        (early_nanos, early), (late_nanos, late), after = readings[-min(9, len(readings))], readings[-1], counters(leader)
+        first = (late_nanos - early_nanos) / (late["positions_opened"] - early.get("positions_opened", 0))
         positions = after.get("positions_replayed", 0) - late.get("positions_replayed", 0)
         again = (after.get("replay_nanos", 0) - late.get("replay_nanos", 0)) / max(1, positions)
         print(f"{mix}: first run {first / 1000:.1f} us, replay {again / 1000:.1f} us, for {positions:,.0f} positions", flush=True)
