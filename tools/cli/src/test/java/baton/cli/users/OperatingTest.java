@@ -11,7 +11,10 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -29,7 +32,7 @@ class OperatingTest {
 
   @BeforeAll
   static void start() throws IOException {
-    bank = new GuardedBank(folder);
+    bank = new GuardedBank(folder, "BATON_SCHEDULER=async");
     bank.openAccounts();
     Files.writeString(folder.resolve("call"), GuardedBank.CALL_TOKEN + "\n");
     Files.writeString(folder.resolve("admin"), GuardedBank.ADMIN_TOKEN);
@@ -142,13 +145,21 @@ class OperatingTest {
   void everyMetricOnTheDashboardIsExported() throws Exception {
     String dashboard = Files.readString(Terminal.HOME.resolve("deploy/grafana.json"));
     List<String> names = matches("(\\w+)\\{job=", dashboard);
-    String twoAtOnce =
-        "[{\"id\":\"a\",\"class\":\"Bank\",\"method\":\"transfer\",\"args\":[\"ada\",\"ada\",1]},"
-            + "{\"id\":\"b\",\"class\":\"Bank\",\"method\":\"transfer\",\"args\":[\"ada\",\"ada\",1]}]";
-    bank.terminal.run(curl("$BATON_CALL_TOKEN", "/v1/batch", twoAtOnce) + "; sleep 1");
+    String transfer =
+        "{\"id\":\"%s\",\"class\":\"Bank\",\"method\":\"transfer\",\"args\":[\"ada\",\"ada\",1]}";
+    List<String> exported = List.of();
+    // An object is listed as hot only while it is in heavy use.
+    for (int post = 0; post < 1_000 && !exported.containsAll(names); post++) {
+      String batch =
+          Stream.generate(() -> transfer.formatted(UUID.randomUUID()))
+              .limit(20)
+              .collect(Collectors.joining(",", "[", "]"));
+      bank.terminal.run(curl("$BATON_CALL_TOKEN", "/v1/batch", batch));
+      exported = matches("(?m)^(\\w+)[ {]", bank.get("/metrics"));
+    }
 
     assertThat(names).hasSizeGreaterThan(20);
-    assertThat(matches("(?m)^(\\w+)[ {]", bank.get("/metrics"))).containsAll(names);
+    assertThat(exported).containsAll(names);
   }
 
   @ParameterizedTest
