@@ -43,7 +43,7 @@ A loop over a sorted field that stops at the first overlap or tier is the same c
 
 ## What is left
 
-[Page 226](226-orders-that-are-passed-on.md) has since dealt with lists and comparators that are passed on.
+[Page 226](226-orders-that-are-passed-on.md) has since dealt with streams, and with lists and comparators that are passed on.
 
 No code shows an order in a list that a client sorted, or in one choice by a bound, as `name.compareTo(pivot) < 0 ? low : high`. Counting those would refuse an edit to almost any comparison.
 A scan by a stream is not followed, nor is a sorted list that is passed on twice. A comparator in one entity is not tried on the values of others, unless a walk calls it.

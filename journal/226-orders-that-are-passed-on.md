@@ -9,7 +9,7 @@ and it tried a stored comparator only on the values of the same entity. We wrote
 
 | programs | wrong before | wrong now | by |
 | --- | --- | --- | --- |
-| a sorted list that passes through calls, results, fields, records, lambdas, maps or copies | 23 | 0 | `ListFlow` |
+| a sorted list that passes through calls, results, fields, records, lambdas, maps or copies | 23 | 0 | `ValueFlow` |
 | a stored comparator of the application's values | 7 | 0 | `SharedComparators` |
 | a comparator of `binarySearch` that is for numbers, or is only passed on | 3 | 0 | `SearchOrders` |
 
@@ -39,13 +39,35 @@ What is kept is bounded by an estimate of 32 MB for each version, beside that fo
 
 Strings and numbers are not tried. So a `binarySearch` whose comparator comes from a field depends on the code of every stored comparator of those, as a walk does.
 
+## A second round
+
+Of ten further programs, nine were still accepted and wrong. None is now.
+
+| programs | rule |
+| --- | --- |
+| 3 streams | `takeWhile`, `dropWhile`, and a `filter` before `findFirst`, are scans if their list is sorted and their test compares two keys by order. |
+| 1 list that a loop copies, and 1 behind `at(i)` | Such a loop is a copy, and such a helper is a lookup. |
+| 1 pivot, with a stored comparator of numbers | A call of a comparator from a field is a search. |
+| 3 comparators in a record, or made from a key function elsewhere | The same graph follows functions. All code that makes a part of a search's comparator is compared, unless a stored class may hold it (`ComparatorSources`). |
+
+One of those showed that a search by `new ByName()` had not depended on that class's `compare`.
+
 ## What failed
 
 - With one bound for all classes, 35 MB of one class barred an edit to the comparator of another, which had three values.
 - A map's entry is a container of its own, and an array parameter is read with no call. The first graph missed both.
 - A search by a stored comparator at first depended on every function of strings, even a workflow's `map(s -> ...)`. Now only those count that are stored or lie in a constant.
+- A `compareTo` that calls a stored comparator at first counted as a search, although its collection can be tried. Two older tests showed that.
 
 ## What it costs
 
 The graph does not tell two calls of one helper apart. If a helper returns its argument and is once given a sorted list, all its results count as sorted, and an edit to a scan of one needs the flag.
 A changed comparator that throws on another entity's values needs it too. We did not measure the time of the graph or of the trial.
+An edit to `filter(s -> s.free >= wanted).findFirst()` on a sorted list needs the flag, as the same loop does. Kotlin's names for such scans are in the rule, but no Kotlin program was tried.
+
+## What is left
+
+A list that came sorted from a client or a sorted set still shows no order, nor does one choice by a bound with `<`.
+
+The graph knows fields by their class. So a comparator counts as stored if it is put in a passing object of a class of which others are stored, and then nothing compares it.
+Comparing the code of all that may be stored would close that, but would refuse every edit to a stored comparator that keeps its order.

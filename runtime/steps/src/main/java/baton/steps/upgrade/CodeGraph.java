@@ -55,7 +55,10 @@ public record CodeGraph(Map<Ref, Node> nodes, Set<String> escapedOrders) {
     CONSTANT_FIELDS,
     /** Says only that the code makes an object of the class. */
     MADE,
-    /** Says only that a walk follows the links of the class. */
+    /**
+     * Says only that a walk follows the links of the class, or that it may hold the comparator of a
+     * search.
+     */
     WALKED
   }
 

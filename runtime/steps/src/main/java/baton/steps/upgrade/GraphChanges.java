@@ -98,11 +98,15 @@ final class GraphChanges {
    *
    * @param classNames those of which a stored comparator can consist
    */
-  List<Class<?>> classesWithChangedSearches(Set<String> classNames) {
+  List<Class<?>> classesWithChangedSearches(Set<String> classNames, Set<String> storedClassNames) {
     Set<Pair> met = changesAmong(classNames);
     Predicate<Pair> counts = used -> (used.was.needsAnObject() ? met : changed).contains(used);
     return old.keySet().stream()
         .filter(Ref::isSearch)
+        // Code that makes a stored comparator is free to change, since the stored one remains.
+        .filter(
+            search ->
+                nodesOf(old.get(search)).map(Ref::className).noneMatch(storedClassNames::contains))
         .map(this::pairOf)
         .filter(pair -> next.containsKey(pair.now))
         .filter(pair -> differs(pair) || dependenciesOf(pair).stream().anyMatch(counts))

@@ -140,7 +140,9 @@ public final class Upgrade {
 
   /** Neither are these, the changes to the comparators that binary searches are given. */
   public List<String> obstaclesToSearches(AcceptedLosses consent) {
-    return graphChanges().classesWithChangedSearches(ReachedClasses.of(old, stored)).stream()
+    return graphChanges()
+        .classesWithChangedSearches(ReachedClasses.of(old, stored), storedNames())
+        .stream()
         .map(type -> nameOf(type).replace('$', '.'))
         .filter(name -> !consent.allowsDropping(name + ".binarySearch"))
         .map(
@@ -152,8 +154,7 @@ public final class Upgrade {
 
   /** Nor are the changes to what steers the application's own searches of stored nodes. */
   public List<String> obstaclesToWalks(AcceptedLosses consent) {
-    Set<String> storedNames = new TreeSet<>();
-    stored.classes().forEach(type -> storedNames.add(type.getName()));
+    Set<String> storedNames = storedNames();
     if (storedNames.isEmpty()) {
       return List.of();
     }
@@ -169,6 +170,10 @@ public final class Upgrade {
       }
     }
     return List.copyOf(byClass.values());
+  }
+
+  private Set<String> storedNames() {
+    return Set.copyOf(stored.classes().stream().map(Class::getName).toList());
   }
 
   private GraphChanges graphChanges() {

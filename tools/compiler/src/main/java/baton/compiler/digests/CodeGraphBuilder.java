@@ -26,7 +26,7 @@ public final class CodeGraphBuilder {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Originals originals;
-  private final Walks found;
+  private final Map<Method, List<Ref>> searches;
   private final Set<String> escapedOrders;
   private final Map<Ref, Node> nodes = new LinkedHashMap<>();
   private final Map<Ref, Method> code = new HashMap<>();
@@ -40,10 +40,11 @@ public final class CodeGraphBuilder {
     originals = new Originals(application);
     open.addAll(dispatchOf(Hierarchy.OBJECT, ""));
     escapedOrders = EscapedOrders.of(originals); // Later passes rename the calls that it looks for.
-    found = new Walks(originals);
+    Walks found = new Walks(originals);
     found.all().forEach(walk -> walks.put(refOf(walk.steering()), walk));
     open.addAll(walks.keySet());
-    SearchOrders.of(originals, found).forEach(order -> open.add(refOf(order)));
+    searches = SearchOrders.of(originals, found);
+    searches.keySet().forEach(order -> open.add(refOf(order)));
     for (Ref ref = open.poll(); ref != null; ref = open.poll()) {
       if (!nodes.containsKey(ref) && nodeOf(ref) instanceof Node node) {
         nodes.put(ref, node);
@@ -194,8 +195,8 @@ public final class CodeGraphBuilder {
                 originals.boundTargetOf(call) instanceof Method callee
                     && callees.add(refOf(callee)));
     KeptHashCodes.writersOfResult(method, originals).forEach(writer -> callees.add(refOf(writer)));
-    if (method.node().name.startsWith(CodeGraph.SEARCH)) {
-      return new Node(body, callees, SearchOrders.usesOf(method, originals, found));
+    if (searches.containsKey(method)) {
+      return new Node(body, callees, searches.get(method));
     }
     return new Node(
         body, callees, walk == null ? MethodUses.of(method, originals) : walk.uses(originals));

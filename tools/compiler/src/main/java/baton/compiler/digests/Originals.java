@@ -55,6 +55,16 @@ final class Originals {
         .toList();
   }
 
+  List<Method> ownMethods() {
+    return ownClasses().stream()
+        .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
+        .toList();
+  }
+
+  boolean isOwn(String className) {
+    return find(className) instanceof ClassNode type && !isDependency(type);
+  }
+
   /** Whether it is a library's class, or one that the compiler puts in the place of the JDK's. */
   boolean isDependency(ClassNode type) {
     return type.name.startsWith("baton/library/")

@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.Names;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.CodeGraph.Ref;
 import java.util.*;
@@ -23,44 +24,66 @@ final class SearchOrders {
 
   private SearchOrders() {}
 
-  /** For each search, a method that consists of the expression which gives its comparator. */
-  static List<Method> of(Originals originals, Walks walks) {
-    List<Method> orders = new ArrayList<>();
-    for (ClassNode type : originals.ownClasses()) {
-      Map<String, Integer> counts = new HashMap<>();
-      for (MethodNode node : type.methods) {
-        for (List<AbstractInsnNode> expression :
-            comparatorsIn(new Method(type, node), walks, originals)) {
-          String name = CodeGraph.SEARCH + node.name + counts.merge(node.name, 1, Integer::sum);
-          MethodNode order = new MethodNode(node.access, name, "()V", null, null);
-          Map<LabelNode, LabelNode> labels = Instructions.newLabels(node);
-          // A variable's number changes with the rest of the method.
-          expression.stream()
-              .filter(each -> !(each instanceof VarInsnNode))
-              .forEach(each -> order.instructions.add(each.clone(labels)));
-          orders.add(new Method(type, order));
+  /**
+   * For each search, methods that consist of the code which gives its comparator, and what each of
+   * those depends on.
+   */
+  static Map<Method, List<Ref>> of(Originals originals, Walks walks) {
+    Map<Method, List<Ref>> orders = new LinkedHashMap<>();
+    Map<String, Integer> counts = new HashMap<>();
+    Set<AbstractInsnNode> known = new HashSet<>();
+    walks
+        .all()
+        .forEach(walk -> walk.slice().stream().flatMap(walks::codeRunBy).forEach(known::add));
+    for (Method method : originals.ownMethods()) {
+      for (List<AbstractInsnNode> expression : comparatorsIn(method, walks, originals)) {
+        Method order = extract(expression, method, "", counts);
+        Set<Ref> uses = usesOf(order, originals, walks);
+        if (expression.stream().anyMatch(walks::mayReadAComparator)) { // It may be any stored one.
+          uses.addAll(UntriedOrders.comparators(originals, false));
         }
+        orders.put(order, List.copyOf(uses));
+        expression.stream().flatMap(walks::codeRunBy).forEach(known::add);
       }
+    }
+    for (ComparatorSources.Source source : ComparatorSources.of(originals, walks, known)) {
+      List<AbstractInsnNode> code =
+          Arrays.stream(source.method().node().instructions.toArray())
+              .filter(source.code()::contains)
+              .toList();
+      Method order = extract(code, source.method(), "$source", counts);
+      Set<Ref> uses = usesOf(order, originals, walks);
+      source.holders().stream()
+          .flatMap(name -> originals.application.hierarchy().subtypes(name).stream())
+          .forEach(type -> uses.add(new Ref(CodeGraph.Kind.WALKED, Names.binary(type.name))));
+      orders.put(order, List.copyOf(uses));
     }
     return orders;
   }
 
-  /** What one of those depends on. If it reads a field, it may give any stored comparator. */
-  static List<Ref> usesOf(Method order, Originals originals, Walks walks) {
+  /** The search calls the comparators and key functions that the code constructs. */
+  private static Set<Ref> usesOf(Method order, Originals originals, Walks walks) {
     Set<Ref> uses = new LinkedHashSet<>(MethodUses.of(order, originals));
-    for (AbstractInsnNode each : order.node().instructions) {
-      if (!(each instanceof InvokeDynamicInsnNode)
-          && !Walks.givesANumber(each)
-          && walks.runs(each, SearchOrders::mayReadAComparator)) {
-        uses.addAll(UntriedOrders.comparators(originals, false));
-      }
-    }
-    return List.copyOf(uses);
+    Arrays.stream(order.node().instructions.toArray())
+        .flatMap(walks::codeRunBy)
+        .filter(each -> each.getOpcode() == NEW)
+        .map(made -> ((TypeInsnNode) made).desc)
+        .sorted()
+        .forEach(type -> uses.addAll(UntriedOrders.partsIn(type, originals)));
+    return uses;
   }
 
-  private static boolean mayReadAComparator(AbstractInsnNode instruction) {
-    return instruction.getOpcode() == GETFIELD
-        && !((FieldInsnNode) instruction).desc.matches(".|Ljava/(lang/(?!Object)|math/|time/).*");
+  private static Method extract(
+      List<AbstractInsnNode> code, Method whole, String suffix, Map<String, Integer> counts) {
+    String name = CodeGraph.SEARCH + whole.node().name + suffix;
+    int number = counts.merge(whole.owner().name + "." + name, 1, Integer::sum);
+    MethodNode part = new MethodNode(whole.node().access, name + number, "()V", null, null);
+    Map<LabelNode, LabelNode> labels = Instructions.newLabels(whole.node());
+    // A variable's number changes with the rest of the method.
+    code.stream()
+        .filter(each -> !(each instanceof VarInsnNode))
+        .forEach(each -> part.instructions.add(each.clone(labels)));
+    return new Method(whole.owner(), part);
   }
 
   /**

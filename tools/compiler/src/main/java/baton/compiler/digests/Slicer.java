@@ -103,8 +103,16 @@ final class Slicer {
 
   /** What made its operands, with the copies and casts on the way. */
   Set<AbstractInsnNode> originsOf(AbstractInsnNode instruction) {
+    return originsOf(inputsOf(instruction));
+  }
+
+  Set<AbstractInsnNode> originsOfReceiver(MethodInsnNode call) {
+    return operands.containsKey(call) ? originsOf(operands.get(call).getFirst().insns) : Set.of();
+  }
+
+  private Set<AbstractInsnNode> originsOf(Set<AbstractInsnNode> values) {
     return closure(
-        inputsOf(instruction),
+        values,
         each ->
             each instanceof VarInsnNode
                     || each.getOpcode() == DUP

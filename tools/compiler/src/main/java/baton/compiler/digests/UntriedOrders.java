@@ -37,6 +37,14 @@ final class UntriedOrders {
     return parts;
   }
 
+  /** The methods by which an object of that class may be a comparator, or a part of one. */
+  static List<Ref> partsIn(String className, Originals originals) {
+    return COMPARATOR_PARTS.entrySet().stream()
+        .filter(part -> originals.application.hierarchy().isSubtype(className, part.getKey()))
+        .map(part -> new Ref(Kind.DISPATCH, Names.binary(className), part.getValue()))
+        .toList();
+  }
+
   private static List<Ref> methods(
       String supertype, String name, Originals originals, boolean spansEntities) {
     return originals.application.hierarchy().subtypes(supertype).stream()

@@ -6,6 +6,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import java.util.*;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.tree.*;
 
@@ -24,13 +25,20 @@ final class Walks {
 
   Walks(Originals originals) {
     this.originals = originals;
-    List<Method> methods =
-        originals.ownClasses().stream()
-            .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
-            .toList();
-    sortedLists = SortedLists.in(methods, originals, this::slicerOf);
+    List<Method> methods = originals.ownMethods();
+    sortedLists = SortedLists.in(originals, this::slicerOf);
     List<Method> iterated = methods.stream().flatMap(this::lambdasIteratedBy).toList();
     methods.forEach(method -> addWalkOf(method, iterated.contains(method)));
+    Set<Method> comparators =
+        methods.stream()
+            .flatMap(method -> Instructions.of(method.node(), InvokeDynamicInsnNode.class).stream())
+            .filter(site -> site.name.equals("compare"))
+            .flatMap(site -> targetsOf(site).stream())
+            .collect(Collectors.toSet());
+    for (Method method : methods) {
+      addChoicesOf(
+          method, comparators.contains(method) || method.node().name.matches("compare(To)?"));
+    }
   }
 
   /** A library gives such a lambda its own result again, so its return is like a recursive call. */
@@ -49,12 +57,83 @@ final class Walks {
   /** Whether the call may run a walk, or a binary search by a comparator. */
   boolean maySearch(MethodInsnNode call) {
     return methodsRunBy(call).anyMatch(walks::containsKey)
-        || runs(
-            call,
+        || runs(call, Walks::searchesByAComparator);
+  }
+
+  static boolean searchesByAComparator(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.name.startsWith("binarySearch")
+        && call.desc.contains("Ljava/util/Comparator;");
+  }
+
+  static boolean callsAComparator(MethodInsnNode call) {
+    return call.owner.equals("java/util/Comparator") && call.name.equals("compare");
+  }
+
+  /**
+   * Adds the searches that have no loop of the application's to the method's walk. An order that
+   * calls another chooses nothing by itself.
+   */
+  private void addChoicesOf(Method method, boolean isAnOrder) {
+    Set<AbstractInsnNode> slice = new HashSet<>();
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      if (scansInALibrary(call, method)) {
+        slice.add(call);
+        slice.addAll(slicerOf(method).dataOf(call));
+      } else if (!isAnOrder && callsAStoredComparator(call, method)) {
+        slice.add(call);
+      }
+    }
+    if (!slice.isEmpty()) {
+      Walk walk = walks.getOrDefault(method, new Walk(method, Set.of(), List.of(), Set.of()));
+      slice.addAll(walk.slice());
+      add(method, slice, walk.nodeClasses());
+    }
+  }
+
+  /** Whether a stream, or the like, stops in a sorted list by the order of an element and a key. */
+  private boolean scansInALibrary(MethodInsnNode call, Method method) {
+    boolean stops =
+        call.name.matches("(take|drop)(Last)?While|first(OrNull)?|indexOfFirst")
+            || (call.name.equals("filter")
+                && Instructions.calls(method.node()).stream()
+                    .filter(end -> end.name.matches("findFirst|findAny"))
+                    .anyMatch(end -> slicerOf(method).dataOf(end).contains(call)));
+    return stops
+        && !Collections.disjoint(slicerOf(method).originsOf(call), sortedLists)
+        && slicerOf(method).originsOf(call).stream()
+            .filter(origin -> !sortedLists.contains(origin))
+            .anyMatch(test -> runs(test, Walks::testsOrder) && mayCompareKeys(test, method));
+  }
+
+  /** One that is kept in a field may have placed stored values, as on either side of a pivot. */
+  private boolean callsAStoredComparator(MethodInsnNode call, Method method) {
+    return callsAComparator(call)
+        && walks.values().stream().noneMatch(walk -> walk.calls().contains(call))
+        && slicerOf(method).originsOfReceiver(call).stream().anyMatch(this::mayReadAComparator);
+  }
+
+  /** Whether it gives an object, and reads a field that may hold a comparator for that. */
+  boolean mayReadAComparator(AbstractInsnNode instruction) {
+    return !(instruction instanceof InvokeDynamicInsnNode)
+        && !givesANumber(instruction)
+        && runs(
+            instruction,
             each ->
-                each instanceof MethodInsnNode inner
-                    && inner.name.startsWith("binarySearch")
-                    && inner.desc.contains("Ljava/util/Comparator;"));
+                each.getOpcode() == GETFIELD
+                    && !((FieldInsnNode) each)
+                        .desc.matches(".|Ljava/(lang/(?!Object)|math/|time/).*"));
+  }
+
+  private void add(Method method, Set<AbstractInsnNode> slice, Set<String> nodeClasses) {
+    List<MethodInsnNode> calls =
+        slice.stream()
+            .flatMap(this::codeRunBy)
+            .filter(MethodInsnNode.class::isInstance)
+            .map(MethodInsnNode.class::cast)
+            .distinct()
+            .toList();
+    walks.put(method, new Walk(method, slice, calls, nodeClasses));
   }
 
   private void addWalkOf(Method method, boolean isIterated) {
@@ -89,14 +168,7 @@ final class Walks {
         slicer.sliceOf(Stream.concat(steps.stream(), passedOn.stream()).toList());
     recursions.forEach(slice::remove); // They would bring in the rest of the method.
     if (isSteeredByKeys(method, steps, slice, !recursions.isEmpty())) {
-      List<MethodInsnNode> calls =
-          slice.stream()
-              .flatMap(this::codeRunBy)
-              .filter(MethodInsnNode.class::isInstance)
-              .map(MethodInsnNode.class::cast)
-              .distinct()
-              .toList();
-      walks.put(method, new Walk(method, slice, calls, nodeClassesOf(steps)));
+      add(method, slice, nodeClassesOf(steps));
     }
   }
 
@@ -140,14 +212,22 @@ final class Walks {
   }
 
   private boolean scansSorted(AbstractInsnNode instruction, Method method) {
-    if (!(isLookup(instruction)
-        || (instruction instanceof MethodInsnNode call && call.name.matches("next|previous")))) {
-      return false;
+    Slicer slicer = slicerOf(method);
+    if (takesTheNextElement(instruction, slicer)
+        && slicer.dataOf(instruction).stream()
+            .anyMatch(each -> sortedLists.contains(each) || runs(each, this::readsSorted))) {
+      return true;
     }
-    Set<AbstractInsnNode> data = slicerOf(method).dataOf(instruction);
-    return (!isLookup(instruction) || data.stream().anyMatch(IincInsnNode.class::isInstance))
-        && data.stream()
-            .anyMatch(each -> sortedLists.contains(each) || runs(each, this::readsSorted));
+    // A helper may take the index, and know the list itself.
+    return slicer.originsOf(instruction).stream().anyMatch(IincInsnNode.class::isInstance)
+        && runs(instruction, this::readsSorted)
+        && runs(instruction, Walks::isLookup);
+  }
+
+  static boolean takesTheNextElement(AbstractInsnNode instruction, Slicer slicer) {
+    return isLookup(instruction)
+        ? slicer.dataOf(instruction).stream().anyMatch(IincInsnNode.class::isInstance)
+        : instruction instanceof MethodInsnNode call && call.name.matches("next|previous");
   }
 
   private boolean readsSorted(AbstractInsnNode instruction) {
@@ -160,7 +240,7 @@ final class Walks {
         && codeOf(method).anyMatch(JumpInsnNode.class::isInstance);
   }
 
-  private static boolean hasLoop(Method method) {
+  static boolean hasLoop(Method method) {
     InsnList code = method.node().instructions;
     return Instructions.of(method.node(), JumpInsnNode.class).stream()
         .anyMatch(jump -> code.indexOf(jump.label) < code.indexOf(jump));
@@ -185,7 +265,7 @@ final class Walks {
             && slicer.dataOf(exit).stream().anyMatch(Walks::movesAnIndex));
   }
 
-  static boolean givesANumber(AbstractInsnNode step) {
+  private static boolean givesANumber(AbstractInsnNode step) {
     return switch (step) {
       case FieldInsnNode read -> read.desc.length() == 1;
       case MethodInsnNode call -> call.desc.matches(".*\\).");
@@ -248,11 +328,11 @@ final class Walks {
     return owners;
   }
 
-  boolean runs(AbstractInsnNode instruction, Predicate<AbstractInsnNode> test) {
+  private boolean runs(AbstractInsnNode instruction, Predicate<AbstractInsnNode> test) {
     return codeRunBy(instruction).anyMatch(test);
   }
 
-  private Stream<AbstractInsnNode> codeRunBy(AbstractInsnNode instruction) {
+  Stream<AbstractInsnNode> codeRunBy(AbstractInsnNode instruction) {
     return Stream.concat(Stream.of(instruction), methodsRunBy(instruction).flatMap(Walks::codeOf));
   }
 
@@ -277,7 +357,7 @@ final class Walks {
     };
   }
 
-  private Slicer slicerOf(Method method) {
+  Slicer slicerOf(Method method) {
     return slicers.computeIfAbsent(method, Slicer::new);
   }
 

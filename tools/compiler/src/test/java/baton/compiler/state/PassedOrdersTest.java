@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PassedOrdersTest {
   private static final String FLIP = "+n => -n";
 
+  private static final String QUERY =
+      "record Query<E>(List<E> l, Comparator<E> by) { boolean run() { return pass(l, by); } }";
+
   private static final String LISTS =
       """
       static long rank(long n) { return +n; }
@@ -40,6 +43,7 @@ class PassedOrdersTest {
       @Workflow public static Object other() { return List.of("x").stream().map(s -> s + 77).toList(); }
       static List<K> three() { return List.of(new K(1), new K(2), new K(3)); }
       static <E> boolean find(List<E> l, Comparator<E> by) { return Collections.binarySearch(l, l.get(0), by) == 0; }
+      static <E> boolean byKey(List<E> l, ToLongFunction<E> key) { return pass(l, Comparator.comparingLong(key)); }
       static <E> boolean pass(List<E> l, Comparator<E> by) { return find(l, by); }
       """;
 
@@ -70,6 +74,8 @@ class PassedOrdersTest {
           sorted by a method reference ¦ Map<String, List<Long>> m = Map.of("k", two()); { m.values().forEach(Collections::sort); } ¦ return third(m.get("k"));
           put into nested maps ¦ Map<Long, Map<Long, List<Long>>> m = Map.of(1L, new HashMap<>()); { m.get(1L).put(2L, two().stream().sorted().toList()); } ¦ return third(m.get(1L).get(2L));
           grouped ¦ Map<Long, List<Long>> m = two().stream().sorted().collect(java.util.stream.Collectors.groupingBy(n -> n / 9)); ¦ return third(m.get(0L));
+          behind a wrapper ¦ SORTED class W implements Iterable<Long> { public Iterator<Long> iterator() { return a.iterator(); } } ¦ return has(new W(), 2);
+          copied by a loop ¦ SORTED List<Long> b = new ArrayList<>(); { for (Long n : a) b.add(n); } ¦ return third(b);
           only in a stored lambda ¦ BooleanSupplier s; { List<Long> l = two(); order(l); s = () -> third(l); } ¦ return s.getAsBoolean();
           """)
   void aSortedListIsFollowedToItsScan(String way, String members, String shown) {
@@ -89,10 +95,13 @@ class PassedOrdersTest {
           the source of a sorted copy ¦ List<Long> b = two(), c = copy(b); static List<Long> copy(List<Long> l) { l = new ArrayList<>(l); order(l); return l; } ¦ return third(b);
           a helper that both lists are given to ¦ SORTED List<Long> b = List.of(2L); int count(List<Long> l) { return l.size(); } ¦ return count(a) > count(b) && third(b);
           another argument ¦ SORTED List<Long> b = List.of(2L); boolean both(List<Long> l, List<Long> m) { return !l.isEmpty() && third(m); } ¦ return both(a, b);
+          a filter that reads all ¦ SORTED long x = 2; ¦ return a.stream().filter(n -> rank(n) >= x).count() > 0;
+          a stream that stops at a constant ¦ SORTED ¦ return a.stream().filter(n -> rank(n) > 1).findFirst().isPresent();
+          a stream of another list ¦ SORTED List<Long> b = List.of(2L); long x = 2; ¦ return b.stream().filter(n -> rank(n) >= x).findFirst().isPresent();
           an element ¦ SORTED List<Long> b = new ArrayList<>(); { move(a, b); } static <E> void move(List<E> from, List<E> to) { to.add(from.get(0)); } ¦ return third(b);
           the lists in a sorted list ¦ List<List<Long>> all = new ArrayList<>(List.of(two())); { all.sort(Comparator.comparing(List::size)); } ¦ return third(all.get(0));
           """)
-  void aLoopOverAnotherListMayChange(String way, String members, String shown) {
+  void aLoopThatReliesOnNoStoredOrderMayChange(String way, String members, String shown) {
     String source = withLists(members, shown);
 
     assertThat(opened(source).deploy(edited(source, FLIP))).isEmpty();
@@ -126,14 +135,36 @@ class PassedOrdersTest {
           """
           stored, for numbers ¦ Has<Comparator<Long>> ¦ new Has<>("h", Comparator.comparingLong(n -> rank(n))) ¦ Collections.binarySearch(List.of(1L, 2L, 3L), 1L, held.v) == 0
           stored and passed on ¦ Comparator<Long> by = (a, b) -> Long.compare(rank(a), rank(b)); Has<List<Long>> ¦ new Has<>("h", List.of(1L, 2L, 3L)) ¦ pass(held.v, by)
+          in a record ¦ QUERY List<K> ¦ three() ¦ new Query<>(held, Comparator.comparingLong(k -> rank(k.n))).run()
+          in a record from a helper ¦ QUERY static Query<K> query(List<K> l) { return new Query<>(l, new By(true)); } List<K> ¦ three() ¦ query(held).run()
+          in a list ¦ static boolean first(List<K> l, List<Comparator<K>> all) { return pass(l, all.get(0)); } List<K> ¦ three() ¦ first(held, List.of(BY))
+          of a named class ¦ List<K> ¦ three() ¦ Collections.binarySearch(held, new K(1), new By(true)) == 0
+          as a key function ¦ List<K> ¦ three() ¦ byKey(held, k -> rank(k.n))
           only passed on ¦ List<K> ¦ three() ¦ pass(held, Comparator.comparingLong(k -> rank(k.n)))
           """)
   void oneThatCannotBeTriedIsKnownByItsCode(String way, String type, String value, String shown) {
-    String source = holding(COMPARATORS, type, value, shown);
+    String source = holding(COMPARATORS, type.replace("QUERY", QUERY), value, shown);
     Deploys deploys = opened(source);
 
     assertAccepted(deploys, edited(source, "77 => 78"));
     assertNeedsConsent(deploys, edited(source, FLIP), "Main.Item.binarySearch");
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '¦',
+      textBlock =
+          """
+          SORTED long x = 2; ¦ return a.stream().filter(n -> rank(n) >= rank(x)).findFirst().get() == x;
+          SORTED long x = 2; ¦ return a.stream().takeWhile(n -> rank(n) <= rank(x)).anyMatch(n -> n == x);
+          SORTED long x = 2; boolean isLow(long n) { return rank(n) < rank(x); } ¦ return a.stream().mapToLong(n -> n).dropWhile(this::isLow).sum() == x;
+          SORTED long x = 2; long at(int i) { return a.get(i); } ¦ for (int i = 0; i < 2; i++) if (rank(at(i)) >= rank(x)) return at(i) == x; return false;
+          Comparator<Long> by = Comparator.comparing(n -> rank(n)); long pivot = 2, low = 1; ¦ return (by.compare(1L, pivot) < 0 ? low : pivot) == 1;
+          """)
+  void aSearchMayHideItsLoopOrItsList(String members, String shown) {
+    String source = withLists(members, shown);
+
+    assertNeedsConsent(opened(source), edited(source, FLIP), "Main.T.search");
   }
 
   @Test
@@ -150,6 +181,30 @@ class PassedOrdersTest {
 
     assertThat(opened(source).deploy(edited(source, FLIP)).toString())
         .contains("--drop Main.search");
+  }
+
+  @Test
+  void newEntitiesMayStoreAnotherComparator() {
+    String source =
+        holding(
+            COMPARATORS + QUERY, "Query<K>", "new Query<>(three(), new By(true))", "held.run()");
+
+    assertAccepted(opened(source), edited(source, "By(true) => By(false)"));
+  }
+
+  /** The review takes the comparator for a stored one, since another {@code Query} is stored. */
+  @Test
+  void knownIssueAComparatorInAnUnstoredObjectOfAStoredClassMayChange() {
+    String source =
+        holding(
+            COMPARATORS + QUERY,
+            "Query<K>",
+            "new Query<>(three(), null)",
+            "new Query<>(held.l(), new By(true)).run()");
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, FLIP))).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("false");
   }
 
   @Test

@@ -17,12 +17,12 @@ import org.objectweb.asm.tree.*;
 import org.objectweb.asm.tree.analysis.*;
 
 /**
- * The value-flow graph of the lists and arrays in the application's own code. It follows them
- * through fields, arguments, results, lambdas and containers, and through copies, which keep their
- * order. It tells neither two objects of a class nor two calls of a method apart, so it may find a
- * flow that never happens.
+ * The value-flow graph of the lists and arrays, and optionally the functions, in the application's
+ * own code. It follows them through fields, arguments, results, lambdas and containers, and through
+ * copies, which keep their order. It tells neither two objects of a class nor two calls of a method
+ * apart, so it may find a flow that never happens.
  */
-final class ListFlow {
+final class ValueFlow {
   /** Containers are followed to this depth, since a recursion could nest them without end. */
   private static final int MAX_DEPTH = 6;
 
@@ -35,8 +35,10 @@ final class ListFlow {
       "<init>|add.*|put.*|set.*|push|offer.*|compute.*|merge|replace.*";
 
   private static final Pattern NO_CONTAINERS =
-      Pattern.compile(
-          "java/(lang/(?!Object|Iterable).*|(math|time|util/function)/.*|util/Comparator)");
+      Pattern.compile("java/(lang/(?!Object|Iterable)|math/|time/).*");
+
+  private static final Pattern FUNCTIONS =
+      Pattern.compile("java/util/Comparator|(java/util/function|kotlin/jvm/functions)/.*");
 
   private static final int RESULT = -1;
 
@@ -49,7 +51,7 @@ final class ListFlow {
   /** Stands for a change to the object at a place, which also shows wherever that came from. */
   private record Changed(Object place) {}
 
-  /** A list at a place, such as an instruction or a field, inside so many containers. */
+  /** A value at a place, such as an instruction or a field, inside so many containers. */
   private record Fact(Object place, int depth) {}
 
   /** It adds containers or takes them away, and is taken only if the least depth remains. */
@@ -57,24 +59,28 @@ final class ListFlow {
 
   private final Originals originals;
   private final Hierarchy hierarchy;
+  private final boolean followsFunctions;
   private final Map<Object, List<Edge>> edges = new HashMap<>();
-  private final Map<MethodInsnNode, List<Set<?>>> operandsOfCalls = new HashMap<>();
+  private final Map<AbstractInsnNode, List<Set<?>>> operandsOf = new HashMap<>();
+  private final Map<Object, MethodInsnNode> bodiesOfLambdas = new HashMap<>();
 
   /** The places that may outlive a request: fields, captures and the variables of runs. */
   private final Set<Object> stored = new HashSet<>();
 
-  /** The places whose types rule out a list. */
+  /** The places whose types rule out what is followed. */
   private final Set<Object> closed = new HashSet<>();
 
-  ListFlow(List<Method> methods, Originals originals) {
+  ValueFlow(Originals originals, boolean followsFunctions) {
+    this.followsFunctions = followsFunctions;
     this.originals = originals;
     hierarchy = originals.application.hierarchy();
-    for (Method method : methods) {
+    for (Method method : originals.ownMethods()) {
       OperandRecorder found = new OperandRecorder(method);
       for (int i = 0; i < found.parameters.size(); i++) {
         OperandRecorder.Parameter parameter = found.parameters.get(i);
         share(Set.of(new Port(method, i)), typed(parameter.source(), parameter.type()), 0);
       }
+      operandsOf.putAll(found.byInstruction);
       found.byInstruction.forEach((at, operands) -> add(method, at, operands));
       if (method.node().name.equals("run")
           && hierarchy.isSubtype(method.owner().name, OptIns.RUN)) {
@@ -84,8 +90,54 @@ final class ListFlow {
   }
 
   /** They include one for each method reference. */
-  Set<MethodInsnNode> calls() {
-    return operandsOfCalls.keySet();
+  List<MethodInsnNode> calls() {
+    return operandsOf.keySet().stream()
+        .filter(MethodInsnNode.class::isInstance)
+        .map(MethodInsnNode.class::cast)
+        .toList();
+  }
+
+  /** The calls of the bodies of the lambdas that are written among that call's operands. */
+  List<MethodInsnNode> lambdasGivenTo(MethodInsnNode call) {
+    return functionsGivenTo(call).stream()
+        .map(bodiesOfLambdas::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** The places from which the call has its comparators and other functions. */
+  List<?> functionsGivenTo(MethodInsnNode call) {
+    List<Set<?>> operands = operandsOf.getOrDefault(call, List.of());
+    return IntStream.range(0, operands.size())
+        .filter(index -> isFunction(typeOfOperand(call, index)))
+        .mapToObj(operands::get)
+        .flatMap(Set::stream)
+        .toList();
+  }
+
+  /** Notes that the first operand of the one is copied, element by element, into the other's. */
+  void addCopy(AbstractInsnNode read, AbstractInsnNode write) {
+    List<Set<?>> from = operandsOf.getOrDefault(read, List.of());
+    if (!from.isEmpty() && operandsOf.containsKey(write)) {
+      store(from.getFirst(), operandsOf.get(write).getFirst(), 0);
+    }
+  }
+
+  Set<Object> placesReachedFrom(AbstractInsnNode source) {
+    return Slicer.closure(List.of(new Fact(source, 0)), this::consequencesOf).stream()
+        .map(Fact::place)
+        .collect(Collectors.toSet());
+  }
+
+  /** The classes that declare the instance fields among those places. */
+  static Set<String> holdersAmong(Set<Object> places) {
+    Set<String> holders = new TreeSet<>();
+    for (Object place : places) {
+      if (place instanceof Field field && !field.is(ACC_STATIC)) {
+        holders.add(field.owner().name);
+      }
+    }
+    return holders;
   }
 
   /**
@@ -110,8 +162,11 @@ final class ListFlow {
 
   /** A library takes the list first. The application's own sort may take it anywhere. */
   private List<?> listsGivenTo(MethodInsnNode call) {
-    return operandsOfCalls.get(call).stream()
-        .limit(originals.ownTargetsOf(call).isEmpty() || !isOwn(call.owner) ? 1 : Long.MAX_VALUE)
+    return operandsOf.getOrDefault(call, List.of()).stream()
+        .limit(
+            originals.ownTargetsOf(call).isEmpty() || !originals.isOwn(call.owner)
+                ? 1
+                : Long.MAX_VALUE)
         .flatMap(Set::stream)
         .toList();
   }
@@ -137,14 +192,17 @@ final class ListFlow {
       case InvokeDynamicInsnNode site when Originals.callOf(site) instanceof MethodInsnNode body ->
           addLambda(site, body, operands);
       case FieldInsnNode access when hierarchy.resolve(access) instanceof Field field -> {
-        String name = typed(field.owner().name + "." + access.name, Type.getType(access.desc));
+        Field place = typed(field, Type.getType(access.desc));
         if (!field.is(ACC_STATIC)) {
-          stored.add(name);
+          stored.add(place);
+        }
+        if (field.is(ACC_STATIC) && isFunction(Type.getType(access.desc))) {
+          closed.add(place); // A deploy compares a constant by its value, so each read is a source.
         }
         if (at.getOpcode() == PUTFIELD || at.getOpcode() == PUTSTATIC) {
-          share(operands.getLast(), name, 0);
+          share(operands.getLast(), place, 0);
         } else {
-          share(Set.of(name), at, 0);
+          share(Set.of(place), at, 0);
         }
       }
       case TypeInsnNode cast when at.getOpcode() == CHECKCAST ->
@@ -168,6 +226,7 @@ final class ListFlow {
       Object capture = new Object();
       stored.add(capture);
       share(value, capture, 0);
+      copy(value, typed(site, Type.getReturnType(site.desc)), 0);
       operands.add(Set.of(capture));
     }
     for (int i = 1; i <= parameters.length; i++) {
@@ -178,13 +237,14 @@ final class ListFlow {
     if (((Handle) site.bsmArgs[1]).getTag() == H_NEWINVOKESPECIAL) {
       operands.addFirst(Set.of(body));
     }
+    bodiesOfLambdas.put(site, body);
     addCall(body, operands);
     share(Set.of(body), new Port(site, RESULT), 0);
     share(Set.of(body), new Port(site.name + erased, RESULT), 0);
   }
 
   private void addCall(MethodInsnNode call, List<Set<?>> operands) {
-    operandsOfCalls.put(call, operands);
+    operandsOf.put(call, operands);
     List<Object> callees = new ArrayList<>(originals.ownTargetsOf(call));
     if (call.itf) {
       callees.add(call.name + call.desc);
@@ -196,7 +256,8 @@ final class ListFlow {
       share(Set.of(new Port(callee, RESULT)), call, 0);
     }
     if (!operands.isEmpty()
-        && !(originals.resolve(call) instanceof Method target && isOwn(target.owner().name))) {
+        && !(originals.resolve(call) instanceof Method target
+            && originals.isOwn(target.owner().name))) {
       addLibraryCall(call, operands);
     }
   }
@@ -210,13 +271,16 @@ final class ListFlow {
       store(operands.get(0), operands.get(2), 0);
       return;
     }
-    Type[] parameters = Type.getArgumentTypes(call.desc);
-    int receivers = operands.size() - parameters.length;
+    Type result = Type.getReturnType(call.desc);
     Object contents = new Object();
     Object added = new Object();
     for (int i = 0; i < operands.size(); i++) {
-      int deeper = i >= receivers && parameters[i - receivers].equals(Code.OBJECT) ? 1 : 0;
-      share(operands.get(i), i == 0 ? contents : added, deeper);
+      Type type = typeOfOperand(call, i);
+      if (!isFunction(type)) {
+        share(operands.get(i), i == 0 ? contents : added, type.equals(Code.OBJECT) ? 1 : 0);
+      } else if (isFunction(result)) {
+        copy(operands.get(i), typed(call, result), 0);
+      }
       for (Object operand : operands.get(i)) {
         if (operand instanceof InvokeDynamicInsnNode site && Originals.callOf(site) != null) {
           IntStream.rangeClosed(1, ((Type) site.bsmArgs[0]).getArgumentCount())
@@ -228,7 +292,6 @@ final class ListFlow {
     if (call.name.matches(STORES)) {
       store(Set.of(added), operands.getFirst(), 0);
     }
-    Type result = Type.getReturnType(call.desc);
     if (mayHoldAList(result)) {
       int deeper =
           switch (call.name) {
@@ -278,10 +341,22 @@ final class ListFlow {
   }
 
   private <P> P typed(P place, Type type) {
-    if (!mayHoldAList(type)) {
+    if (!mayHoldAList(type) && !(followsFunctions && isFunction(type))) {
       closed.add(place);
     }
     return place;
+  }
+
+  private Type typeOfOperand(MethodInsnNode call, int index) {
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    int receivers = operandsOf.get(call).size() - parameters.length;
+    return index < receivers ? Type.getObjectType(call.owner) : parameters[index - receivers];
+  }
+
+  boolean isFunction(Type type) {
+    return type.getSort() == Type.OBJECT
+        && hierarchy.supertypes(type.getInternalName()).stream()
+            .anyMatch(FUNCTIONS.asMatchPredicate());
   }
 
   /** What the application's own objects hold is followed through their fields. */
@@ -290,13 +365,9 @@ final class ListFlow {
       return type.getSort() == Type.ARRAY;
     }
     String name = type.getInternalName();
-    return isOwn(name)
+    return originals.isOwn(name)
         ? hierarchy.isSubtype(name, "java/lang/Iterable")
             || hierarchy.isSubtype(name, "java/util/Map")
-        : !NO_CONTAINERS.matcher(name).matches();
-  }
-
-  private boolean isOwn(String className) {
-    return originals.find(className) instanceof ClassNode type && !originals.isDependency(type);
+        : !NO_CONTAINERS.matcher(name).matches() && !isFunction(type);
   }
 }
