@@ -21,6 +21,9 @@ Four simulated deploys showed it, with a stand-in for the check that objects onl
 
 Only the last was built. All four deploys are now refused.
 
+So was that edit of `compareTo`, at the switch, on three real workers with a snapshot every 30 s and about 100 writes a second. Three edits that keep the order then passed, one through each worker.
+No call failed. In that one run, on three cores, the slowest call took 0.48 s during the refused deploy, and 0.19 to 0.28 s during the others.
+
 ## The rule
 
 The code changes at a snapshot only if one check has passed the whole state up to that snapshot. Any other answer, or silence for `silenceMillis`, keeps the old code.
