@@ -1,8 +1,11 @@
 package baton.client;
 
+import java.net.http.HttpClient;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 
@@ -20,7 +23,11 @@ public final class BatonClient implements AutoCloseable {
   private final CallDispatcher dispatcher;
   private final TraceHeaders traceHeaders;
   private final Semaphore room = new Semaphore(MAX_UNANSWERED);
+  private final Set<ResultWatch<?>> watches = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
+
+  /** It speaks HTTP/1.1, so that a watch which hangs up never takes the same dead path again. */
+  private HttpClient watchHttp;
 
   public BatonClient(ClientSettings settings) {
     this.settings = settings;
@@ -59,11 +66,24 @@ public final class BatonClient implements AutoCloseable {
     }
   }
 
-  /** Waits for the calls in flight to end. */
+  /** Follows the result of a read-only workflow. It connects when it is first asked for one. */
+  public synchronized <R> ResultWatch<R> watch(Call<R> read) {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    } else if (watchHttp == null) {
+      watchHttp = settings.newHttpClient();
+    }
+    ResultWatch<R> watch = new ResultWatch<>(read, settings, watchHttp, watches::remove);
+    watches.add(watch);
+    return watch;
+  }
+
+  /** Closes its watches, and waits for the calls in flight to end. */
   @Override
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
+      watches.forEach(ResultWatch::close);
       room.acquireUninterruptibly(MAX_UNANSWERED);
       dispatcher.stop();
       room.release(MAX_UNANSWERED);

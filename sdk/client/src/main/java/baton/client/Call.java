@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Serializable;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -143,6 +145,24 @@ public final class Call<R> {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("the arguments have no JSON form", e);
     }
+  }
+
+  /** The path and query of a watch of it. */
+  String watchPath() {
+    String key = entry.has("key") ? "/" + escape(entry.get("key").asText()) : "";
+    return "/v1/watch/%s%s/%s?args=%s"
+        .formatted(
+            escape(entry.get("class").asText()),
+            key,
+            escape(entry.get("method").asText()),
+            escape(entry.get("args").toString()));
+  }
+
+  private static String escape(String text) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("a URL cannot hold half of a surrogate pair");
+    }
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   @SuppressWarnings("unchecked") // The type came from the method that R came from.

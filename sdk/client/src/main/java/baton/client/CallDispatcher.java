@@ -149,7 +149,7 @@ final class CallDispatcher {
   }
 
   /** Null unless the failure shows that no request can have arrived. */
-  private static String obstacleToConnecting(Throwable failure, URI worker) {
+  static String obstacleToConnecting(Throwable failure, URI worker) {
     if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
       return "cannot connect to " + worker;
     }
@@ -225,7 +225,7 @@ final class CallDispatcher {
   }
 
   /** A proxy may answer with a page of its own, which settles nothing. */
-  private static JsonNode parse(byte[] body) {
+  static JsonNode parse(byte[] body) {
     try {
       return ClientJson.parse(body);
     } catch (IOException e) {

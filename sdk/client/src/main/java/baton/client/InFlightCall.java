@@ -5,16 +5,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A call that has no final answer yet, with its state of retries. Only one attempt at a time uses
  * it.
  */
 final class InFlightCall {
-  private static final long FIRST_BACKOFF_MILLIS = 10;
-  private static final long LAST_BACKOFF_MILLIS = 1_000;
-
   final RequestId requestId;
 
   /** Its entry in a batch, but for the ID. */
@@ -23,15 +19,14 @@ final class InFlightCall {
   final Map<String, String> traceHeaders;
   final CompletableFuture<Reply> answer = new CompletableFuture<>();
 
-  private final long deadlineNanos;
-  private long backoffMillis = FIRST_BACKOFF_MILLIS;
+  private final RetrySchedule retries;
 
   InFlightCall(
       RequestId requestId, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
     this.traceHeaders = traceHeaders;
     this.requestId = requestId;
     this.entry = entry;
-    deadlineNanos = System.nanoTime() + deadline.toNanos();
+    retries = new RetrySchedule(deadline);
   }
 
   /** Returns false if the reply is not final. */
@@ -61,16 +56,14 @@ final class InFlightCall {
     if (mayHaveArrived) {
       requestId.mayHaveRun = true;
     }
-    long waitMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1);
-    backoffMillis = Math.min(2 * backoffMillis, LAST_BACKOFF_MILLIS);
-    if (waitMillis >= millisLeft()) {
+    long waitMillis = retries.nextWaitMillis();
+    if (waitMillis < 0) {
       answer.completeExceptionally(new InDoubt(requestId.text(), problem));
-      return -1;
     }
     return waitMillis;
   }
 
   long millisLeft() {
-    return (deadlineNanos - System.nanoTime()) / 1_000_000;
+    return retries.millisLeft();
   }
 }

@@ -26,6 +26,7 @@ final class FakeWorker implements AutoCloseable {
   final Map<Integer, String> traceparentsByArgument = new ConcurrentHashMap<>();
   volatile CountDownLatch gate = new CountDownLatch(0);
   volatile String authorization;
+  volatile String watched;
   volatile long horizonMillis;
   private final HttpServer server;
 
@@ -33,6 +34,7 @@ final class FakeWorker implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
     server.createContext("/v1/batch", this::handle);
     server.createContext("/v1/requests", this::lookUp);
+    server.createContext("/v1/watch", this::watch);
     server.start();
   }
 
@@ -59,6 +61,16 @@ final class FakeWorker implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Each scripted body is one whole stream. Once they run out, it answers 503. */
+  private void watch(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      watched = exchange.getRequestURI().toString();
+      Scripted next = script.isEmpty() ? new Scripted(503, "{}") : script.remove();
+      exchange.sendResponseHeaders(next.status(), 0);
+      exchange.getResponseBody().write(next.body().getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -24,6 +24,7 @@ import baton.cli.remote.QuarantineCommand;
 import baton.cli.remote.RaiseVersionCommand;
 import baton.cli.remote.RunsCommand;
 import baton.cli.remote.StatusCommand;
+import baton.cli.remote.WatchCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.command.Launcher;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
       AotCommand.class,
       StatusCommand.class,
       CallCommand.class,
+      WatchCommand.class,
       InspectCommand.class,
       PendingCommand.class,
       AnswerCommand.class,

@@ -19,6 +19,9 @@ final class ChunkedBody implements BodyStream {
 
   private static final int CHUNK_BYTES = 64 << 10;
 
+  /** Thousands of streams may each hold a copy of one such chunk. */
+  private static final int ASYNC_CHUNK_BYTES = 16 << 10;
+
   private final Function<ByteBuf, ChannelFuture> sender;
   private final BooleanSupplier isOpen;
   private final Runnable hangUp;
@@ -51,6 +54,31 @@ final class ChunkedBody implements BodyStream {
       } else if (!written.isSuccess()) {
         throw new IOException("the client has gone", written.cause());
       }
+    }
+  }
+
+  @Override
+  public void writeAsync(byte[] bytes, Runnable onEnd) {
+    writeFrom(bytes, 0, onEnd);
+  }
+
+  private void writeFrom(byte[] bytes, int from, Runnable onEnd) {
+    if (from == bytes.length) {
+      onEnd.run();
+    } else if (!isOpen()) {
+      abort();
+      onEnd.run();
+    } else {
+      int length = Math.min(ASYNC_CHUNK_BYTES, bytes.length - from);
+      sender
+          .apply(Unpooled.wrappedBuffer(bytes, from, length))
+          .addListener(
+              written -> {
+                if (!written.isSuccess()) {
+                  abort();
+                }
+                writeFrom(bytes, written.isSuccess() ? from + length : bytes.length, onEnd);
+              });
     }
   }
 

@@ -24,6 +24,9 @@ public record HttpLimits(
     Duration answerTimeout) {
   private static final long MAX_MEMORY_BYTES = 2L << 30;
 
+  /** About the most that a watcher holds: its path, its call and one chunk of an event. */
+  private static final int WATCHER_BYTES = 64 << 10;
+
   /** For a cluster whose workers are known to be alike. */
   public HttpLimits(
       int threads, int connections, long memoryBytes, Duration timeout, Duration answerTimeout) {
@@ -39,6 +42,11 @@ public record HttpLimits(
         MAX_MEMORY_BYTES,
         Duration.ofSeconds(10),
         Duration.ofSeconds(30));
+  }
+
+  /** A watcher's connection is never evicted, so half of all connections are kept for calls. */
+  int watchers() {
+    return (int) Math.min(connections / 2, memoryBytes / WATCHER_BYTES);
   }
 
   /** Clients must leave the worker enough file descriptors for its disk, its peers and the log. */

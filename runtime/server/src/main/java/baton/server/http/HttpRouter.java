@@ -13,6 +13,7 @@ import baton.server.http.admin.ConsoleFiles;
 import baton.server.http.admin.FeedRoutes;
 import baton.server.http.admin.PendingRoutes;
 import baton.server.http.admin.RunRoutes;
+import baton.server.http.admin.WatchRoutes;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
@@ -24,6 +25,7 @@ import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
+import baton.server.http.watch.WatchTable;
 import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -61,6 +63,8 @@ final class HttpRouter {
   private final PendingRoutes pending;
   private final FeedRoutes feed;
   private final RunRoutes runs;
+  private final WatchTable watches;
+  private final WatchRoutes watching;
   private final List<Row> rows;
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
@@ -75,6 +79,15 @@ final class HttpRouter {
     aborts = new AbortRoutes(backend);
     feed = new FeedRoutes(backend, calls, metrics.registry());
     runs = new RunRoutes(calls);
+    HttpLimits limits = settings.limits();
+    watches =
+        new WatchTable(
+            backend,
+            metrics.registry(),
+            limits.watchers(),
+            limits.memoryBytes() / 2,
+            limits.answerTimeout());
+    watching = new WatchRoutes(backend, calls, watches);
     rows = Stream.concat(postRoutes().stream(), getRoutes().stream()).toList();
   }
 
@@ -101,7 +114,8 @@ final class HttpRouter {
       tokenless.check(route.accessLevel(), headers, client);
     } else if (route.accessLevel() != ANYONE) {
       exchange.rights = rights.get();
-      exchange.isStillAdmitted = () -> tokens.admits(route.accessLevel(), authorization);
+      exchange.isStillAdmitted =
+          () -> tokens.admits(route.accessLevel(), authorization, rights.get());
     }
     if (!ids.isEmpty() && !hasGoodId) {
       throw RequestIds.INVALID;
@@ -171,6 +185,14 @@ final class HttpRouter {
             "v1/runs/*/*",
             CALLERS_AND_OPERATORS,
             (exchange, path) -> runs.read(exchange, path.get(2), path.get(3))),
+        get(
+            "v1/watch/*/*",
+            CALLERS,
+            (exchange, path) -> watching.watch(exchange, path.get(2), null, path.get(3))),
+        get(
+            "v1/watch/*/*/*",
+            CALLERS,
+            (exchange, path) -> watching.watch(exchange, path.get(2), path.get(3), path.get(4))),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
         page("readyz", ANYONE, this::readiness),
         page("startupz", ANYONE, this::startup),
@@ -231,6 +253,10 @@ final class HttpRouter {
   /** Whether each connection should end with its next response, so that its client moves on. */
   boolean isDraining() {
     return backend.isDraining();
+  }
+
+  void close() {
+    watches.close();
   }
 
   private Response startup() {

@@ -35,10 +35,16 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup acceptor;
   private final EventLoopGroup threads;
   private final ExecutorService parsers;
+  private final HttpRouter router;
   private final Channel listener;
 
   private HttpServer(
-      EventLoopGroup acceptor, EventLoopGroup threads, ExecutorService parsers, Channel listener) {
+      EventLoopGroup acceptor,
+      EventLoopGroup threads,
+      ExecutorService parsers,
+      HttpRouter router,
+      Channel listener) {
+    this.router = router;
     this.acceptor = acceptor;
     this.parsers = parsers;
     this.threads = threads;
@@ -75,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
           "Cannot listen on %s:%d: %s."
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
     }
-    return new HttpServer(acceptor, threads, parsers, bound.channel());
+    return new HttpServer(acceptor, threads, parsers, pipeline.shared.router(), bound.channel());
   }
 
   private static EventLoopGroup eventLoops(int count, String name) {
@@ -92,6 +98,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    router.close();
     // In HTTP/2 a reply's task leaves its flush to another, so the queues are emptied twice.
     for (int pass = 0; pass < 2; pass++) {
       threads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());

@@ -88,11 +88,10 @@ public final class Tokens {
     throw new Refusal(Refusal.Kind.UNAUTHORIZED, problem);
   }
 
-  /** Whether {@link #authenticate} would let that header in now. */
-  boolean admits(AccessLevel accessLevel, String header) {
+  /** Whether {@link #authenticate} would let that header in now, with at least those rights. */
+  boolean admits(AccessLevel accessLevel, String header, CallRights rights) {
     try {
-      var _ = authenticate(accessLevel, header);
-      return true;
+      return authenticate(accessLevel, header).orElse(CallRights.ALL).includes(rights);
     } catch (Refusal revoked) {
       return false;
     }

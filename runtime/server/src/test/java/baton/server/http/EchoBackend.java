@@ -61,6 +61,9 @@ class EchoBackend implements Backend, Admin, Program {
   static final class Meter {
     @Workflow(readOnly = true)
     public static void show() {}
+
+    @Workflow(readOnly = true)
+    public static void of(String name) {}
   }
 
   static final class Echo {

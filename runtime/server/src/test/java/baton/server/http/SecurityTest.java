@@ -75,6 +75,8 @@ class SecurityTest extends ServerFixture {
             "POST /v1/requests",
             "GET /v1/requests/*",
             "GET /v1/runs/*/*",
+            "GET /v1/watch/*/*",
+            "GET /v1/watch/*/*/*",
             "GET /v1/openapi.json");
     start(
         tokens(List.of("call"), List.of("admin"), List.of("watch")),

@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The workflows of one program. Safe to share between threads. */
 public final class Catalogue {
@@ -189,6 +191,18 @@ public final class Catalogue {
 
   public boolean isRun(String typeName) {
     return internal.containsKey(new Name(typeName, HiddenMembers.RUN_STATUS, false));
+  }
+
+  /** The type of the result of each class of runs, by the class's name. */
+  public SortedMap<String, Shape> runResults() {
+    SortedMap<String, Shape> results = new TreeMap<>();
+    internal.forEach(
+        (name, endpoint) -> {
+          if (name.methodName().equals(HiddenMembers.RUN_STATUS)) {
+            results.put(name.className(), endpoint.result().element());
+          }
+        });
+    return results;
   }
 
   /**

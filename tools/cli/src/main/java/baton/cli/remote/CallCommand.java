@@ -16,20 +16,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code baton call}. */
@@ -38,20 +33,7 @@ public final class CallCommand implements Callable<Integer> {
   /** The horizon may move while the call is under way. */
   private static final long HORIZON_MARGIN_MILLIS = 600_000;
 
-  private static final Pattern WORKFLOW =
-      Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)", Pattern.DOTALL);
-
-  @Parameters(
-      index = "0",
-      paramLabel = "WORKFLOW",
-      description = "Class.method, or Class/key.method for a method of an entity.")
-  String workflow;
-
-  @Parameters(
-      index = "1..*",
-      paramLabel = "ARGUMENT",
-      description = "A JSON value. Whatever is not JSON is taken as a string.")
-  List<String> arguments = new ArrayList<>();
+  @Mixin WorkflowParameters workflow = new WorkflowParameters();
 
   @Option(names = "--id", description = "The request ID. Default: a new one.")
   String id;
@@ -60,18 +42,11 @@ public final class CallCommand implements Callable<Integer> {
   boolean printsWholeReply;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
-  private CommandSpec spec;
-
-  /** Or an argument such as "-hello" would be taken for -h, and nothing would be sent. */
-  @Spec
-  void setSpec(CommandSpec spec) {
-    this.spec = spec;
-    spec.parser().posixClusteredShortOptionsAllowed(false);
-  }
+  @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Call<JsonNode> call = parseCall();
+    Call<JsonNode> call = workflow.parseCall();
     Duration deadline = connection.timeout(Duration.ofSeconds(10));
     ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE).withDeadline(deadline);
     Reply reply;
@@ -123,14 +98,6 @@ public final class CallCommand implements Callable<Integer> {
     } finally {
       http.shutdownNow();
     }
-  }
-
-  private Call<JsonNode> parseCall() {
-    Matcher name = WORKFLOW.matcher(workflow);
-    if (!name.matches()) {
-      throw new UsageException("Name the workflow as Class.method or Class/key.method.");
-    }
-    return Call.named(name.group(1), name.group(2), name.group(3), ArgumentText.of(arguments));
   }
 
   private static String describe(JsonNode error) {

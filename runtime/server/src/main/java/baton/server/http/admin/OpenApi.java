@@ -29,17 +29,19 @@ final class OpenApi {
         catalogue.workflows().stream()
             .filter(each -> rights.mayCall(each.owner().getSimpleName(), each.method().getName()))
             .toList();
+    Map<String, Shape> runs = catalogue.runResults();
+    runs.keySet().removeIf(className -> !rights.mayReadRuns(className));
     ObjectNode document = commonPart();
     List<String> reserved = document.at(SCHEMAS).propertyStream().map(Map.Entry::getKey).toList();
     Set<Shape> types =
-        addWorkflows(workflows, document.deepCopy(), new SchemaNames(List.of(), reserved));
-    addWorkflows(workflows, document, new SchemaNames(types, reserved));
+        addWorkflows(workflows, runs, document.deepCopy(), new SchemaNames(List.of(), reserved));
+    addWorkflows(workflows, runs, document, new SchemaNames(types, reserved));
     return document;
   }
 
   /** Returns the types that it gave a named schema. */
   private static Set<Shape> addWorkflows(
-      List<Endpoint> workflows, ObjectNode document, SchemaNames naming) {
+      List<Endpoint> workflows, Map<String, Shape> runs, ObjectNode document, SchemaNames naming) {
     Schemas schemas = new Schemas(document.withObject(SCHEMAS), naming);
     Map<String, List<Endpoint>> byPath =
         workflows.stream()
@@ -50,7 +52,34 @@ final class OpenApi {
                 document.withObject("/paths").putObject(path).putObject("post"),
                 overloads,
                 schemas));
+    runs.forEach((className, result) -> addRun(document, className, schemas.of(result)));
     return schemas.named();
+  }
+
+  private static void addRun(ObjectNode document, String className, ObjectNode result) {
+    ObjectNode operation =
+        document
+            .withObject("/paths")
+            .putObject("/v1/runs/" + className + "/{key}")
+            .putObject("get");
+    operation.put("operationId", className + "_runState");
+    operation.put("summary", "The state of a run, and its wait or its result");
+    operation.putArray("tags").add(className);
+    ArrayNode parameters = operation.putArray("parameters");
+    parameters.addObject().put("$ref", "#/components/parameters/key");
+    parameters.addObject().put("$ref", "#/components/parameters/wait");
+
+    ObjectNode state = Schemas.typed("object");
+    state.putArray("required").add("state").add("asOf");
+    ObjectNode members = state.putObject("properties");
+    members.set("state", Schemas.choice(List.of("new", "waiting", "done", "cancelled")));
+    members.set("at", Schemas.typed("string"));
+    members.set("result", result);
+    members.set("asOf", Schemas.typed("integer").put("format", "int64"));
+    ObjectNode responses = operation.putObject("responses");
+    setSchema(responses.putObject("200").put("description", "Read, and not logged"), state);
+    responses.putObject("4XX").put("$ref", "#/components/responses/rejected");
+    responses.putObject("503").put("$ref", "#/components/responses/retry");
   }
 
   private static String path(Endpoint endpoint) {

@@ -154,7 +154,7 @@ final class Schemas {
     return schema;
   }
 
-  private static ObjectNode choice(List<String> constants) {
+  static ObjectNode choice(List<String> constants) {
     ObjectNode schema = typed("string");
     constants.forEach(schema.putArray("enum")::add);
     return schema;

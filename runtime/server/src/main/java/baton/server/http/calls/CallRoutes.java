@@ -58,7 +58,18 @@ public final class CallRoutes {
   /** The encoder may throw {@link BadCall}, and may be asked again with an earlier version's. */
   public void call(HttpExchange exchange, Function<Catalogue, byte[]> encoder) {
     boolean isNamed = exchange.id != null;
-    if (!isNamed) {
+    call(
+        exchange,
+        encoder,
+        (call, reply) -> single(isNamed || !call.isRead() ? exchange.id : null, reply));
+  }
+
+  /** The same, with another response to a call that fits. Its reply is null if it is in doubt. */
+  public void call(
+      HttpExchange exchange,
+      Function<Catalogue, byte[]> encoder,
+      BiFunction<Submission.Call, SubmissionReply, Response> responder) {
+    if (exchange.id == null) {
       // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
       long millis = Math.max(System.currentTimeMillis(), backend.logTimeMillis());
       exchange.id = DatedIds.of(millis, UUID.randomUUID());
@@ -70,7 +81,7 @@ public final class CallRoutes {
         (entries, replies) ->
             entries[0].call() == null
                 ? Response.refusing(exchange.id, entries[0].refusal())
-                : single(isNamed || !entries[0].call().isRead() ? exchange.id : null, replies[0]));
+                : responder.apply(entries[0].call(), replies[0]));
   }
 
   public void lookUp(HttpExchange exchange, String id) {
@@ -286,7 +297,7 @@ public final class CallRoutes {
         backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
   }
 
-  private static Response single(String id, SubmissionReply reply) {
+  public static Response single(String id, SubmissionReply reply) {
     JsonWriter json = new JsonWriter(sizeOf(id, reply), Integer.MAX_VALUE);
     return Response.json(ReplyJson.reply(id, reply, json), json);
   }

@@ -10,6 +10,12 @@ public interface BodyStream {
    */
   void write(byte[] bytes, int length) throws IOException;
 
+  /**
+   * Returns at once, and has no deadline. {@code onEnd} runs on any thread, once the kernel has
+   * taken it all or the stream has ended. Nothing else may be written until then.
+   */
+  void writeAsync(byte[] bytes, Runnable onEnd);
+
   boolean isOpen();
 
   /** Hangs up without a last chunk, so the client cannot take what it has for the whole. */

@@ -23,6 +23,10 @@ public final class CallRights {
     return names != null;
   }
 
+  public boolean includes(CallRights other) {
+    return names == null || (other.names != null && names.containsAll(other.names));
+  }
+
   public boolean mayCall(String className, String method) {
     return names == null || names.contains(className + "." + method);
   }
@@ -34,8 +38,12 @@ public final class CallRights {
     }
   }
 
+  public boolean mayReadRuns(String className) {
+    return names == null || names.contains("runs/" + className);
+  }
+
   public void requireRuns(String className) {
-    if (names != null && !names.contains("runs/" + className)) {
+    if (!mayReadRuns(className)) {
       throw notListed("runs/" + className);
     }
   }

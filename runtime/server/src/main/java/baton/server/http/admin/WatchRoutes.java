@@ -1,0 +1,75 @@
+package baton.server.http.admin;
+
+import baton.server.http.backend.Backend;
+import baton.server.http.calls.CallRoutes;
+import baton.server.http.exchange.HttpExchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import baton.server.http.watch.WatchTable;
+import baton.steps.calls.BadCall;
+import baton.steps.program.Program;
+import io.netty.handler.codec.http.HttpMethod;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+
+/**
+ * Opens watches. Each begins with an ordinary read of its own, so its first result has everything
+ * that was acknowledged before it was asked for.
+ */
+public final class WatchRoutes {
+  /** A proxy that caches, compresses or buffers the stream would hold its events back. */
+  private static final Map<String, String> HEADERS =
+      Map.of("cache-control", "no-store, no-transform", "x-accel-buffering", "no");
+
+  private final Backend backend;
+  private final CallRoutes calls;
+  private final WatchTable watches;
+
+  public WatchRoutes(Backend backend, CallRoutes calls, WatchTable watches) {
+    this.backend = backend;
+    this.calls = calls;
+    this.watches = watches;
+  }
+
+  /** The key is null for a static workflow. */
+  public void watch(HttpExchange exchange, String className, String key, String method) {
+    exchange.id = null;
+    exchange.rights.requireCall(className, method);
+    String arguments = argumentsIn(exchange.head.uri());
+    if (exchange.head.method().equals(HttpMethod.HEAD)) {
+      throw Refusal.malformed("a watch has no end, so use GET");
+    } else if (backend.isDraining()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving");
+    } else if (!watches.hasRoom()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has as many watchers as it takes");
+    }
+    Program program = calls.runnableProgram();
+    calls.call(
+        exchange,
+        catalogue -> {
+          byte[] call = catalogue.encode(className, key, method, arguments);
+          if (!catalogue.isRead(call)) {
+            throw BadCall.malformed(
+                BadCall.quote(className + "." + method)
+                    + " is not read-only, so it cannot be watched");
+          }
+          return call;
+        },
+        (call, reply) ->
+            WatchTable.hasRun(reply)
+                ? Response.streaming(
+                    "text/event-stream",
+                    HEADERS,
+                    stream -> watches.add(program, call.call(), reply, stream))
+                : CallRoutes.single(null, reply));
+  }
+
+  /** Netty would read bytes that are not percent-encoded as Latin-1, and so as other arguments. */
+  private static String argumentsIn(String uri) {
+    String query = uri.replaceFirst("^[^?]*", "");
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(query)) {
+      throw Refusal.malformed("the query is not percent-encoded");
+    }
+    return new Query(uri, "args").text("args").orElse("[]");
+  }
+}
