@@ -294,6 +294,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 116 | [A mark is one token](116-a-mark-is-one-token.md) |
 | 117 | [What leaves a worker unasked](117-transient-fields-and-exposure.md) |
 | 139 | [`baton each`](139-each.md) |
+| 241 | [Watching a read](241-watching-a-read.md) |
+| 242 | [Numbers in TypeScript](242-numbers-in-typescript.md) |
 
 ## Reading the code
 

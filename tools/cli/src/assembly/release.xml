@@ -32,6 +32,9 @@
         <include>bin/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/*</include>
+        <include>sdk/typescript/*.json</include>
+        <include>sdk/typescript/src/**</include>
+        <include>examples/kestrel/web/*.*</include>
         <!-- The manual links to these. ReleaseTest fails on a link to a file that is not listed. -->
         <include>journal/**</include>
         <include>benchmarks/README.md</include>
@@ -46,6 +49,7 @@
       </includes>
       <excludes>
         <exclude>deploy/Dockerfile*</exclude>
+        <exclude>examples/kestrel/web/package-lock.json</exclude>
       </excludes>
     </fileSet>
     <!-- baton new puts these beside the jars that a project uses, where an IDE finds them. -->

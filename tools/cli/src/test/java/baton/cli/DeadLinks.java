@@ -52,6 +52,7 @@ final class DeadLinks {
           pages.add(entry);
         } else if (Files.isDirectory(entry)
             && !entry.endsWith("target")
+            && !entry.endsWith("node_modules")
             && !entry.equals(root.resolve("run"))) {
           pages.addAll(pagesUnder(entry, root));
         }

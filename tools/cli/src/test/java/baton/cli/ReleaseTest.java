@@ -17,7 +17,8 @@ class ReleaseTest {
 
   @Test
   void itHoldsOnlyTheProductAndRunsWithoutMaven() throws Exception {
-    run("mkdir clone; tar -C \"$CLONE\" --exclude=target --exclude=.git -c . | tar -C clone -x");
+    run(
+        "mkdir clone; tar -C \"$CLONE\" --exclude=target --exclude=node_modules --exclude=.git -c . | tar -C clone -x");
     run("clone/bin/release");
     assertThat(run("ls clone/target/release/maven/dev/baton/baton-client/*"))
         .contains("-sources.jar", "-javadoc.jar");

@@ -1,7 +1,6 @@
 package baton.cli.users;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import baton.cli.Await;
 import baton.client.BatonClient;
@@ -11,14 +10,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
-import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -31,8 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogEntry;
 
 /** Drives the console in a real browser. It needs chromium and chromedriver on the PATH. */
@@ -56,7 +51,7 @@ class ConsoleTest {
 
   @Test
   void showsABankAtWork() throws Exception {
-    browser = newBrowser();
+    browser = Browsers.newBrowser();
     bank = new GuardedBank(folder);
     bank.openAccounts();
     client = new BatonClient(bank.asCaller());
@@ -100,7 +95,7 @@ class ConsoleTest {
 
   @Test
   void aCallTakesEffectOnceAndNoOldAnswerStaysUnderANewQuestion() throws Exception {
-    browser = newBrowser();
+    browser = Browsers.newBrowser();
     bank = new GuardedBank(folder);
     bank.openAccounts();
     client = new BatonClient(bank.asCaller());
@@ -148,7 +143,7 @@ class ConsoleTest {
           protected Integer run() { int letters = key().length(); await("<b>door", () -> false); return letters; }
         }
         """);
-    browser = newBrowser();
+    browser = Browsers.newBrowser();
     bank = new GuardedBank(folder);
     bank.openAccounts();
     client = new BatonClient(bank.asCaller());
@@ -175,7 +170,7 @@ class ConsoleTest {
           @baton.Workflow public static void open() { new Till("t"); }
         }
         """);
-    browser = newBrowser();
+    browser = Browsers.newBrowser();
     HttpServer provider =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -242,32 +237,5 @@ class ConsoleTest {
 
   private static Call<JsonNode> call(String method, Object... arguments) {
     return Call.named("Bank", null, method, JSON.valueToTree(arguments));
-  }
-
-  private static ChromeDriver newBrowser() {
-    Optional<File> driver = onPath("chromedriver");
-    Optional<File> chromium = onPath("chromium");
-    assumeTrue(driver.isPresent() && chromium.isPresent(), "chromium is not installed");
-    ChromeOptions options = new ChromeOptions().setBinary(chromium.get());
-    options.addArguments(
-        "--headless",
-        "--window-size=1400,1200",
-        "--disable-gpu",
-        "--disable-quic",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-dev-shm-usage");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
-    }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build();
-    return new ChromeDriver(service, options);
-  }
-
-  private static Optional<File> onPath(String name) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

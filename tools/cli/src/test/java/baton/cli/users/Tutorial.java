@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 
 /** The files and commands that docs/tutorial.md shows, in order. */
 final class Tutorial {
-  private static final Pattern BLOCK = Pattern.compile("(?ms)^```(java|console)\n(.*?)^```$");
+  private static final Pattern BLOCK = Pattern.compile("(?ms)^```(java|ts|console)\n(.*?)^```$");
 
   sealed interface Step {}
 
-  /** A block of Java, whose first line is a comment with its path. */
+  /** A block of Java or TypeScript, whose first line is a comment with its path. */
   record Source(String path, String text) implements Step {
     void writeUnder(Path folder) throws IOException {
       Files.createDirectories(folder.resolve(path).getParent());
@@ -43,7 +43,7 @@ final class Tutorial {
     List<Step> steps = new ArrayList<>();
     for (Matcher block = BLOCK.matcher(markdown); block.find(); ) {
       String body = block.group(2);
-      if (block.group(1).equals("java")) {
+      if (!block.group(1).equals("console")) {
         steps.add(new Source(body.substring("// ".length(), body.indexOf('\n')), body));
         continue;
       }

@@ -30,7 +30,7 @@ class TutorialTest {
     }
   }
 
-  private static void follow(Tutorial.Step step, Terminal terminal) throws IOException {
+  static void follow(Tutorial.Step step, Terminal terminal) throws IOException {
     switch (step) {
       case Tutorial.Source source -> source.writeUnder(Path.of(terminal.run("pwd").text()));
       case Tutorial.Command command ->

@@ -1,0 +1,78 @@
+import { parseExactly } from "./json.js";
+
+export interface ClientSettings {
+  /** Any number of the cluster's workers, such as `http://127.0.0.1:8080`. In a browser, `[location.origin]`. */
+  urls: readonly string[];
+  /** A call token. Every visitor can read one that a page holds, so limit it to that page's workflows. */
+  token?: string | undefined;
+  /** How long to keep trying. The default is a minute. */
+  deadlineMillis?: number | undefined;
+}
+
+export interface JsonResponse {
+  readonly status: number;
+  readonly headers: Headers;
+  readonly json: unknown;
+}
+
+export const REST_MILLIS = 1_000;
+
+/** Sends requests to a cluster's workers, and chooses among them. */
+export class Cluster {
+  readonly workers: readonly string[];
+  readonly deadlineMillis: number;
+  readonly #authorization: Record<string, string>;
+  readonly #restingUntil = new Map<string, number>();
+  #turn: number;
+
+  constructor({ urls, token, deadlineMillis = 60_000 }: ClientSettings) {
+    if (!Array.isArray(urls) || urls.length === 0) throw new TypeError("urls must list at least one worker");
+    if (!(deadlineMillis > 0)) throw new TypeError("deadlineMillis must be above zero");
+    if (token !== undefined && !/^[!-~]+$/.test(token.trim())) throw new TypeError("a token is one word of ASCII");
+    this.workers = urls.map(checkedUrl);
+    this.deadlineMillis = deadlineMillis;
+    this.#authorization = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#turn = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Goes round-robin, and skips the workers that failed lately unless no other is left. */
+  pick(): string {
+    const now = performance.now();
+    const rested = this.workers.filter((worker) => (this.#restingUntil.get(worker) ?? 0) <= now);
+    const choices = rested.length > 0 ? rested : this.workers;
+    return choices[this.#turn++ % choices.length] as string;
+  }
+
+  rest(worker: string, millis: number): void {
+    this.#restingUntil.set(worker, performance.now() + millis);
+  }
+
+  /** A request with a body is a POST. */
+  open(url: string, signal: AbortSignal, body?: string): Promise<Response> {
+    const headers = { ...this.#authorization, ...(body !== undefined && { "Content-Type": "application/json" }) };
+    return fetch(url, { headers, signal, cache: "no-store", ...(body !== undefined && { method: "POST", body }) });
+  }
+
+  /** The timeout covers the whole body too. */
+  async exchange(url: string, timeoutMillis: number, body?: string): Promise<JsonResponse> {
+    const response = await this.open(url, AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMillis))), body);
+    return { status: response.status, headers: response.headers, json: parseExactly(await response.text()) };
+  }
+}
+
+function checkedUrl(url: string): string {
+  if (!/^https?:\/\/[^\s?#@]+$/.test(url)) throw new TypeError("each of urls must be like http://127.0.0.1:8080");
+  return new URL(url).href.replace(/\/+$/, "");
+}
+
+/** Leaves out the segments that are undefined. `fetch` would resolve one of only dots, however it is escaped. */
+export function pathOf(...segments: (string | undefined)[]): string {
+  if (segments.includes(".") || segments.includes("..")) throw new TypeError('a URL cannot hold the key "." or ".."');
+  return segments.map((segment) => (segment === undefined ? "" : `/${encodeURIComponent(segment)}`)).join("");
+}
+
+/** Node.js says only "fetch failed", and keeps the reason in the cause. */
+export function describe(failure: unknown): string {
+  if (!(failure instanceof Error)) return String(failure);
+  return (failure.cause !== undefined && describe(failure.cause)) || failure.message;
+}

@@ -1,0 +1,89 @@
+import { compile, type JSONSchema } from "json-schema-to-typescript";
+import { FormWriter, type Schema } from "./schemas.js";
+
+interface Message {
+  content: { "application/json": { schema: Schema } };
+}
+
+interface Operation {
+  summary: string;
+  requestBody?: Message;
+  responses: { 200: Message };
+}
+
+/** What a worker serves at `/v1/openapi.json`. */
+export interface Description {
+  paths: Record<string, { get?: Operation; post?: Operation }>;
+  components: { schemas: Record<string, Schema> };
+}
+
+/** Writes a TypeScript module with an application's types, and a function for each workflow and class of runs. */
+export async function moduleOf({ paths, components }: Description): Promise<string> {
+  const writer = new FunctionWriter(new FormWriter(components.schemas));
+  const objects = new Map<string, string>();
+  const add = (name: string, member: string): unknown => objects.set(name, (objects.get(name) ?? "") + member);
+  for (const [path, { get, post }] of Object.entries(paths)) {
+    const [, , route, className = "", ...rest] = path.split("/");
+    if (route === "call" && post) add(className, writer.workflow(className, rest.length > 1, rest.at(-1) ?? "", post));
+    if (route === "runs" && get) add("runs", writer.run(className, get));
+  }
+  const types = await compile(
+    { ...objectOf(writer.types), $defs: components.schemas, components } as JSONSchema,
+    "$Types",
+    {
+      bannerComment: "",
+      $refOptions: { resolve: { external: false } },
+    },
+  );
+  return [
+    '// baton-types wrote this file. Generate it again when the application changes.\nimport * as $baton from "baton-client";\n',
+    types,
+    `${writer.forms.declarations()}\n`,
+    ...Array.from(objects, ([name, members]) => `export const ${name} = {\n${members}};\n`),
+  ].join("\n");
+}
+
+function objectOf(properties: Record<string, Schema>): Schema {
+  return { type: "object", properties, required: Object.keys(properties), additionalProperties: false };
+}
+
+function schemaOf(message: Message | undefined): Schema {
+  return message?.content["application/json"].schema ?? {};
+}
+
+/** Writes each function as a member of an object, and collects the types that they name. */
+class FunctionWriter {
+  readonly types: Record<string, Schema> = {};
+
+  constructor(readonly forms: FormWriter) {}
+
+  workflow(className: string, hasKey: boolean, method: string, operation: Operation): string {
+    const [envelope, reply] = schemaOf(operation.responses[200]).allOf ?? [];
+    const body = schemaOf(operation.requestBody);
+    // A class may inherit two workflows of one name. Neither one's types are then safe.
+    const isOverloaded = body.anyOf !== undefined;
+    const args = this.#declare(`${className}.${method} arguments`, isOverloaded ? { tsType: "object" } : body);
+    const result = this.#declare(`${className}.${method}`, isOverloaded ? {} : (reply?.properties?.result ?? {}));
+    const hasArguments = body.required?.length !== 0;
+
+    const parameters = [...(hasKey ? ["key: string"] : []), ...(hasArguments ? [`args: ${args.type}`] : [])];
+    const kind = envelope?.$ref?.endsWith("/Read") ? "$baton.Read" : "$baton.Call";
+    const target = `{ className: "${className}", ${hasKey ? "key, " : ""}method: "${method}" }`;
+    return `  /** ${operation.summary} */
+  ${method}(${parameters.join(", ")}): ${kind}<${result.type}> {
+    return new ${kind}(${target}, ${hasArguments ? "args" : "[]"}, ${args.form}, ${result.form});
+  },\n`;
+  }
+
+  run(className: string, operation: Operation): string {
+    const result = this.#declare(`runs/${className}`, schemaOf(operation.responses[200]).properties?.result ?? {});
+    return `  ${className}(key: string): $baton.Run<${result.type}> {
+    return new $baton.Run("${className}", key, ${result.form});
+  },\n`;
+  }
+
+  #declare(name: string, schema: Schema): { type: string; form: string } {
+    this.types[name] = schema;
+    return { type: `$Types["${name}"]`, form: this.forms.formOf(schema) };
+  }
+}

@@ -1,0 +1,42 @@
+package baton.cli.users;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.util.Arrays;
+import java.util.Optional;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Starts a headless Chromium, or skips the test where there is none. */
+final class Browsers {
+  private Browsers() {}
+
+  static ChromeDriver newBrowser() {
+    Optional<File> driver = onPath("chromedriver");
+    Optional<File> chromium = onPath("chromium");
+    assumeTrue(driver.isPresent() && chromium.isPresent(), "chromium is not installed");
+    ChromeOptions options = new ChromeOptions().setBinary(chromium.get());
+    options.addArguments(
+        "--headless",
+        "--window-size=1400,1200",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-dev-shm-usage");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
+    }
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build();
+    return new ChromeDriver(service, options);
+  }
+
+  static Optional<File> onPath(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst();
+  }
+}
