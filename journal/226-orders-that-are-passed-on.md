@@ -65,9 +65,19 @@ The graph does not tell two calls of one helper apart. If a helper returns its a
 A changed comparator that throws on another entity's values needs it too. We did not measure the time of the graph or of the trial.
 An edit to `filter(s -> s.free >= wanted).findFirst()` on a sorted list needs the flag, as the same loop does. Kotlin's names for such scans are in the rule, but no Kotlin program was tried.
 
+## A comparator that only looked stored
+
+The graph knows fields by their class. So a comparator counted as stored if it was put in a temporary object of a class of which others are stored. Nothing then compared it, and the deploy gave a wrong answer.
+
+| option | result |
+| --- | --- |
+| Compare the code of all that may be stored | It refuses every edit to a stored comparator that keeps its order. |
+| Ask whether the comparator's own class was ever stored | It misses a temporary comparator that differs from the stored one in a field. |
+| It counts as stored only if every way to the search leads through an entity, or through an object that is assigned to one as it is made | We chose it, and built only this. |
+
+That costs one case in the tests. If a helper builds a tree around a comparator, an edit that keeps that comparator's order now needs the flag.
+
 ## What is left
 
 A list that came sorted from a client or a sorted set still shows no order, nor does one choice by a bound with `<`.
-
-The graph knows fields by their class. So a comparator counts as stored if it is put in a passing object of a class of which others are stored, and then nothing compares it.
-Comparing the code of all that may be stored would close that, but would refuse every edit to a stored comparator that keeps its order.
+A comparator that a request puts in an entity, uses and takes out again still counts as stored.

@@ -8,6 +8,8 @@ import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
 import java.util.*;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -123,8 +125,16 @@ final class ValueFlow {
     }
   }
 
-  Set<Object> placesReachedFrom(AbstractInsnNode source) {
-    return Slicer.closure(List.of(new Fact(source, 0)), this::consequencesOf).stream()
+  /** It goes no further than to an instance field of one of those classes. */
+  Set<Object> placesReachedFrom(AbstractInsnNode source, Predicate<String> isBarrier) {
+    Function<Fact, Collection<Fact>> onwards =
+        fact ->
+            fact.place instanceof Field field
+                    && !field.is(ACC_STATIC)
+                    && isBarrier.test(field.owner().name)
+                ? List.of()
+                : consequencesOf(fact);
+    return Slicer.closure(List.of(new Fact(source, 0)), onwards).stream()
         .map(Fact::place)
         .collect(Collectors.toSet());
   }

@@ -42,7 +42,6 @@ class EscapedOrdersTest {
           record Span(K low, K high) {} | Span | new Span(new K(1), new K(3)) | held.low().compareTo(new K(2)) < 0
           record Span<C extends Comparable<C>>(C low, C high) { boolean has(C c) { return low.compareTo(c) < 0; } } | Span<K> | new Span<>(new K(1), new K(3)) | held.has(new K(2))
           TREE | Tree<K> | tree(Comparator.naturalOrder(), new K(1), new K(2)) | held.has(new K(1))
-          TREE record V(K k) {} | Tree<V> | tree(Comparator.comparing(v -> v.k().rank()), new V(new K(1)), new V(new K(2))) | held.has(new V(new K(1)))
           """)
   void storedValuesMustCompareAsBefore(String more, String type, String value, String shown) {
     String source =
@@ -54,6 +53,22 @@ class EscapedOrdersTest {
         .asString()
         .contains("Item/a", "no longer in the same order", ".compareTo");
     assertAccepted(deploys, edited(source, "return n; => return 2 * n;"));
+  }
+
+  /** No code shows that such a tree is stored, so the state may hold no comparator to try. */
+  @Test
+  void aComparatorInATreeThatAHelperMakesIsKnownByItsCode() {
+    String source =
+        holding(
+            CLASSES + TREE + "record V(K k) {}",
+            "Tree<V>",
+            "tree(Comparator.comparing(v -> v.k().rank()), new V(new K(1)), new V(new K(2)))",
+            "held.has(new V(new K(1)))");
+
+    assertThat(opened(source).deploy(edited(source, FLIP)))
+        .singleElement()
+        .asString()
+        .contains("--drop Main.Item.binarySearch");
   }
 
   @Test

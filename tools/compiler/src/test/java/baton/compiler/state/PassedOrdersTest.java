@@ -192,19 +192,16 @@ class PassedOrdersTest {
     assertAccepted(opened(source), edited(source, "By(true) => By(false)"));
   }
 
-  /** The review takes the comparator for a stored one, since another {@code Query} is stored. */
   @Test
-  void knownIssueAComparatorInAnUnstoredObjectOfAStoredClassMayChange() {
+  void aComparatorInAnUnstoredObjectOfAStoredClassIsKnownByItsCode() {
     String source =
         holding(
             COMPARATORS + QUERY,
             "Query<K>",
             "new Query<>(three(), null)",
             "new Query<>(held.l(), new By(true)).run()");
-    Deploys deploys = opened(source);
 
-    assertThat(deploys.deploy(edited(source, FLIP))).isEmpty();
-    assertThat(deploys.read("show", "[]")).isEqualTo("false");
+    assertNeedsConsent(opened(source), edited(source, FLIP), "Main.Item.binarySearch");
   }
 
   @Test
