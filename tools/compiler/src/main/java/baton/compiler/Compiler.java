@@ -76,6 +76,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -97,6 +99,7 @@ public final class Compiler {
 
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
   private static final int MOST_PASSES = 30;
+  private static final long STACK_BYTES = 256 << 20;
 
   private final Application application;
   private final InitialiserFeedback feedback;
@@ -177,8 +180,7 @@ public final class Compiler {
       int known = feedback.count();
       Application fresh = pass == 1 ? application : latest.original();
       latest = fresh;
-      Result result =
-          CompileFailed.guarding(() -> new Compiler(fresh, feedback, tolerated).runStages());
+      Result result = onDeepStack(() -> new Compiler(fresh, feedback, tolerated).runStages());
       if (feedback.count() == known) {
         return result;
       }
@@ -187,6 +189,17 @@ public final class Compiler {
         "The static initialisers of this application's dependencies still load more classes by name after "
             + MOST_PASSES
             + " passes.");
+  }
+
+  /** Several analyses recurse along the application's calls, or along its classes' fields. */
+  private static Result onDeepStack(Supplier<Result> stages) {
+    Thread.Builder thread = Thread.ofPlatform().name("compile").daemon().stackSize(STACK_BYTES);
+    try {
+      return CompletableFuture.supplyAsync(() -> CompileFailed.guarding(stages), thread::start)
+          .join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof CompileFailed report ? report : failure;
+    }
   }
 
   private Result runStages() {

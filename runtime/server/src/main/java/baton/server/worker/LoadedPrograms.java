@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.abi.jar.JarLoader;
 import baton.abi.run.Compatibility;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.steps.program.Program;
@@ -25,6 +26,7 @@ final class LoadedPrograms implements ProgramLoader {
   @Override
   public Review review(
       byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
+    JarLoader.requireRoomToDeploy(nextCode);
     return Compatibility.review(presentCode, nextCode, storedKinds, consent);
   }
 }

@@ -16,8 +16,13 @@ import java.util.zip.ZipInputStream;
 public final class JarLoader extends ResourceLoader {
   public static final String NAME = "baton-program";
 
-  /** A few megabytes of jar can unpack to gigabytes. */
-  private static final int MAX_UNPACKED_BYTES = 32 << 20;
+  /** A few megabytes of jar can unpack to gigabytes, so more than this needs a heap to match. */
+  private static final int ALWAYS_UNPACKED_BYTES = 32 << 20;
+
+  private static final int HEAP_PER_BYTE_TO_LOAD = 4;
+
+  /** A review loads both versions several times, beside the one that is running. */
+  private static final int HEAP_PER_BYTE_TO_DEPLOY = 16;
 
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -27,15 +32,29 @@ public final class JarLoader extends ResourceLoader {
   private final Map<Object, Object> readLocksByWriteLock = new IdentityHashMap<>();
 
   public JarLoader(byte[] jar) {
+    this(jar, HEAP_PER_BYTE_TO_LOAD);
+  }
+
+  /**
+   * @throws IllegalArgumentException if this process's heap is too small to review the jar
+   */
+  public static void requireRoomToDeploy(byte[] jar) {
+    var _ = new JarLoader(jar, HEAP_PER_BYTE_TO_DEPLOY);
+  }
+
+  private JarLoader(byte[] jar, int heapPerByte) {
     super(NAME, JarLoader.class.getClassLoader());
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
-      int bytesLeft = MAX_UNPACKED_BYTES;
+      long share = Runtime.getRuntime().maxMemory() / heapPerByte;
+      int maxBytes = Math.clamp(share, ALWAYS_UNPACKED_BYTES, Integer.MAX_VALUE);
+      int bytesLeft = maxBytes;
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         byte[] content = zip.readNBytes(bytesLeft);
         bytesLeft -= ENTRY_OVERHEAD_BYTES + entry.getName().length() + content.length;
         if (bytesLeft < 0) {
           throw new IllegalArgumentException(
-              "The jar unpacks to over " + (MAX_UNPACKED_BYTES >> 20) + " MB.");
+              "The jar unpacks to over %d MB, and needs a heap of %d times its unpacked size."
+                  .formatted(maxBytes >> 20, heapPerByte));
         }
         entries.put(entry.getName(), content);
       }

@@ -113,7 +113,10 @@ public final class CompiledProgram implements Program {
       Context.install(outer);
     }
     endpoints = catalogue.endpoints().toArray(Endpoint[]::new);
-    workflowOfEndpoint = Arrays.stream(endpoints).mapToInt(this::workflowOf).toArray();
+    Map<String, Integer> numbers = new HashMap<>();
+    index.workflows().forEach(name -> numbers.put(name, numbers.size()));
+    workflowOfEndpoint =
+        Arrays.stream(endpoints).mapToInt(each -> workflowOf(each, numbers)).toArray();
     endpointNames =
         Arrays.stream(endpoints)
             .map(each -> each.owner().getSimpleName() + "." + each.method().getName())
@@ -166,7 +169,7 @@ public final class CompiledProgram implements Program {
     }
   }
 
-  private int workflowOf(Endpoint endpoint) {
+  private static int workflowOf(Endpoint endpoint, Map<String, Integer> numbers) {
     Method method = endpoint.method();
     if (method.getName().equals(HiddenMembers.REWRITE)) {
       return REWRITE;
@@ -175,7 +178,7 @@ public final class CompiledProgram implements Program {
         MethodType.methodType(method.getReturnType(), method.getParameterTypes())
             .toMethodDescriptorString();
     String name = method.getDeclaringClass().getName() + "." + method.getName() + descriptor;
-    int workflow = index.workflows().indexOf(name);
+    int workflow = numbers.getOrDefault(name, -1);
     if (workflow < 0) {
       throw new IllegalArgumentException("The jar has no step for " + name);
     }

@@ -131,7 +131,20 @@ public final class Catalogue {
 
   /** Whether entities of that class take answers to effects of that class. */
   public boolean canAnswer(String typeName, String effectName) {
-    return internal.containsKey(new Name(typeName, HiddenMembers.ANSWER + effectName, false));
+    return endpointOfAnswer(typeName, effectName) != null;
+  }
+
+  /** Null if there is none. */
+  private Endpoint endpointOfAnswer(String typeName, String effectName) {
+    String method = HiddenMembers.ANSWER + effectName;
+    if (!(internal.get(new Name(effectName, method, true)) instanceof Endpoint form)) {
+      return internal.get(new Name(typeName, method, false)); // Only a jar of 0.2 has this.
+    }
+    String taker =
+        form.parameters.length == 1 ? HiddenMembers.TAKE_EMPTY_ANSWER : HiddenMembers.TAKE_ANSWER;
+    return internal.get(new Name(typeName, taker, false)) instanceof Endpoint workflow
+        ? new Endpoint(workflow, form)
+        : null;
   }
 
   /**
@@ -178,14 +191,15 @@ public final class Catalogue {
     String json = body.isBlank() ? "null" : body.strip();
     InternalCall.Answer answer =
         new InternalCall.Answer(typeName, key, effect.className(), effect.id(), json);
-    boolean expectsNothing = endpointOf(answer).parameters.length == 1;
+    Endpoint endpoint = endpointOf(answer);
+    boolean expectsNothing = endpoint.parameters.length == 1;
     if (expectsNothing != json.equals("null")) {
       throw BadCall.malformed(
           expectsNothing
               ? "the answer to " + effect.name() + " must be empty"
               : "the answer is empty");
     }
-    var _ = translate(answer);
+    var _ = translate(answer, endpoint);
     return answer;
   }
 
@@ -231,13 +245,13 @@ public final class Catalogue {
   }
 
   private Endpoint endpointOf(InternalCall call) {
-    String method =
+    String type = call.typeName();
+    Endpoint endpoint =
         switch (call) {
-          case InternalCall.Answer answer -> HiddenMembers.ANSWER + answer.effectName();
-          case InternalCall.Wake _ -> HiddenMembers.WAKE;
-          case InternalCall.Rewrite _ -> HiddenMembers.REWRITE;
+          case InternalCall.Answer answer -> endpointOfAnswer(type, answer.effectName());
+          case InternalCall.Wake _ -> internal.get(new Name(type, HiddenMembers.WAKE, false));
+          case InternalCall.Rewrite _ -> internal.get(new Name(type, HiddenMembers.REWRITE, false));
         };
-    Endpoint endpoint = internal.get(new Name(call.typeName(), method, false));
     if (endpoint == null) {
       throw BadCall.unknown(BadCall.quote(call.typeName()) + " has no such timer or effect");
     }
@@ -245,8 +259,7 @@ public final class Catalogue {
   }
 
   /** Gives the call of the method that the compiler has added for it. */
-  private byte[] translate(InternalCall call) {
-    Endpoint endpoint = endpointOf(call);
+  private static byte[] translate(InternalCall call, Endpoint endpoint) {
     if (!(call instanceof InternalCall.Answer answer)) {
       return new ByteWriter()
           .writeByte(CallBytes.HAS_TARGET)
@@ -333,7 +346,10 @@ public final class Catalogue {
     }
     try {
       if (InternalCall.isInternal(call)) {
-        return open(translate(InternalCall.decode(call)));
+        InternalCall decoded = InternalCall.decode(call);
+        Endpoint endpoint = endpointOf(decoded);
+        return new ResolvedCall(
+            endpoint, translate(decoded, endpoint), 1 + endpoint.encodedSignature.length);
       }
       ByteReader in = new ByteReader(call);
       in.skip(1);

@@ -57,6 +57,21 @@ public final class Endpoint {
     }
   }
 
+  /** The same workflow, but with arguments that are read as those of {@code form} are. */
+  Endpoint(Endpoint workflow, Endpoint form) {
+    number = workflow.number;
+    owner = workflow.owner;
+    method = workflow.method;
+    isInternal = workflow.isInternal;
+    isReadOnly = workflow.isReadOnly;
+    signature = workflow.signature;
+    nameOfRead = workflow.nameOfRead;
+    encodedSignature = workflow.encodedSignature;
+    targetType = workflow.targetType;
+    result = workflow.result;
+    parameters = form.parameters;
+  }
+
   static String signature(Class<?> owner, Method method) {
     String joint = Modifier.isStatic(method.getModifiers()) ? "." : "#";
     return owner.getSimpleName() + joint + method.getName() + "/" + method.getParameterCount();

@@ -17,10 +17,20 @@ public final class HiddenMembers {
   public static final String WAKE = "$wake";
 
   /**
-   * With an effect's simple name after it, a workflow that takes the effect's ID and any answer,
-   * and returns whether the effect was pending.
+   * With an effect's simple name after it, a workflow whose parameters are the effect's ID and any
+   * answer. It is a static method of the effect's class, which only declares their types. In a jar
+   * of 0.2 each sender has one for each effect, which does the work of {@link #TAKE_ANSWER} too.
    */
   public static final String ANSWER = "$answer$";
+
+  /**
+   * A workflow of every sender, which takes the ID of any effect and its answer, and returns
+   * whether the effect was pending.
+   */
+  public static final String TAKE_ANSWER = "$takeAnswer";
+
+  /** The same for an effect that expects nothing. */
+  public static final String TAKE_EMPTY_ANSWER = "$takeEmptyAnswer";
 
   /** A workflow of every entity class, which the runtime carries out by itself. */
   public static final String REWRITE = "$rewrite";
@@ -71,6 +81,10 @@ public final class HiddenMembers {
   }
 
   public static boolean isWorkflow(String name) {
-    return name.equals(WAKE) || name.equals(REWRITE) || name.startsWith(ANSWER);
+    return name.equals(WAKE)
+        || name.equals(REWRITE)
+        || name.equals(TAKE_ANSWER)
+        || name.equals(TAKE_EMPTY_ANSWER)
+        || name.startsWith(ANSWER);
   }
 }

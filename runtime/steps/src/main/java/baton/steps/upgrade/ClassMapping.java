@@ -7,6 +7,7 @@ import baton.abi.codec.StoredClasses;
 import baton.steps.calls.HiddenRun;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.TypeVariable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Matches the classes and types of an old version of an application with those of the next. */
 final class ClassMapping {
@@ -27,14 +29,30 @@ final class ClassMapping {
 
   private final CodecTable old;
   private final CodecTable next;
-  private final Set<Class<?>> oldClasses;
+  private final Map<String, Class<?>> oldByName = new HashMap<>();
+  private final List<Class<?>> nextClasses;
+
+  /** Indexes into {@link #nextClasses}, by each name under which one may succeed an old class. */
+  private final Map<String, List<Integer>> nextByName = new HashMap<>();
+
   private final Set<String> droppedWaits;
   private final Map<Class<?>, Optional<Class<?>>> successors = new HashMap<>();
 
   ClassMapping(CodecTable old, CodecTable next) {
     this.old = old;
     this.next = next;
-    oldClasses = new HashSet<>(old.classes());
+    old.classes().forEach(type -> oldByName.put(type.getName(), type));
+    nextClasses = List.copyOf(next.classes());
+    for (int i = 0; i < nextClasses.size(); i++) {
+      Class<?> type = nextClasses.get(i);
+      Set<String> names = new HashSet<>(StoredClasses.namesOf(type));
+      if (Entity.class.isAssignableFrom(type)) {
+        names.add(type.getSimpleName());
+      }
+      for (String name : names) {
+        nextByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(i);
+      }
+    }
     droppedWaits = old.dictionary().namesReadAs(HiddenRun.WAIT_CLASS, next.dictionary());
   }
 
@@ -53,7 +71,12 @@ final class ClassMapping {
 
   /** Whether it is one of the old version's own classes. */
   boolean isOld(Class<?> type) {
-    return oldClasses.contains(type);
+    return type != null && oldNamed(type.getName()) == type;
+  }
+
+  /** The old version's class that has this name now, or null. */
+  Class<?> oldNamed(String name) {
+    return oldByName.get(name);
   }
 
   /** The same class in the new version, or null. */
@@ -68,7 +91,10 @@ final class ClassMapping {
   private Optional<Class<?>> search(Class<?> type) {
     boolean isEntity = Entity.class.isAssignableFrom(type);
     String name = isDroppedWait(type.getName()) ? HiddenRun.WAIT_CLASS : type.getName();
-    return next.classes().stream()
+    return Stream.of(name, type.getSimpleName())
+        .flatMap(each -> nextByName.getOrDefault(each, List.of()).stream())
+        .sorted()
+        .<Class<?>>map(nextClasses::get)
         .filter(
             each ->
                 isEntity && Entity.class.isAssignableFrom(each)

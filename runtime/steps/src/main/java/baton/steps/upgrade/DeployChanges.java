@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Lists what a deploy changes, from the version that runs to the next. It objects to each loss of
@@ -95,14 +96,15 @@ public final class DeployChanges {
         sentences.add("Changes the workflow %s to %s.".formatted(was.get(name), now.get(name)));
       }
     }
-    before.workflows().forEach(old -> after.workflows().forEach(each -> checkOrder(old, each)));
+    Map<String, List<Endpoint>> byName =
+        after.workflows().stream().collect(Collectors.groupingBy(DeployChanges::nameOfWorkflow));
+    for (Endpoint old : before.workflows()) {
+      byName.getOrDefault(nameOfWorkflow(old), List.of()).forEach(each -> checkOrder(old, each));
+    }
   }
 
   /** A retry that gives its arguments by position would still fit, and mean something else. */
   private void checkOrder(Endpoint was, Endpoint now) {
-    if (!nameOfWorkflow(was).equals(nameOfWorkflow(now))) {
-      return;
-    }
     List<String> oldNames = was.parameters().stream().map(Member::name).toList();
     List<String> newNames = now.parameters().stream().map(Member::name).toList();
     if (oldNames.size() == newNames.size()

@@ -6,6 +6,7 @@ import baton.abi.codec.StoredClasses;
 import baton.steps.calls.HiddenRun;
 import java.lang.reflect.Field;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,8 +41,9 @@ public final class FieldRetirement {
   static boolean canShare(ClassMapping mapping, Class<?> type) {
     Class<?> successor = mapping.successor(type);
     RetiredFields retired = mapping.old().retired();
-    return mapping.old().classes().stream()
-        .filter(other -> StoredClasses.namesOf(successor).contains(other.getName()))
+    return StoredClasses.namesOf(successor).stream()
+        .map(mapping::oldNamed)
+        .filter(Objects::nonNull)
         .allMatch(other -> retired.of(other).equals(retired.of(type)));
   }
 

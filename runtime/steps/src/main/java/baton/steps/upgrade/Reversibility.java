@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Says before a deploy whether it can be undone. It reviews the opposite deploy, so it follows the
@@ -93,9 +94,9 @@ public final class Reversibility {
               kinds.set(
                   kind,
                   type != null
-                      && declared.stream()
-                          .anyMatch(
-                              t -> t.isAssignableFrom(type) || t.isAssignableFrom(makerOf(type))));
+                      && Stream.of(type, makerOf(type))
+                          .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
+                          .anyMatch(declared::contains));
             });
     return kinds;
   }
@@ -114,6 +115,7 @@ public final class Reversibility {
    * those.
    */
   private Set<Class<?>> typesInState() {
+    SubtypeIndex classes = new SubtypeIndex(next.codecs().classes());
     Set<Class<?>> declared = new HashSet<>();
     Deque<DeclaredType> open = new ArrayDeque<>(List.of(DeclaredType.of(Entity.class)));
     IndexChanges.declaredIn(next.codecs()).values().forEach(open::addAll);
@@ -123,10 +125,8 @@ public final class Reversibility {
       if (!declared.add(each.raw())) {
         continue;
       }
-      for (Class<?> type : next.codecs().classes()) {
-        if (each.raw().isAssignableFrom(type)
-            && next.codecs().canStore(type)
-            && !HiddenIndex.isNode(type)) {
+      for (Class<?> type : classes.of(each.raw())) {
+        if (next.codecs().canStore(type) && !HiddenIndex.isNode(type)) {
           StoredClasses.fieldsOf(type)
               .forEach(
                   (name, field) -> {

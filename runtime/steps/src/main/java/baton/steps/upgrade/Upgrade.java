@@ -23,6 +23,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,8 @@ public final class Upgrade {
   private final CodeChanges codeChanges;
   private final StoredTypes stored;
   private final Map<Class<?>, Class<?>> successors;
+  private final SubtypeIndex values;
+  private final Map<List<Class<?>>, List<Class<?>>> misfits = new HashMap<>();
   private final IndexChanges indexes;
   private final DroppedValues dropped;
   private final WaitChanges waits;
@@ -68,6 +71,7 @@ public final class Upgrade {
     stored = new StoredTypes(old.codecs(), storedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     successors = codeChanges.successorsOfValues(stored);
+    values = new SubtypeIndex(successors.keySet());
     indexes = new IndexChanges(old, next, mapping, stored);
     dropped = new DroppedValues(old, mapping, stored, indexes);
     waits = new WaitChanges(mapping, stored);
@@ -327,8 +331,11 @@ public final class Upgrade {
       }
     }
     indexes.kept().forEach(this::checkIndex);
-    stored.arrayComponents().forEach(component -> checkSubtypes(component, "an array"));
-    checkSubtypes(Comparator.class, "a sorted collection");
+    Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
+    stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
+    SubtypeIndex read = new SubtypeIndex(readAs.keySet());
+    stored.arrayComponents().forEach(each -> checkSubtypes(each, "an array", read, readAs));
+    checkSubtypes(Comparator.class, "a sorted collection", read, readAs);
     old.codecs().classes().forEach(this::checkOptIns);
   }
 
@@ -350,13 +357,11 @@ public final class Upgrade {
   }
 
   /** Decoding relies on these supertypes wherever the object lies, even in a dropped field. */
-  private void checkSubtypes(Class<?> supertype, String holder) {
+  private void checkSubtypes(
+      Class<?> supertype, String holder, SubtypeIndex read, Map<Class<?>, Class<?>> readAs) {
     Class<?> newSupertype = mapping.successor(supertype);
-    Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
-    stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
-    for (Class<?> type : readAs.keySet()) {
+    for (Class<?> type : read.of(supertype)) {
       if (newSupertype != null
-          && supertype.isAssignableFrom(type)
           && readAs.get(type) instanceof Class<?> successor
           && !newSupertype.isAssignableFrom(successor)) {
         obstacles.add(
@@ -487,14 +492,20 @@ public final class Upgrade {
     if (was.raw().isArray() || was.raw().isPrimitive()) {
       return;
     }
-    for (Class<?> type : successors.keySet()) {
-      if (was.raw().isAssignableFrom(type)
-          && !mapping.staysSubtype(type, successors.get(type), was.raw(), now.raw())) {
-        obstacles.add(
-            "%s may be in %s, but no longer fits there. Keep its supertypes."
-                .formatted(describe(type), holder));
-      }
+    for (Class<?> type :
+        misfits.computeIfAbsent(
+            List.of(was.raw(), now.raw()), _ -> misfitsOf(was.raw(), now.raw()))) {
+      obstacles.add(
+          "%s may be in %s, but no longer fits there. Keep its supertypes."
+              .formatted(describe(type), holder));
     }
+  }
+
+  /** The classes of values that fit a field of one type, but not one of the other. */
+  private List<Class<?>> misfitsOf(Class<?> was, Class<?> now) {
+    return values.of(was).stream()
+        .filter(type -> !mapping.staysSubtype(type, successors.get(type), was, now))
+        .toList();
   }
 
   private void checkArguments(DeclaredType was, DeclaredType now, String holder) {

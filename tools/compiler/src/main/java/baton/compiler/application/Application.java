@@ -22,6 +22,7 @@ public final class Application {
   private final ClassPath classPath;
   private final SortedMap<String, ClassNode> classes = new TreeMap<>();
   private final Map<String, String> sources;
+  private final Map<String, List<String>> sourceLines = new HashMap<>();
   private final Hierarchy hierarchy = new Hierarchy(this);
 
   /**
@@ -48,6 +49,7 @@ public final class Application {
         classes.put(name, Substitutes.read(classPath.classFiles().get(name), true));
       }
     }
+    classes.values().forEach(hierarchy::noteRead);
   }
 
   /** The classes as they are now, without stack map frames. Passes change them in place. */
@@ -67,6 +69,7 @@ public final class Application {
       if (type != null) {
         classes.put(name, type);
         dependencies.put(name, dependencies.size());
+        hierarchy.noteRead(type);
       }
     }
     return type;
@@ -106,7 +109,7 @@ public final class Application {
     if (classes.putIfAbsent(generated.name, generated) != null) {
       throw new IllegalStateException("two classes are named " + generated.name);
     }
-    hierarchy.forgetAnswers();
+    hierarchy.noteGenerated(generated);
   }
 
   /** The class files as javac wrote them, by name. */
@@ -141,8 +144,10 @@ public final class Application {
 
   /** The text of a line, counted from 1, if the sources are known. */
   public Optional<String> sourceLine(String sourcePath, int line) {
-    String text = sources.get(sourcePath);
-    return text == null || line < 1 ? Optional.empty() : text.lines().skip(line - 1).findFirst();
+    List<String> lines =
+        sourceLines.computeIfAbsent(
+            sourcePath, _ -> source(sourcePath).orElse("").lines().toList());
+    return line < 1 || line > lines.size() ? Optional.empty() : Optional.of(lines.get(line - 1));
   }
 
   public Optional<String> source(String sourcePath) {

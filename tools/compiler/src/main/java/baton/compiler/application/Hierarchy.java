@@ -8,14 +8,18 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
 import baton.compiler.diagnostics.CompileFailed;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -39,6 +43,14 @@ public final class Hierarchy {
 
   private final Map<String, Boolean> loadable = new HashMap<>();
 
+  /** The subtypes of each type, in no order, among all classes but the {@link #unindexed}. */
+  private final Map<String, List<ClassNode>> bySupertype = new HashMap<>();
+
+  private final Deque<ClassNode> unindexed = new ArrayDeque<>();
+
+  /** Null until it is needed. */
+  private SequencedMap<ClassNode, Integer> entityNumbers;
+
   Hierarchy(Application application) {
     this.application = application;
   }
@@ -48,6 +60,23 @@ public final class Hierarchy {
     supertypes.clear();
     subtypes.clear();
     loadable.clear();
+    bySupertype.clear();
+    unindexed.clear();
+    unindexed.addAll(application.classes());
+    entityNumbers = null;
+  }
+
+  void noteRead(ClassNode type) {
+    unindexed.add(type);
+  }
+
+  /** No class of the application may extend the new one yet. */
+  void noteGenerated(ClassNode type) {
+    supertypes.remove(type.name);
+    loadable.remove(type.name);
+    supertypes(type.name).forEach(subtypes::remove);
+    unindexed.add(type);
+    entityNumbers = null;
   }
 
   /** The class of this name, or null. Those outside the application come without code. */
@@ -89,9 +118,22 @@ public final class Hierarchy {
 
   /** The concrete entity classes in name order, but with that of the indexes' nodes last. */
   public List<ClassNode> entityClasses() {
-    return concreteSubtypes(ENTITY).stream()
-        .sorted(Comparator.comparing(type -> type.name.equals(Substitutes.INDEX_NODE)))
-        .toList();
+    return List.copyOf(entityNumbers().keySet());
+  }
+
+  /** The class's index among the {@link #entityClasses}, or -1. */
+  public int entityNumber(ClassNode type) {
+    return entityNumbers().getOrDefault(type, -1);
+  }
+
+  private SequencedMap<ClassNode, Integer> entityNumbers() {
+    if (entityNumbers == null) {
+      entityNumbers = new LinkedHashMap<>();
+      concreteSubtypes(ENTITY).stream()
+          .sorted(Comparator.comparing(type -> type.name.equals(Substitutes.INDEX_NODE)))
+          .forEach(type -> entityNumbers.put(type, entityNumbers.size()));
+    }
+    return entityNumbers;
   }
 
   /** Every type is a subtype of itself. */
@@ -147,8 +189,19 @@ public final class Hierarchy {
 
   /** The application's classes and interfaces that are subtypes of this one, in name order. */
   public List<ClassNode> subtypes(String name) {
-    return subtypes.computeIfAbsent(
-        name, _ -> application.classes().stream().filter(t -> isSubtype(t.name, name)).toList());
+    return subtypes.computeIfAbsent(name, this::findSubtypes);
+  }
+
+  private List<ClassNode> findSubtypes(String name) {
+    while (!unindexed.isEmpty()) {
+      ClassNode type = unindexed.remove();
+      for (String supertype : supertypes(type.name)) {
+        bySupertype.computeIfAbsent(supertype, _ -> new ArrayList<>()).add(type);
+      }
+    }
+    return bySupertype.getOrDefault(name, List.of()).stream()
+        .sorted(Comparator.comparing(type -> type.name))
+        .toList();
   }
 
   public List<ClassNode> concreteSubtypes(String name) {
@@ -234,7 +287,8 @@ public final class Hierarchy {
       return List.of();
     }
     Set<Method> targets = new LinkedHashSet<>(List.of(resolved));
-    if (opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE) {
+    if ((opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE)
+        && !resolved.is(ACC_PRIVATE | Opcodes.ACC_FINAL)) {
       subtypes(owner).forEach(type -> targets.add(select(type.name, resolved)));
     }
     return targets.stream()

@@ -2,6 +2,7 @@ package baton.compiler.check;
 
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
@@ -24,7 +25,6 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.OptIns;
 import baton.compiler.application.Substitutes;
 import baton.compiler.code.Code;
-import baton.compiler.code.Types;
 import baton.compiler.runs.RunCalls;
 import baton.steps.calls.HiddenMembers;
 import java.lang.classfile.ClassSignature;
@@ -71,12 +71,17 @@ final class AddHiddenMembers {
     optIns
         .firstEntitiesImplementing(OptIns.DELETABLE)
         .forEach(type -> new AddHiddenMembers(type, hierarchy).addDelete());
-    for (ClassNode sender : optIns.firstEntitiesImplementing(OptIns.SENDER)) {
+    List<ClassNode> senders = optIns.firstEntitiesImplementing(OptIns.SENDER);
+    for (ClassNode sender : senders) {
       AddHiddenMembers members = new AddHiddenMembers(sender, hierarchy);
       members.addOutbox();
-      for (ClassNode effect : optIns.implementing(OptIns.EFFECT)) {
-        members.addAnswer(effect, optIns.answerSignature(effect));
-      }
+      members.addAnswer(/* isVoid= */ false);
+      members.addAnswer(/* isVoid= */ true);
+    }
+    if (!senders.isEmpty()) {
+      optIns
+          .implementing(OptIns.EFFECT)
+          .forEach(effect -> addAnswerForm(effect, optIns.answerSignature(effect)));
     }
     optIns
         .firstEntitiesImplementing(OptIns.RUN)
@@ -152,9 +157,7 @@ final class AddHiddenMembers {
     define(outbox(send, PUTFIELD).op(RETURN), "send", "(Lbaton/Effect;)V");
   }
 
-  private void addAnswer(ClassNode effect, String answerSignature) {
-    effect.access |= ACC_PUBLIC; // The sender may be in another package.
-    boolean isVoid = answerSignature.equals(VOID);
+  private void addAnswer(boolean isVoid) {
     LabelNode isPending = new LabelNode();
     Code code = outbox(new Code().self(), GETFIELD).load(Code.STRING, 1);
     code.add(callOfOutbox("take", Code.OBJECT, OUTBOX, Code.STRING)).store(Code.OBJECT, 3);
@@ -164,16 +167,27 @@ final class AddHiddenMembers {
     if (isRun) {
       runCalls.add(pushAnswer(code.self().load(Code.STRING, 1), isVoid), "batonAnswered");
     }
-    pushAnswer(code.load(Code.OBJECT, 3).cast(Types.of(effect)), isVoid)
-        .invoke(INVOKEVIRTUAL, effect, "onAnswer", "(Ljava/lang/Object;)V");
+    pushAnswer(code.load(Code.OBJECT, 3).cast(Type.getObjectType(OptIns.EFFECT)), isVoid)
+        .add(
+            new MethodInsnNode(
+                INVOKEINTERFACE, OptIns.EFFECT, "onAnswer", "(Ljava/lang/Object;)V"));
+    code.op(ICONST_1, IRETURN);
+    if (isVoid) {
+      defineWorkflow(code, HiddenMembers.TAKE_EMPTY_ANSWER, "(Ljava/lang/String;)Z");
+    } else {
+      defineWorkflow(code, HiddenMembers.TAKE_ANSWER, "(Ljava/lang/String;Ljava/lang/Object;)Z");
+    }
+  }
 
-    String signature = "(Ljava/lang/String;" + (isVoid ? "" : answerSignature) + ")Z";
+  private static void addAnswerForm(ClassNode effect, String answerSignature) {
+    boolean isVoid = answerSignature.equals(VOID);
+    String signature = "(Ljava/lang/String;" + (isVoid ? "" : answerSignature) + ")V";
     String descriptor = signature.replaceFirst("<.*>", "");
+    String name = HiddenMembers.ANSWER + Application.simpleName(effect);
     MethodNode method =
-        defineWorkflow(
-            code.op(ICONST_1, IRETURN),
-            HiddenMembers.ANSWER + Application.simpleName(effect),
-            descriptor);
+        new Code().op(RETURN).define(effect, ACC_PUBLIC | ACC_STATIC, name, descriptor);
+    method.visitMaxs(STACK_AND_LOCALS, STACK_AND_LOCALS);
+    method.visitAnnotation(Type.getDescriptor(Workflow.class), true);
     method.signature = signature.equals(descriptor) ? null : signature;
     method.visitParameter("id", 0);
     if (!isVoid) {

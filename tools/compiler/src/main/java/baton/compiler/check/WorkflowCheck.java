@@ -12,10 +12,12 @@ import baton.compiler.check.reach.ViolationReporter;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
+import baton.steps.calls.HiddenMembers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Checks that a client can name each workflow and entity class, and write the arguments. */
@@ -24,17 +26,24 @@ final class WorkflowCheck {
   private final Hierarchy hierarchy;
   private final ViolationReporter findings;
   private final List<Method> workflows;
+  private final Map<String, List<Method>> workflowsByName;
 
   WorkflowCheck(Application application, ViolationReporter findings) {
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.findings = findings;
     this.workflows = application.workflows();
+    this.workflowsByName =
+        workflows.stream()
+            .collect(Collectors.groupingBy(each -> each.owner().name + "." + each.node().name));
   }
 
   void run() {
     workflows.forEach(this::checkDeclaration);
-    workflows.forEach(this::checkParameters);
+    // An answer is read as the type that its effect declares.
+    workflows.stream()
+        .filter(workflow -> !workflow.node().name.equals(HiddenMembers.TAKE_ANSWER))
+        .forEach(this::checkParameters);
     workflows.forEach(this::checkOverloads);
     checkClassNames();
   }
@@ -76,16 +85,21 @@ final class WorkflowCheck {
 
   /** An override is the same workflow, but an overload would need a second name. */
   private void checkOverloads(Method workflow) {
-    for (Method other : workflows) {
-      boolean related =
-          hierarchy.isSubtype(workflow.owner().name, other.owner().name)
-              && other.node().name.equals(workflow.node().name);
-      if (related && !other.equals(workflow) && !overrides(workflow, other)) {
+    for (Method other : namesakesAbove(workflow)) {
+      if (!other.equals(workflow) && !overrides(workflow, other)) {
         String what = "two workflows are named %s; the other is at %s";
         Location where = findings.locations().of(other);
         refuse(Rule.DUPLICATE_NAME, workflow, what.formatted(workflow, where));
       }
     }
+  }
+
+  /** The workflows of that one's name in its class and all supertypes. */
+  private List<Method> namesakesAbove(Method workflow) {
+    return hierarchy.supertypes(workflow.owner().name).stream()
+        .map(owner -> workflowsByName.getOrDefault(owner + "." + workflow.node().name, List.of()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** A generic override has other parameter types, and a bridge with the inherited ones. */
@@ -106,7 +120,11 @@ final class WorkflowCheck {
     Map<String, List<ClassNode>> byName = new LinkedHashMap<>();
     for (ClassNode type : application.classes()) {
       String name = Application.simpleName(type);
-      boolean hasWorkflow = workflows.stream().anyMatch(workflow -> workflow.owner() == type);
+      boolean hasWorkflow =
+          type.methods.stream()
+              .anyMatch(
+                  each ->
+                      new Method(type, each).isWorkflow() && !HiddenMembers.isWorkflow(each.name));
       if (!name.isEmpty() && (hasWorkflow || hierarchy.isEntity(type.name))) {
         byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(type);
       }

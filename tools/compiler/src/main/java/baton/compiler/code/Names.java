@@ -24,6 +24,12 @@ public final class Names {
 
   private Names() {}
 
+  /** The name that javac gave to the code which is now in a method of this name. */
+  public static String written(String methodName) {
+    String name = methodName.replaceFirst("(\\$body|\\$split|\\$resume[0-9]+)+$", "");
+    return name.equals(INIT) ? "<init>" : name;
+  }
+
   public static String display(Method method) {
     return display(method.owner().name, method.node().name);
   }

@@ -11,6 +11,8 @@ import baton.steps.upgrade.CodeGraph.Kind;
 import baton.steps.upgrade.CodeGraph.Node;
 import baton.steps.upgrade.CodeGraph.Ref;
 import java.util.*;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.*;
 
 /**
@@ -61,10 +63,15 @@ public final class CodeGraphBuilder {
   /** The classes that declare a {@code hashCode} whose result may be kept in stored state. */
   public Set<String> keepersOfHashCodes() {
     Set<String> keepers = new HashSet<>();
+    Predicate<Ref> mayWrite =
+        new StrongComponents<>(this::refsRunBy)
+            .leadingTo(
+                ref -> code.containsKey(ref) && KeptHashCodes.mayKeep(code.get(ref), Set.of()));
     nodes.forEach(
         (ref, node) -> {
           if (ref.kind() == Kind.METHOD
               && ref.member().equals(CodeGraph.HASH_CODE)
+              && mayWrite.test(ref)
               && KeptHashCodes.isKeptBy(internal(ref), codeRunBy(ref), hierarchy)) {
             node.callees().forEach(callee -> keepers.add(internal(callee)));
           }
@@ -73,15 +80,16 @@ public final class CodeGraphBuilder {
   }
 
   private List<Method> codeRunBy(Ref root) {
-    Set<Ref> seen = new LinkedHashSet<>();
-    Deque<Ref> waiting = new ArrayDeque<>(List.of(root));
-    for (Ref ref = waiting.poll(); ref != null; ref = waiting.poll()) {
-      if (ref.kind() != Kind.CALLBACKS && nodes.get(ref) instanceof Node node && seen.add(ref)) {
-        waiting.addAll(node.callees());
-        waiting.addAll(node.uses());
-      }
-    }
-    return seen.stream().map(code::get).filter(Objects::nonNull).toList();
+    return Slicer.closure(List.of(root), this::refsRunBy).stream()
+        .map(code::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private Collection<Ref> refsRunBy(Ref ref) {
+    return Stream.concat(nodes.get(ref).callees().stream(), nodes.get(ref).uses().stream())
+        .filter(each -> each.kind() != Kind.CALLBACKS && nodes.containsKey(each))
+        .toList();
   }
 
   private static String internal(Ref ref) {

@@ -31,13 +31,15 @@ final class KeptHashCodes {
         .filter(made -> made.getOpcode() == NEW)
         .forEach(made -> scratch.addAll(hierarchy.supertypes(made.desc)));
     scratch.removeAll(hierarchy.supertypes(className));
-    return methods.stream()
-        .anyMatch(
-            method ->
-                method.node().name.startsWith(CodeGraph.WRITER)
-                    || (!method.isConstructor()
-                        && Arrays.stream(method.node().instructions.toArray())
-                            .anyMatch(instruction -> writes(instruction, scratch))));
+    return methods.stream().anyMatch(method -> mayKeep(method, scratch));
+  }
+
+  /** Whether the method may write to an object whose class is not among those of scratch. */
+  static boolean mayKeep(Method method, Set<String> scratch) {
+    return method.node().name.startsWith(CodeGraph.WRITER)
+        || (!method.isConstructor()
+            && Arrays.stream(method.node().instructions.toArray())
+                .anyMatch(instruction -> writes(instruction, scratch)));
   }
 
   private static boolean writes(AbstractInsnNode instruction, Set<String> scratch) {

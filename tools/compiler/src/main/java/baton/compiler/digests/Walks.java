@@ -20,8 +20,22 @@ final class Walks {
   private final Originals originals;
   private final Set<AbstractInsnNode> sortedLists;
   private final Map<Method, Slicer> slicers = new HashMap<>();
-  private final Map<Method, Set<Method>> reached = new HashMap<>();
   private final Map<Method, Walk> walks = new LinkedHashMap<>();
+  private final StrongComponents<Method> graph = new StrongComponents<>(this::calleesOf);
+  private final Predicate<AbstractInsnNode> runsARead = running(Walks::isRead);
+  private final Predicate<AbstractInsnNode> runsALookup = running(Walks::isLookup);
+  private final Predicate<AbstractInsnNode> runsATestOfOrder = running(Walks::testsOrder);
+  private final Predicate<AbstractInsnNode> runsAReadOfSorted = running(this::readsSorted);
+  private final Predicate<AbstractInsnNode> runsABinarySearch =
+      running(Walks::searchesByAComparator);
+  private final Predicate<AbstractInsnNode> callsToCompareKeys = calling(this::comparesKeys);
+  private final Predicate<AbstractInsnNode> callsToCompareElement =
+      calling(this::comparesAnElement);
+  private final Predicate<AbstractInsnNode> runsAReadOfComparator =
+      running(Walks::mayBeAComparatorsField);
+
+  /** It must not be asked until all walks have been found. */
+  private final Predicate<AbstractInsnNode> callsAWalk = calling(walks::containsKey);
 
   Walks(Originals originals) {
     this.originals = originals;
@@ -56,8 +70,7 @@ final class Walks {
 
   /** Whether the call may run a walk, or a binary search by a comparator. */
   boolean maySearch(MethodInsnNode call) {
-    return methodsRunBy(call).anyMatch(walks::containsKey)
-        || runs(call, Walks::searchesByAComparator);
+    return callsAWalk.test(call) || runsABinarySearch.test(call);
   }
 
   static boolean searchesByAComparator(AbstractInsnNode instruction) {
@@ -103,7 +116,7 @@ final class Walks {
         && !Collections.disjoint(slicerOf(method).originsOf(call), sortedLists)
         && slicerOf(method).originsOf(call).stream()
             .filter(origin -> !sortedLists.contains(origin))
-            .anyMatch(test -> runs(test, Walks::testsOrder) && mayCompareKeys(test, method));
+            .anyMatch(test -> runsATestOfOrder.test(test) && mayCompareKeys(test, method));
   }
 
   /** One that is kept in a field may have placed stored values, as on either side of a pivot. */
@@ -117,12 +130,12 @@ final class Walks {
   boolean mayReadAComparator(AbstractInsnNode instruction) {
     return !(instruction instanceof InvokeDynamicInsnNode)
         && !givesANumber(instruction)
-        && runs(
-            instruction,
-            each ->
-                each.getOpcode() == GETFIELD
-                    && !((FieldInsnNode) each)
-                        .desc.matches(".|Ljava/(lang/(?!Object)|math/|time/).*"));
+        && runsAReadOfComparator.test(instruction);
+  }
+
+  private static boolean mayBeAComparatorsField(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == GETFIELD
+        && !((FieldInsnNode) instruction).desc.matches(".|Ljava/(lang/(?!Object)|math/|time/).*");
   }
 
   private void add(Method method, Set<AbstractInsnNode> slice, Set<String> nodeClasses) {
@@ -142,7 +155,8 @@ final class Walks {
             .filter(
                 each ->
                     (isIterated && Instructions.isReturn(each))
-                        || methodsRunBy(each).anyMatch(method::equals))
+                        || targetsOf(each).stream()
+                            .anyMatch(target -> graph.areJoined(target, method)))
             .toList();
     if (recursions.isEmpty() && !hasLoop(method) && !mayMoveACursor(method)) {
       return;
@@ -181,47 +195,44 @@ final class Walks {
             .filter(each -> recurses || !Collections.disjoint(slicer.dataOf(each), steps))
             .toList();
     if (steps.stream().allMatch(each -> scansSorted(each, method))
-        && onTheWay.stream().noneMatch(each -> runs(each, Walks::testsOrder))) {
+        && onTheWay.stream().noneMatch(runsATestOfOrder)) {
       return false; // A scan that tests only equality finds its key in any order.
     }
     // A number that selects no element is only arithmetic, as in a checksum or a back-off.
     boolean isByIndex = steps.stream().allMatch(Walks::givesANumber);
-    Predicate<AbstractInsnNode> isKey = isByIndex ? Walks::isLookup : Walks::isRead;
+    Predicate<AbstractInsnNode> getsAKey = isByIndex ? runsALookup : runsARead;
     Predicate<AbstractInsnNode> readsAKey =
-        each -> scansSorted(each, method) || (!steps.contains(each) && runs(each, isKey));
+        each -> scansSorted(each, method) || (!steps.contains(each) && getsAKey.test(each));
     return onTheWay.stream()
         .filter(each -> mayCompareKeys(each, method))
         .anyMatch(
             each ->
                 slicer.dataOf(each).stream().filter(input -> input != each).anyMatch(readsAKey)
-                    || (isByIndex
-                        ? methodsRunBy(each).anyMatch(this::comparesAnElement)
-                        : runs(each, isKey)));
+                    || (isByIndex ? callsToCompareElement.test(each) : getsAKey.test(each)));
   }
 
   private boolean comparesAnElement(Method method) {
     return codeOf(method)
         .filter(each -> mayCompareKeys(each, method))
         .flatMap(each -> slicerOf(method).dataOf(each).stream())
-        .anyMatch(each -> runs(each, Walks::isLookup));
+        .anyMatch(runsALookup);
   }
 
   private boolean mayCompareKeys(AbstractInsnNode instruction, Method method) {
-    return comparesKeys(instruction, method)
-        || methodsRunBy(instruction).anyMatch(this::comparesKeys);
+    return comparesKeys(instruction, method) || callsToCompareKeys.test(instruction);
   }
 
   private boolean scansSorted(AbstractInsnNode instruction, Method method) {
     Slicer slicer = slicerOf(method);
     if (takesTheNextElement(instruction, slicer)
         && slicer.dataOf(instruction).stream()
-            .anyMatch(each -> sortedLists.contains(each) || runs(each, this::readsSorted))) {
+            .anyMatch(each -> sortedLists.contains(each) || runsAReadOfSorted.test(each))) {
       return true;
     }
     // A helper may take the index, and know the list itself.
     return slicer.originsOf(instruction).stream().anyMatch(IincInsnNode.class::isInstance)
-        && runs(instruction, this::readsSorted)
-        && runs(instruction, Walks::isLookup);
+        && runsAReadOfSorted.test(instruction)
+        && runsALookup.test(instruction);
   }
 
   static boolean takesTheNextElement(AbstractInsnNode instruction, Slicer slicer) {
@@ -328,22 +339,24 @@ final class Walks {
     return owners;
   }
 
-  private boolean runs(AbstractInsnNode instruction, Predicate<AbstractInsnNode> test) {
-    return codeRunBy(instruction).anyMatch(test);
+  /** Tests whether an instruction passes that test, or may run one that does. */
+  private Predicate<AbstractInsnNode> running(Predicate<AbstractInsnNode> test) {
+    return test.or(calling(method -> codeOf(method).anyMatch(test)));
+  }
+
+  /** Tests whether an instruction may run a method that passes that test. */
+  private Predicate<AbstractInsnNode> calling(Predicate<Method> test) {
+    Predicate<Method> leadsThere = graph.leadingTo(test);
+    return instruction -> targetsOf(instruction).stream().anyMatch(leadsThere);
   }
 
   Stream<AbstractInsnNode> codeRunBy(AbstractInsnNode instruction) {
-    return Stream.concat(Stream.of(instruction), methodsRunBy(instruction).flatMap(Walks::codeOf));
+    Set<Method> methods = Slicer.closure(targetsOf(instruction), this::calleesOf);
+    return Stream.concat(Stream.of(instruction), methods.stream().flatMap(Walks::codeOf));
   }
 
-  private Stream<Method> methodsRunBy(AbstractInsnNode instruction) {
-    return targetsOf(instruction).stream()
-        .flatMap(target -> reached.computeIfAbsent(target, this::reachedFrom).stream());
-  }
-
-  private Set<Method> reachedFrom(Method root) {
-    return Slicer.closure(
-        List.of(root), method -> codeOf(method).flatMap(each -> targetsOf(each).stream()).toList());
+  private Collection<Method> calleesOf(Method method) {
+    return codeOf(method).flatMap(each -> targetsOf(each).stream()).toList();
   }
 
   /** The application's own methods that a call may run, or that a lambda consists of. */

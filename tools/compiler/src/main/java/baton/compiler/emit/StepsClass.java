@@ -19,10 +19,8 @@ import baton.compiler.code.Names;
 import baton.compiler.code.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Writes the program's implementation of {@link Steps}, and the index that goes with it. */
@@ -33,7 +31,11 @@ public final class StepsClass {
           Hierarchy.OBJECT,
           List.of(Type.getInternalName(Steps.class)));
 
-  private StepsClass() {}
+  private final Application application;
+
+  private StepsClass(Application application) {
+    this.application = application;
+  }
 
   /** Adds the class to the application. */
   public static ProgramIndex add(Application application, FrameClasses frames, boolean usesFibers) {
@@ -52,7 +54,7 @@ public final class StepsClass {
                 .toList(),
             frames.places(),
             usesFibers);
-    StepsClass steps = new StepsClass();
+    StepsClass steps = new StepsClass(application);
     Code constructor = new Code().self().construct(Hierarchy.OBJECT).op(RETURN);
     constructor.define(steps.node, ACC_PUBLIC, "<init>", "()V");
     steps.defineStub(entities);
@@ -69,65 +71,50 @@ public final class StepsClass {
   }
 
   private void defineStub(List<ClassNode> entities) {
-    Code code = new Code();
-    chooseOnFirstParameter(
-        code,
-        0,
-        entities.size(),
-        number -> {
-          String entity = entities.get(number).name;
-          code.allocate(entity).load(Code.STRING, 2).push(number);
-          code.construct(entity, Code.STRING, Type.INT_TYPE);
-        });
-    code.define(node, ACC_PUBLIC, "stub", "(ILjava/lang/String;)Lbaton/Entity;");
+    List<Code> cases = new ArrayList<>();
+    for (ClassNode entity : entities) {
+      Code code = new Code().allocate(entity.name).load(Code.STRING, 1).load(Type.INT_TYPE, 0);
+      cases.add(code.construct(entity.name, Code.STRING, Type.INT_TYPE));
+    }
+    define("stub", "(ILjava/lang/String;)Lbaton/Entity;", cases);
   }
 
   private void defineNewFrame(List<FrameClass> frames) {
-    Code code = new Code();
-    chooseOnFirstParameter(
-        code,
-        Frame.FIRST_COMPILED_SITE,
-        frames.size(),
-        index ->
-            code.allocate(frames.get(index).node().name).construct(frames.get(index).node().name));
+    List<Code> cases = new ArrayList<>();
+    while (cases.size() < Frame.FIRST_COMPILED_SITE) {
+      cases.add(new Code().op(ACONST_NULL));
+    }
+    for (FrameClass frame : frames) {
+      cases.add(new Code().allocate(frame.node().name).construct(frame.node().name));
+    }
     // Returning Object spares the verifier from loading every frame class at once.
-    code.define(node, ACC_PUBLIC, "newFrame", "(I)Ljava/lang/Object;");
+    define("newFrame", "(I)Ljava/lang/Object;", cases);
   }
 
   private void defineInvoke(List<Method> workflows) {
-    Code code = new Code();
-    chooseOnFirstParameter(code, 0, workflows.size(), index -> invoke(code, workflows.get(index)));
-    code.define(node, ACC_PUBLIC, "invoke", "(I[Ljava/lang/Object;)Ljava/lang/Object;");
+    List<Code> cases = workflows.stream().map(StepsClass::invoke).toList();
+    define("invoke", "(I[Ljava/lang/Object;)Ljava/lang/Object;", cases);
   }
 
-  private static void invoke(Code code, Method workflow) {
+  private static Code invoke(Method workflow) {
+    Code code = new Code();
     MethodNode method = workflow.node();
     Type[] parameters = Type.getArgumentTypes(method.desc);
     if (!workflow.isStatic()) {
       parameters = Types.prepend(Types.of(workflow.owner()), parameters);
     }
     for (int i = 0; i < parameters.length; i++) {
-      code.load(Code.OBJECT, 2).push(i).op(AALOAD).unbox(parameters[i]);
+      code.load(Code.OBJECT, 1).push(i).op(AALOAD).unbox(parameters[i]);
     }
     int opcode = workflow.isStatic() ? INVOKESTATIC : INVOKEVIRTUAL;
     code.invoke(opcode, workflow.owner(), method.name, method.desc);
-    code.box(Type.getReturnType(method.desc));
+    return code.box(Type.getReturnType(method.desc));
   }
 
-  /** Each case pushes the object to return. A number with no case gives null. */
-  private static void chooseOnFirstParameter(
-      Code code, int first, int count, IntConsumer writeCase) {
-    List<LabelNode> cases = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      cases.add(new LabelNode());
-    }
-    LabelNode none = new LabelNode();
-    code.load(Type.INT_TYPE, 1).tableSwitch(first, cases, none);
-    for (int i = 0; i < count; i++) {
-      code.add(cases.get(i));
-      writeCase.accept(i);
-      code.op(ARETURN);
-    }
-    code.add(none).op(ACONST_NULL, ARETURN);
+  private void define(String name, String descriptor, List<Code> cases) {
+    ClassNode root = new NumberedCases(application, name, descriptor).add(cases);
+    Code code = new Code().loadAll(Type.getArgumentTypes(descriptor), 1);
+    code.invoke(INVOKESTATIC, root, name, descriptor).op(ARETURN);
+    code.define(node, ACC_PUBLIC, name, descriptor);
   }
 }

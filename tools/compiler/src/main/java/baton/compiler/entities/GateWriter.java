@@ -82,7 +82,7 @@ final class GateWriter {
 
   void writeForConstructor() {
     transferArguments();
-    int typeNumber = hierarchy.entityClasses().indexOf(body.owner());
+    int typeNumber = hierarchy.entityNumber(body.owner());
     rememberCaller().execution().push(typeNumber).load(Code.STRING, 0);
     code.call(Execution.class, "enterToCreate");
     callOrSuspend();

@@ -9,6 +9,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.application.Substitutes;
+import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -44,6 +45,9 @@ final class Describer {
   private final CallGraph graph;
   private final Map<Method, List<Split>> splits = new HashMap<>();
   private final Set<Method> callbacks = new HashSet<>();
+
+  /** Hops share these lists, since one call may lead to every lambda in the application. */
+  private final Map<CallTarget, List<Method>> calleesOfHops = new HashMap<>();
 
   Describer(Application application, SplitProgram program) {
     this.application = application;
@@ -96,12 +100,15 @@ final class Describer {
     return seen.stream().filter(Describer::isWritten).toList();
   }
 
+  private List<Method> written(List<Method> methods) {
+    return methods.stream().flatMap(each -> written(each).stream()).distinct().toList();
+  }
+
   private MethodSteps describe(Method method, boolean isWorkflow) {
     List<Split> own = splits.getOrDefault(method, List.of());
     MethodFlow flow = own.isEmpty() ? null : new MethodFlow(method, application.hierarchy());
     List<MethodSteps.Hop> hops = own.stream().map(s -> describe(method, s, own, flow)).toList();
     List<Method> callees = new ArrayList<>();
-    hops.forEach(hop -> callees.addAll(hop.callees()));
     for (MethodInsnNode call : Instructions.calls(method.node())) {
       if (call.owner.contains("$$Lambda$")) {
         ClassNode lambda = application.find(call.owner);
@@ -130,7 +137,7 @@ final class Describer {
         split.line(),
         application.sourceLine(path, split.line()).orElse("").strip(),
         target(split.call()),
-        split.callees().stream().flatMap(callee -> written(callee).stream()).distinct().toList(),
+        calleesOfHops.computeIfAbsent(CallTarget.of(split.call()), _ -> written(split.callees())),
         split.saved().stream().map(value -> declaration(method, value)).toList(),
         split.route(),
         reasonFor(split),

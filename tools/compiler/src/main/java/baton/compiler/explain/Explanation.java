@@ -4,11 +4,15 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.split.SplitProgram;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How an application was split, in the terms of its source. */
 public final class Explanation {
@@ -47,10 +51,14 @@ public final class Explanation {
     Map<Method, MethodSteps> unseen = new LinkedHashMap<>();
     methods.stream().filter(m -> !m.hops().isEmpty()).forEach(m -> unseen.put(m.method(), m));
     reached.forEach(root -> unseen.remove(root.method()));
+    Set<List<Method>> followed = Collections.newSetFromMap(new IdentityHashMap<>());
     for (int i = 0; i < reached.size(); i++) {
-      for (Method callee : reached.get(i).callees()) {
-        Optional.ofNullable(unseen.remove(callee)).ifPresent(reached::add);
-      }
+      MethodSteps method = reached.get(i);
+      Stream.concat(
+              method.hops().stream().map(MethodSteps.Hop::callees), Stream.of(method.callees()))
+          .filter(followed::add)
+          .flatMap(List::stream)
+          .forEach(callee -> Optional.ofNullable(unseen.remove(callee)).ifPresent(reached::add));
     }
     if (name == null) {
       reached.addAll(unseen.values());
@@ -60,6 +68,6 @@ public final class Explanation {
 
   /** What to store in the jar, for the console. */
   public Map<String, byte[]> resources() {
-    return Map.of(RESOURCE, JsonForm.of(reachedFrom(null), this));
+    return Map.of(RESOURCE, JsonForm.of(reachedFrom(null)));
   }
 }

@@ -7,17 +7,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 
-/** The steps as JSON, for the console. Each workflow also has its text and its diagram. */
+/** The steps as JSON, for the console. */
 final class JsonForm {
   private JsonForm() {}
 
-  static byte[] of(List<MethodSteps> methods, Explanation explanation) {
+  static byte[] of(List<MethodSteps> methods) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = new JsonFactory().createGenerator(bytes)) {
       json.writeStartObject();
       json.writeArrayFieldStart("methods");
       for (MethodSteps method : methods) {
-        write(json, method, explanation);
+        write(json, method);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -27,8 +27,7 @@ final class JsonForm {
     return bytes.toByteArray();
   }
 
-  private static void write(JsonGenerator json, MethodSteps method, Explanation explanation)
-      throws IOException {
+  private static void write(JsonGenerator json, MethodSteps method) throws IOException {
     json.writeStartObject();
     json.writeStringField("name", method.name());
     json.writeStringField("file", method.file());
@@ -45,10 +44,6 @@ final class JsonForm {
       json.writeEndObject();
     }
     json.writeEndArray();
-    if (method.isWorkflow()) {
-      json.writeStringField("text", explanation.text(method.name()));
-      json.writeStringField("mermaid", explanation.mermaid(method.name()));
-    }
     json.writeEndObject();
   }
 

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * One method that the developer wrote, ready to be shown.
  *
- * @param callees the written methods that it may call or hand to the JDK, and that have splits
+ * @param callees the constructors that it calls and the lambdas that it makes; its hops have the
+ *     other methods
  * @param isCallback whether the JDK may call it, which is the slow path
  */
 record MethodSteps(

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Types;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,11 +18,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Which of the application's methods each call may run, by the class hierarchy. */
 public final class CallGraph {
-  private record Signature(int opcode, String owner, String name, String descriptor) {}
-
   private final Application application;
   private final Hierarchy hierarchy;
-  private final Map<Signature, List<Method>> targets = new HashMap<>();
+  private final Map<CallTarget, List<Method>> targets = new HashMap<>();
 
   public CallGraph(Application application) {
     this.application = application;
@@ -29,9 +28,11 @@ public final class CallGraph {
   }
 
   public List<Method> targets(MethodInsnNode call) {
-    return targets.computeIfAbsent(
-        new Signature(call.getOpcode(), call.owner, call.name, call.desc),
-        _ -> hierarchy.targets(call));
+    return targets(CallTarget.of(call));
+  }
+
+  public List<Method> targets(CallTarget call) {
+    return targets.computeIfAbsent(call, _ -> call.targets(hierarchy));
   }
 
   /** Whether the instruction may run JDK code that is given a way to call the application. */

@@ -12,7 +12,6 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
-import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.code.Types;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -35,13 +35,15 @@ import org.objectweb.asm.tree.MethodNode;
  * application's own calls of {@code m} bypass the wrapper, and are split as usual.
  */
 public final class Callbacks {
+  /** A dispatcher leaves any further classes to another, so that none outgrows the JVM's limits. */
+  private static final int CLASSES_PER_DISPATCHER = 100;
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final RemoteCalls remote;
   private final Set<Method> callbacks = new LinkedHashSet<>();
-  private final Map<String, MethodNode> dispatchers = new HashMap<>();
-  private final ClassNode dispatch =
-      Types.newClass(Names.PACKAGE + "Dispatch", Hierarchy.OBJECT, List.of());
+  private final Map<String, Method> dispatchers = new HashMap<>();
+  private final List<ClassNode> dispatchClasses = new ArrayList<>();
 
   private Callbacks(Application application, RemoteCalls remote) {
     this.application = application;
@@ -74,42 +76,60 @@ public final class Callbacks {
     superCalls.forEach(call -> call.name += Names.SPLIT);
     Set<MethodNode> wrappers = new HashSet<>();
     callbacks.forEach(callback -> wrappers.add(defineWrapper(callback)));
-    if (!dispatchers.isEmpty()) {
-      application.add(dispatch);
-    }
+    dispatchClasses.forEach(application::add);
     return wrappers;
   }
 
   private void goThroughDispatcher(MethodNode caller, MethodInsnNode call) {
     Method resolved = hierarchy.resolve(call);
     if (resolved.is(ACC_PUBLIC)) {
-      MethodNode dispatcher =
+      Method dispatcher =
           dispatchers.computeIfAbsent(
-              call.owner + "." + call.name + call.desc, _ -> defineDispatcher(call, resolved));
-      Code through = new Code().invoke(INVOKESTATIC, dispatch, dispatcher.name, dispatcher.desc);
-      Instructions.replace(caller, call, through);
+              call.owner + "." + call.name + call.desc, _ -> defineDispatchers(call, resolved));
+      caller.instructions.set(call, callOf(dispatcher));
     }
   }
 
+  private static MethodInsnNode callOf(Method dispatcher) {
+    MethodNode node = dispatcher.node();
+    return new MethodInsnNode(INVOKESTATIC, dispatcher.owner().name, node.name, node.desc);
+  }
+
   /** Calls {@code m$split} if the receiver's class has a wrapper for {@code m}, else {@code m}. */
-  private MethodNode defineDispatcher(MethodInsnNode call, Method resolved) {
+  private Method defineDispatchers(MethodInsnNode call, Method resolved) {
+    List<ClassNode> left =
+        hierarchy.concreteSubtypes(call.owner).stream()
+            .filter(receiver -> callbacks.contains(hierarchy.select(receiver.name, resolved)))
+            .toList();
+    AbstractInsnNode otherwise = call.clone(Map.of());
+    int first = 0;
+    for (; left.size() - first > CLASSES_PER_DISPATCHER; first += CLASSES_PER_DISPATCHER) {
+      List<ClassNode> some = left.subList(first, first + CLASSES_PER_DISPATCHER);
+      otherwise = callOf(defineDispatcher(call, some, otherwise));
+    }
+    return defineDispatcher(call, left.subList(first, left.size()), otherwise);
+  }
+
+  private Method defineDispatcher(
+      MethodInsnNode call, List<ClassNode> receivers, AbstractInsnNode otherwise) {
     Type[] parameters = Type.getArgumentTypes(call.desc);
     Type result = Type.getReturnType(call.desc);
     Code code = new Code();
-    for (ClassNode receiver : hierarchy.concreteSubtypes(call.owner)) {
-      Method selected = hierarchy.select(receiver.name, resolved);
-      if (callbacks.contains(selected)) {
-        LabelNode otherClass = new LabelNode();
-        code.self().call(Object.class, "getClass").constant(Types.of(receiver));
-        code.jump(IF_ACMPNE, otherClass).self().cast(Types.of(receiver)).loadAll(parameters, 1);
-        code.invoke(INVOKEVIRTUAL, receiver, call.name + Names.SPLIT, call.desc);
-        code.returnValue(result).add(otherClass);
-      }
+    for (ClassNode receiver : receivers) {
+      LabelNode otherClass = new LabelNode();
+      code.self().call(Object.class, "getClass").constant(Types.of(receiver));
+      code.jump(IF_ACMPNE, otherClass).self().cast(Types.of(receiver)).loadAll(parameters, 1);
+      code.invoke(INVOKEVIRTUAL, receiver, call.name + Names.SPLIT, call.desc);
+      code.returnValue(result).add(otherClass);
     }
-    code.self().loadAll(parameters, 1).add(call.clone(Map.of())).returnValue(result);
+    code.self().loadAll(parameters, 1).add(otherwise).returnValue(result);
     String descriptor =
         Type.getMethodDescriptor(result, Types.prepend(Type.getObjectType(call.owner), parameters));
-    return code.define(dispatch, ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC, call.name, descriptor);
+    String name = Names.PACKAGE + "Dispatch" + dispatchClasses.size();
+    ClassNode owner = Types.newClass(name, Hierarchy.OBJECT, List.of());
+    dispatchClasses.add(owner);
+    return new Method(
+        owner, code.define(owner, ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC, call.name, descriptor));
   }
 
   private static MethodNode defineWrapper(Method callback) {

@@ -3,9 +3,9 @@ package baton.compiler.remote;
 import baton.abi.run.Entities;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,33 +30,41 @@ public final class RemoteCalls {
   private final Set<MethodNode> gates;
   private final Set<MethodNode> unsplittable;
   private final Set<MethodNode> suspending;
+  private final CallSites callers;
+  private final Set<CallTarget> remoteCallees = new HashSet<>();
+  private final Map<CallTarget, List<Method>> suspendingTargets = new HashMap<>();
 
   public RemoteCalls(Application application, Set<MethodNode> gates, Set<MethodNode> unsplittable) {
     this.graph = new CallGraph(application);
     this.gates = gates;
     this.unsplittable = unsplittable;
     this.suspending = new HashSet<>(gates);
-    Map<MethodNode, List<Method>> callers = new HashMap<>();
-    Deque<MethodNode> news = new ArrayDeque<>(gates);
+    this.callers = new CallSites(application, graph);
+    Deque<Method> news = new ArrayDeque<>();
     for (Method method : application.methods()) {
-      for (MethodInsnNode call : Instructions.calls(method.node())) {
-        for (Method target : graph.targets(call)) {
-          callers.computeIfAbsent(target.node(), _ -> new ArrayList<>()).add(method);
-        }
-        if (isLookup(call)) {
-          suspend(method, news);
-        }
+      if (isGate(method)) {
+        news.push(method);
+      } else if (Instructions.calls(method.node()).stream().anyMatch(RemoteCalls::isLookup)) {
+        suspend(method, news);
       }
     }
     while (!news.isEmpty()) {
-      callers.getOrDefault(news.pop(), List.of()).forEach(caller -> suspend(caller, news));
+      for (CallTarget callee : callers.calleesThatRun(news.pop())) {
+        if (remoteCallees.add(callee)) {
+          callers.of(callee).forEach(site -> suspend(site.caller(), news));
+        }
+      }
     }
   }
 
-  private void suspend(Method method, Deque<MethodNode> news) {
+  private void suspend(Method method, Deque<Method> news) {
     if (canSplit(method) && suspending.add(method.node())) {
-      news.push(method.node());
+      news.push(method);
     }
+  }
+
+  public CallSites callers() {
+    return callers;
   }
 
   public CallGraph graph() {
@@ -76,6 +84,11 @@ public final class RemoteCalls {
     return suspending.contains(method.node());
   }
 
+  public List<Method> suspendingTargets(MethodInsnNode call) {
+    return suspendingTargets.computeIfAbsent(
+        CallTarget.of(call), _ -> graph.targets(call).stream().filter(this::maySuspend).toList());
+  }
+
   /**
    * The method's calls that may return suspended. A gate has none, since it is written with its own
    * test for that.
@@ -87,7 +100,7 @@ public final class RemoteCalls {
   }
 
   private boolean isRemote(MethodInsnNode call) {
-    return isLookup(call) || graph.targets(call).stream().anyMatch(this::maySuspend);
+    return isLookup(call) || remoteCallees.contains(CallTarget.of(call));
   }
 
   public static boolean isLookup(MethodInsnNode call) {

@@ -56,7 +56,7 @@ final class Recipes extends Interpreter<Recipe> {
 
             @Override
             protected Frame<Recipe> newFrame(Frame<? extends Recipe> frame) {
-              return new ForgettingFrame(frame.getLocals(), frame.getMaxStackSize()).init(frame);
+              return new ForgettingFrame(frame);
             }
           }.analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
@@ -170,6 +170,10 @@ final class Recipes extends Interpreter<Recipe> {
 
   /** Forgets each recipe that reads a variable, once that variable is assigned. */
   private static final class ForgettingFrame extends Frame<Recipe> {
+    ForgettingFrame(Frame<? extends Recipe> frame) {
+      super(frame);
+    }
+
     ForgettingFrame(int locals, int stack) {
       super(locals, stack);
     }

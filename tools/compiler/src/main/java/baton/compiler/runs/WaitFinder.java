@@ -17,6 +17,7 @@ import baton.compiler.diagnostics.Rule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class WaitFinder {
   private final Locations locations;
   private final Diagnostics diagnostics;
   private final List<CodeLocation> calls = new ArrayList<>();
+  private final Map<String, List<CodeLocation>> callsByName = new HashMap<>();
 
   /** The waits of each method, and its calls of methods that wait. */
   private final Map<Method, List<MethodInsnNode>> sites = new LinkedHashMap<>();
@@ -48,8 +50,9 @@ final class WaitFinder {
     for (Method method : application.methods()) {
       if (!application.isDependency(method.owner())) {
         for (AbstractInsnNode instruction : method.node().instructions) {
-          if (CallTarget.of(instruction) != null) {
+          if (CallTarget.of(instruction) instanceof CallTarget call) {
             calls.add(new CodeLocation(method, instruction));
+            callsByName.computeIfAbsent(call.name(), _ -> new ArrayList<>()).add(calls.getLast());
           }
         }
       }
@@ -96,7 +99,10 @@ final class WaitFinder {
   }
 
   private void followCallersOf(Method callee) {
-    List<CodeLocation> callers = calls.stream().filter(call -> mayCall(call, callee)).toList();
+    List<CodeLocation> callers =
+        callsByName.getOrDefault(callee.node().name, List.of()).stream()
+            .filter(call -> mayCall(call, callee))
+            .toList();
     if (isRun(callee)) {
       callers.forEach(
           call -> refuse(call, callee + " waits, so only Baton may call it", "Call start()."));
@@ -134,8 +140,7 @@ final class WaitFinder {
   /** A call of {@code run()} may go by way of a bridge, whose own call does not count. */
   private boolean mayCall(CodeLocation site, Method callee) {
     CallTarget call = CallTarget.of(site.instruction());
-    return call.name().equals(callee.node().name)
-        && !(site.method().is(ACC_BRIDGE) && isRun(site.method()))
+    return !(site.method().is(ACC_BRIDGE) && isRun(site.method()))
         && call.targets(hierarchy).stream()
             .anyMatch(
                 target ->

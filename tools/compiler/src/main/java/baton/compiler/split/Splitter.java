@@ -94,8 +94,7 @@ public final class Splitter {
   }
 
   private Split at(MethodInsnNode call, List<LiveValue> live, Route route) {
-    List<Method> callees =
-        remote.graph().targets(call).stream().filter(remote::maySuspend).toList();
+    List<Method> callees = remote.suspendingTargets(call);
     return new Split(call, Instructions.lineOf(call), callees, live, route);
   }
 

@@ -9,6 +9,9 @@ import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import baton.compiler.remote.CallGraph;
+import baton.compiler.remote.CallSites;
+import baton.compiler.remote.CallSites.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Finds the arguments of calls to entities that the caller will never use again, and adds code that
@@ -26,23 +28,19 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * being frozen.
  */
 public final class MarkMovableArguments {
-  private record Site(Method caller, MethodInsnNode call, List<Method> targets) {}
-
   private final Hierarchy hierarchy;
   private final List<Site> sites = new ArrayList<>();
-  private final Map<Method, List<Site>> callers = new HashMap<>();
+  private final CallGraph graph;
+  private final CallSites callers;
   private final Map<Method, Regions> regions = new HashMap<>();
   private final Map<Method, Boolean> ownsParameters = new HashMap<>();
 
   private MarkMovableArguments(Application application) {
     hierarchy = application.hierarchy();
+    graph = new CallGraph(application);
+    callers = new CallSites(application, graph);
     for (Method method : application.methods()) {
-      for (MethodInsnNode call : Instructions.calls(method.node())) {
-        List<Method> targets = hierarchy.targets(call);
-        Site site = new Site(method, call, targets);
-        sites.add(site);
-        targets.forEach(each -> callers.computeIfAbsent(each, _ -> new ArrayList<>()).add(site));
-      }
+      Instructions.calls(method.node()).forEach(call -> sites.add(new Site(method, call)));
     }
   }
 
@@ -54,12 +52,12 @@ public final class MarkMovableArguments {
       Code code = pass.mayTransfer(site) ? pass.listMovableAt(site) : null;
       if (code != null) {
         offers.put(site, code);
-        callees.addAll(site.targets);
+        callees.addAll(pass.graph.targets(site.call()));
       }
     }
     offers.forEach(
         (site, code) ->
-            site.caller.node().instructions.insertBefore(site.call, code.instructions()));
+            site.caller().node().instructions.insertBefore(site.call(), code.instructions()));
     for (Method callee : callees) {
       callee
           .node()
@@ -69,32 +67,32 @@ public final class MarkMovableArguments {
   }
 
   private boolean mayTransfer(Site site) {
-    return site.call.getOpcode() != INVOKESTATIC
-        && Type.getArgumentCount(site.call.desc) > 0
-        && !site.targets.isEmpty()
+    return site.call().getOpcode() != INVOKESTATIC
+        && Type.getArgumentCount(site.call().desc) > 0
+        && !graph.targets(site.call()).isEmpty()
         // The callee must clear the list of movable arguments as it starts, and a JDK method would
         // not.
-        && !site.call.owner.startsWith("java/")
-        && hierarchy.mayBeEntity(site.call.owner);
+        && !site.call().owner.startsWith("java/")
+        && hierarchy.mayBeEntity(site.call().owner);
   }
 
   /** The code that lists the call's movable arguments, or null if it has none. */
   private Code listMovableAt(Site site) {
-    Regions known = regionsOf(site.caller);
-    if (known.flow().before(site.call) == null || known.flow().receiver(site.call).isThis()) {
+    Regions known = regionsOf(site.caller());
+    if (known.flow().before(site.call()) == null || known.flow().receiver(site.call()).isThis()) {
       return null;
     }
-    Type[] parameters = Type.getArgumentTypes(site.call.desc);
-    int firstSlot = Instructions.freeSlot(site.caller.node());
+    Type[] parameters = Type.getArgumentTypes(site.call().desc);
+    int firstSlot = Instructions.freeSlot(site.caller().node());
     Code code = new Code().storeAll(parameters, firstSlot);
     boolean hasMovableArguments = false;
     for (int i = 0; i < parameters.length; i++) {
       int depth = parameters.length - 1 - i;
-      if (!known.isMutable(site.call, depth)) {
+      if (!known.isMutable(site.call(), depth)) {
         continue;
       }
       boolean whole = isReleased(site, depth, new HashSet<>());
-      if (whole || known.isNewAndUnshared(site.call, depth)) {
+      if (whole || known.isNewAndUnshared(site.call(), depth)) {
         code.load(Code.OBJECT, firstSlot + Code.slotOf(parameters, i));
         code.call(MovableArguments.class, whole ? "allowWhole" : "allowOutermost");
         hasMovableArguments = true;
@@ -108,9 +106,9 @@ public final class MarkMovableArguments {
    * call.
    */
   private boolean isReleased(Site site, int depth, Set<Method> assumed) {
-    Regions known = regionsOf(site.caller);
-    return known.isDeadAfter(site.call, depth)
-        && (!known.meetsParameters(site.call, depth) || ownsParameters(site.caller, assumed));
+    Regions known = regionsOf(site.caller());
+    return known.isDeadAfter(site.call(), depth)
+        && (!known.meetsParameters(site.call(), depth) || ownsParameters(site.caller(), assumed));
   }
 
   /**
@@ -127,7 +125,8 @@ public final class MarkMovableArguments {
     boolean owns =
         !hierarchy.isCallback(method)
             && !mayMakeAnArgument(method)
-            && callers.getOrDefault(method, List.of()).stream()
+            && callers.calleesThatRun(method).stream()
+                .flatMap(callee -> callers.of(callee).stream())
                 .allMatch(site -> letsGoOfAll(site, assumed));
     if (isOutermost || !owns) {
       ownsParameters.put(method, owns);
@@ -142,9 +141,10 @@ public final class MarkMovableArguments {
   }
 
   private boolean letsGoOfAll(Site site, Set<Method> assumed) {
-    int count = Instructions.operandCount(site.call);
+    int count = Instructions.operandCount(site.call());
     for (int depth = 0; depth < count; depth++) {
-      if (regionsOf(site.caller).isMutable(site.call, depth) && !isReleased(site, depth, assumed)) {
+      if (regionsOf(site.caller()).isMutable(site.call(), depth)
+          && !isReleased(site, depth, assumed)) {
         return false;
       }
     }
@@ -154,6 +154,6 @@ public final class MarkMovableArguments {
   /** The arguments of a client's call are read from JSON, so they share nothing. */
   private Regions regionsOf(Method method) {
     return regions.computeIfAbsent(
-        method, _ -> new Regions(method, hierarchy, callers.containsKey(method)));
+        method, _ -> new Regions(method, hierarchy, !callers.calleesThatRun(method).isEmpty()));
   }
 }

@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 
 /** The routes for operators. */
 public final class AdminRoutes {
-  public static final int MAX_JAR_BYTES = 16 << 20;
+  public static final int MAX_JAR_BYTES = 256 << 20;
 
   private static final String DRY_RUN = "dry-run";
   private static final String PREVIEW = "preview";

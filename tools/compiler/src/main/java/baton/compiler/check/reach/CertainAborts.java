@@ -32,6 +32,7 @@ final class CertainAborts {
   /** Null for a method that may end, or that is being searched. */
   private final Map<Method, CodeLocation> found = new HashMap<>();
 
+  private final Map<CallTarget, Boolean> isOnlyTarget = new HashMap<>();
   private int depth;
 
   CertainAborts(Application application, Set<AbstractInsnNode> aborts) {
@@ -46,13 +47,14 @@ final class CertainAborts {
         || depth == DEEPEST_CALL) {
       return null;
     }
-    List<Method> targets = application.hierarchy().targets(call);
-    if (targets.size() != 1
-        || !application.isDependency(targets.getFirst().owner())
-        || !targets.getFirst().equals(application.hierarchy().resolve(call))) {
+    Method target = application.hierarchy().resolve(call);
+    if (target == null
+        || !application.isDependency(target.owner())
+        || !isOnlyTarget.computeIfAbsent(
+            CallTarget.of(call),
+            _ -> application.hierarchy().targets(call).equals(List.of(target)))) {
       return null;
     }
-    Method target = targets.getFirst();
     if (!found.containsKey(target)) {
       found.put(target, null);
       depth++;

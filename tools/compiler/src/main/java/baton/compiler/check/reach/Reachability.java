@@ -453,10 +453,8 @@ public final class Reachability {
       if (application.find(use.name()) instanceof ClassNode declared && isEnum(declared)) {
         initialise(declared, Step.ROOT);
       }
-      for (ClassNode type : own) {
-        if (hierarchy.isSubtype(type.name, use.name())
-            && (type.access & ACC_ABSTRACT) == 0
-            && !isEnum(type)) {
+      for (ClassNode type : hierarchy.subtypes(use.name())) {
+        if (!application.isDependency(type) && (type.access & ACC_ABSTRACT) == 0 && !isEnum(type)) {
           construct(type);
           TypeUse.instanceFields(application, type.name)
               .forEach(field -> types.add(TypeUse.of(field)));

@@ -203,7 +203,7 @@ final class CalleeEffects {
   }
 
   private Optional<MethodSummary> summaryOf(CallTarget call) {
-    List<Method> targets = call.targets(hierarchy);
+    List<Method> targets = check.targetsOf(call);
     boolean mayBeLambda = isAbstract(call.resolve(hierarchy)) && !isOnEntity(call);
     return targets.size() == 1 && !mayBeLambda
         ? check.summaryOf(targets.getFirst())
@@ -211,10 +211,7 @@ final class CalleeEffects {
   }
 
   private boolean isOnEntity(CallTarget call) {
-    return call.opcode() != INVOKESTATIC
-        && hierarchy.mayBeEntity(call.owner())
-        && hierarchy.concreteSubtypes(call.owner()).stream()
-            .allMatch(type -> hierarchy.isEntity(type.name));
+    return call.opcode() != INVOKESTATIC && check.isAlwaysEntity(call.owner());
   }
 
   private static boolean isAbstract(Method method) {

@@ -8,7 +8,9 @@ import baton.compiler.check.reach.CallTarget;
 import baton.compiler.check.reach.Reachability;
 import baton.compiler.check.reach.ViolationReporter;
 import baton.compiler.check.statics.InitialiserWrites;
+import baton.compiler.remote.CallGraph;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -22,9 +24,11 @@ public final class SharingCheck {
 
   private final Application application;
   private final Reachability reach;
+  private final CallGraph graph;
   private final Violations violations;
   private final Map<Method, Optional<MethodSummary>> summaries = new HashMap<>();
   private final Map<CallTarget, JdkEffect> effects = new HashMap<>();
+  private final Map<String, Boolean> alwaysEntities = new HashMap<>();
   private int depth;
 
   public SharingCheck(
@@ -34,6 +38,7 @@ public final class SharingCheck {
       ViolationReporter findings) {
     this.application = application;
     this.reach = reach;
+    this.graph = new CallGraph(application);
     this.violations = new Violations(reach, writes, findings);
   }
 
@@ -60,6 +65,19 @@ public final class SharingCheck {
 
   JdkEffect effectOf(CallTarget call) {
     return effects.computeIfAbsent(call, _ -> JdkEffect.of(call, hierarchy()));
+  }
+
+  List<Method> targetsOf(CallTarget call) {
+    return graph.targets(call);
+  }
+
+  boolean isAlwaysEntity(String type) {
+    return alwaysEntities.computeIfAbsent(
+        type,
+        _ ->
+            hierarchy().mayBeEntity(type)
+                && hierarchy().concreteSubtypes(type).stream()
+                    .allMatch(each -> hierarchy().isEntity(each.name)));
   }
 
   boolean isOwn(Method method) {

@@ -16,6 +16,7 @@ import baton.compiler.check.reach.ViolationReporter;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.ReachingDefinitions;
 import baton.compiler.diagnostics.Rule;
+import baton.compiler.remote.CallGraph;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 public final class StaleReads {
   private final Application application;
   private final Hierarchy hierarchy;
+  private final CallGraph graph;
   private final ViolationReporter findings;
   private final Map<CallTarget, Set<Field>> reads = new HashMap<>();
   private final Map<CallTarget, Set<Field>> writes = new HashMap<>();
@@ -47,6 +49,7 @@ public final class StaleReads {
   public StaleReads(Application application, ViolationReporter findings) {
     this.application = application;
     this.hierarchy = application.hierarchy();
+    this.graph = new CallGraph(application);
     this.findings = findings;
   }
 
@@ -131,8 +134,7 @@ public final class StaleReads {
             _ -> {
               Set<Field> fields = new LinkedHashSet<>();
               Set<Method> seen = new HashSet<>();
-              for (Deque<Method> open = new ArrayDeque<>(call.targets(hierarchy));
-                  !open.isEmpty(); ) {
+              for (Deque<Method> open = new ArrayDeque<>(graph.targets(call)); !open.isEmpty(); ) {
                 Method method = open.remove();
                 if (!method.isConstructor()
                     && !application.isDependency(method.owner())
@@ -141,7 +143,7 @@ public final class StaleReads {
                     Stream.ofNullable(fieldOf(instruction, opcode)).forEach(fields::add);
                     Stream.ofNullable(CallTarget.of(instruction))
                         .filter(inner -> application.contains(inner.owner()))
-                        .forEach(inner -> open.addAll(inner.targets(hierarchy)));
+                        .forEach(inner -> open.addAll(graph.targets(inner)));
                   }
                 }
               }

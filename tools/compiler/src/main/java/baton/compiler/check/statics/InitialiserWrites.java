@@ -17,8 +17,11 @@ import baton.compiler.check.reach.Reachability;
 import baton.compiler.check.reach.ViolationReporter;
 import baton.compiler.code.Instructions;
 import baton.compiler.diagnostics.Rule;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -39,6 +42,9 @@ public final class InitialiserWrites {
   private final Reachability reach;
   private final ViolationReporter findings;
 
+  /** Null until it is needed. */
+  private Map<Method, Set<Method>> initialisersThatRun;
+
   public InitialiserWrites(
       Application application,
       Initialisers initialisers,
@@ -53,13 +59,24 @@ public final class InitialiserWrites {
 
   /** The path has the instruction that changes the field or what it holds, and then its callers. */
   public void check(Field field, List<CodeLocation> path) {
-    for (ClassNode writer : application.classes()) {
-      if (writer != field.owner()
-          && Initialisers.of(writer) instanceof Method initialiser
-          && reach.isChecked(initialiser)
-          && initialisers.sitesOf(writer).contains(path.getLast())) {
+    if (initialisersThatRun == null) {
+      initialisersThatRun = new HashMap<>();
+      application.methods().stream()
+          .filter(method -> method.isStaticInitialiser() && reach.isChecked(method))
+          .forEach(this::noteMethodsRunBy);
+    }
+    for (Method initialiser : initialisersThatRun.getOrDefault(path.getLast().method(), Set.of())) {
+      if (initialiser.owner() != field.owner()) {
         judge(field, initialiser, path);
       }
+    }
+  }
+
+  private void noteMethodsRunBy(Method initialiser) {
+    for (CodeLocation site : initialisers.sitesOf(initialiser.owner())) {
+      initialisersThatRun
+          .computeIfAbsent(site.method(), _ -> new LinkedHashSet<>())
+          .add(initialiser);
     }
   }
 
