@@ -5,6 +5,7 @@ import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
 import baton.benchmarks.compiler.CodecsCommand;
 import baton.benchmarks.compiler.HopsCommand;
+import baton.benchmarks.compiler.LargeCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.mix.MixCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       MeasureCommand.class,
       CodecsCommand.class,
       HopsCommand.class,
+      LargeCommand.class,
       SurveyCommand.class
     })
 public final class BenchmarksMain {
