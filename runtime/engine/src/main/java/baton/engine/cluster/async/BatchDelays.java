@@ -1,7 +1,5 @@
 package baton.engine.cluster.async;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.DelayKind;
@@ -37,7 +35,7 @@ final class BatchDelays {
 
   void closed(long firstPosition, int worker, long nowNanos) {
     long placedNanos = sinceNanos.put(firstPosition, nowNanos);
-    long millis = NANOSECONDS.toMillis(nowNanos - Math.max(placedNanos, runReportedNanos));
+    long millis = (nowNanos - Math.max(placedNanos, runReportedNanos)) / 1_000_000;
     if (telemetry.isLong(millis)) {
       runReportedNanos = nowNanos;
       telemetry.took(
@@ -51,7 +49,7 @@ final class BatchDelays {
   void committed(Manifest manifest, long nowNanos) {
     for (Manifest.Listed batch : manifest.batches()) {
       if (sinceNanos.remove(batch.firstPosition()) instanceof Long closedNanos) {
-        long millis = NANOSECONDS.toMillis(nowNanos - Math.max(closedNanos, commitReportedNanos));
+        long millis = (nowNanos - Math.max(closedNanos, commitReportedNanos)) / 1_000_000;
         if (telemetry.isLong(millis)) {
           commitReportedNanos = nowNanos;
           telemetry.took(
