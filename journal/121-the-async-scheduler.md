@@ -91,7 +91,7 @@ The aim is 2.5 µs on the hot thread and 25 in all. On a quiet host of 32 cores,
 3. Its leader writes no `Delay` lines for a slow run or commit. The straggler detector watches only the engine's thread, and not a host's.
 4. Identical reads are not merged into one run, as they are under rounds.
 5. The manual still describes rounds, as where a request that needs a larger worker gets a 503.
-6. A second reader found tests that are looser than under rounds. Make each as strict before rounds go.
+6. A second reader found tests that were looser than under rounds. [They are now as strict](229-as-strict-as-under-rounds.md), and identical reads are merged.
    - Five `@RoundsOnly` tests hold promises that need a counterpart: the clock between long requests, the memory of heavy results, queued heavy work at a generation's end, reads of a hot object, and the spread of chains' replies.
    - `HostileBatchesTest.bytesAtOnce` counts transactions, and passes at zero. `SchedulerTest` lacks its bounds on memory and attempts. `LargeEntitiesTest.heavyCount` counts strikes.
    - `ReplayMemoryTest` does not show that a batch was split. `FaultCampaignTest` requires no crash to meet a rare path. `SimulatedReplay.cut` does not require that nothing is pending.

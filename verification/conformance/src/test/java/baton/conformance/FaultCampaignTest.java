@@ -37,7 +37,13 @@ class FaultCampaignTest {
       cold_reads
       read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
       struck_for_later_stamp struck_as_heavy overdue_attempts appends_hedged replay_slices
-      stretches_replayed_side_by_side stretches_replayed_again
+      stretches_replayed_side_by_side stretches_replayed_again replay_slices_within_batches
+      crashes_met_by_stands crashes_met_by_struck_on_the_way crashes_met_by_struck_at_deadline
+      crashes_met_by_duplicate_requests crashes_met_by_answers_out_of_order
+      crashes_met_by_read_copies crashes_met_by_recalls crashes_met_by_copy_recalls
+      crashes_met_by_snapshot_cuts crashes_met_by_versions_held_back crashes_met_by_saves
+      crashes_met_by_struck_for_missing_object crashes_met_by_struck_for_later_stamp
+      crashes_met_by_heavy_requests crashes_met_by_overdue_attempts crashes_met_by_positions_kept
       """;
   private static final String RARE_PATHS_OF_ROUNDS =
       """
@@ -93,11 +99,11 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(report.totals())
-        .containsKeys(
+    assertThat(
             (RARE_PATHS + (IS_ASYNC ? RARE_PATHS_OF_ASYNC : RARE_PATHS_OF_ROUNDS))
                 .strip()
-                .split("\\s+"));
+                .split("\\s+"))
+        .allMatch(path -> report.totals().getOrDefault(path, 0L) > 0);
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
@@ -136,7 +142,7 @@ class FaultCampaignTest {
 
     assertThat(report.failures()).isEmpty();
     assertThat(report.totals())
-        .containsKey(IS_ASYNC ? "struck_as_heavy" : "crashes_met_by_rehearsals");
+        .containsKey(IS_ASYNC ? "crashes_met_by_heavy_requests" : "crashes_met_by_rehearsals");
   }
 
   @Test

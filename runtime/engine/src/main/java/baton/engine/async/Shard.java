@@ -1,9 +1,11 @@
 package baton.engine.async;
 
 import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.origin.RequestOrigin;
+import baton.engine.async.origin.SharedReads;
 import baton.engine.async.owner.ColdReads;
 import baton.engine.async.owner.KnownBusy;
 import baton.engine.async.owner.ObjectOwner;
@@ -44,6 +46,7 @@ public final class Shard {
 
   private final AsyncCounters counters = new AsyncCounters();
   private final ColdReads coldReads = new ColdReads();
+  private final SharedReads sharedReads = new SharedReads();
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
   private final KnownBusy knownBusy;
@@ -64,7 +67,11 @@ public final class Shard {
 
   /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */
   public void submit(ClientRequest request, long nowNanos) {
-    origin.submit(request, nowNanos);
+    if (sharedReads.add(request) instanceof ClientRequest run) {
+      origin.submit(run, nowNanos);
+    } else {
+      counters.increment(AsyncCounter.SHARED_READS);
+    }
   }
 
   /** How many more submissions could run in good time. It may be negative. */
@@ -129,12 +136,13 @@ public final class Shard {
   }
 
   public Output advance(long nowNanos) {
+    sharedReads.closeGroups();
     long wakeAtNanos = origin.advance(nowNanos);
     ObjectOwner.Part part = owner.advance(origin.settledPosition());
     return new Output(
         outbox.take(),
         origin.takeReports(),
-        origin.takeAnswers(),
+        sharedReads.fanOut(origin.takeAnswers()),
         origin.takeLogs(),
         part,
         wakeAtNanos);
@@ -147,7 +155,7 @@ public final class Shard {
 
   /** The submissions that have no answer yet. */
   public int openCount() {
-    return origin.openCount();
+    return origin.openCount() + sharedReads.followerCount();
   }
 
   /** Every position before it is committed or void. */
@@ -163,6 +171,11 @@ public final class Shard {
   /** The latest time that it knows to have been given out. */
   public long timeMillis() {
     return origin.timeMillis();
+  }
+
+  /** The stored size of its objects that requests and hosts have. It visits each. */
+  public long lentBytes() {
+    return owner.lentBytes();
   }
 
   /** Whether it remembers no request, loan or stamp. */

@@ -321,6 +321,8 @@ public final class ReplayCoordinator {
         horizonMillis = Math.max(horizonMillis, logged.batch().idRules().horizonMillis());
       }
       if (logged.endPosition() > position) {
+        listener.count(
+            "replay_slices_within_batches", logged.batch().firstPosition() < position ? 1 : 0);
         break;
       }
     }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 
 /**
  * One seed. It sends a scenario's requests to clusters of changing size and tuning, which crash now
@@ -120,7 +121,7 @@ public final class SeededRun {
       } else if (random.nextInt(3) == 0) {
         cluster.cut();
         batchesInSnapshot = log.size();
-        exposure.secured(this::totalOf);
+        exposure.secured(watchedTotals());
       }
     }
     cluster.snapshot();
@@ -135,10 +136,15 @@ public final class SeededRun {
   }
 
   private void crash() {
-    exposure.crashed(this::totalOf, this::count);
+    exposure.crashed(watchedTotals(), this::count);
     cluster.applyCuts();
     retire(cluster);
     recover();
+  }
+
+  private Map<String, Long> watchedTotals() {
+    return CrashExposure.watched().stream()
+        .collect(Collectors.toMap(CrashExposure::nameOf, this::totalOf));
   }
 
   private long totalOf(SchedulerCounter counter) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.AsyncOnly;
 import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,7 @@ class HostileBatchesTest {
                 @Workflow public static void openMany(String prefix, int count) {
                   for (int i = 0; i < count; i++) new Heap(prefix + i, 0);
                 }
+                @Workflow public static String echo(int length) { return "x".repeat(length); }
                 @Workflow public String text() { return text; }
               }
               """));
@@ -107,6 +110,48 @@ class HostileBatchesTest {
       assertThat(waiting * VALUE_BYTES).isLessThan(2 * BUDGET_BYTES);
     }
     assertThat(Simulators.heavyCount(cluster)).isEqualTo(200);
+  }
+
+  @Test
+  @AsyncOnly
+  void heavyRequestsWaitUntilTheirLargeRepliesHaveLeft() {
+    tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
+    start();
+    for (int i = 0; i < 200; i++) {
+      cluster.submit(0, call("echo" + i, Call.of("Heap", "echo", VALUE_BYTES)));
+    }
+
+    ((AsyncSimulator) cluster).runWithoutTheLog(EventLoop.SECOND);
+
+    assertThat(cluster.total("held_reply_bytes")).isBetween((long) VALUE_BYTES, 2L * BUDGET_BYTES);
+    run(List.of());
+    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200);
+  }
+
+  @Test
+  @AsyncOnly
+  void theLargeWritesOfHeavyRequestsDoNotPileUpOnTheirHosts() {
+    AtomicLong encodedCount = new AtomicLong();
+    tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
+    start(
+        new InterceptedProgram(
+            HEAPS.program(),
+            (runner, method, arguments) -> {
+              encodedCount.addAndGet(method.getName().equals("encode") ? 1 : 0);
+              return method.invoke(runner, arguments);
+            }),
+        3);
+    for (int i = 0; i < 200; i++) {
+      cluster.submit(0, call("open" + i, Call.of("Heap", "open", "h" + i, VALUE_BYTES)));
+    }
+
+    long mostWaiting =
+        ((AsyncSimulator) cluster)
+            .peakWhileRunning(200, () -> Simulators.heavyCount(cluster) - encodedCount.get());
+
+    assertThat(mostWaiting * VALUE_BYTES).isLessThan(2 * BUDGET_BYTES);
+    run(List.of());
+    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200).isEqualTo(encodedCount.get());
   }
 
   @Test
@@ -239,10 +284,11 @@ class HostileBatchesTest {
     if (!(cluster instanceof AsyncSimulator async)) {
       return run(submissions);
     }
-    long before = async.total("transactions");
+
     async.submitAll(submissions);
     async.runWithoutTheLog(EventLoop.SECOND);
-    long heldBytes = VALUE_BYTES * (async.total("transactions") - before);
+    long heldBytes = async.total("held_reply_bytes");
+    assertThat(heldBytes).isGreaterThanOrEqualTo(VALUE_BYTES);
     run(List.of());
     return heldBytes / BatchSettings.DEFAULT.maxUndurableBatches();
   }

@@ -14,7 +14,9 @@ import baton.engine.run.RehearsalLane;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
+import baton.simulator.async.AsyncSimulator;
 import baton.simulator.batch.InterceptedProgram;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -73,6 +75,7 @@ class LongRequestsTest {
                 static long work(long sum) { for (int n = 0; n < 300_000; n++) sum += n; return sum; }
                 @Workflow public static void open() { new Payroll("p"); }
                 @Workflow public static long stamp() { return work(Request.time().toEpochMilli()); }
+                @Workflow public long addTime() { return count += stamp(); }
                 @Workflow public long add() { return ++count; }
                 @Workflow(readOnly = true) public long forecast(int from) { return work(count + from); }
                 @Override public void wake() {
@@ -97,11 +100,15 @@ class LongRequestsTest {
   }
 
   private void start(Tuning tuning) {
+    start(tuning, 4);
+  }
+
+  private void start(Tuning tuning, int workerCount) {
     serial = new SerialRun(PAYROLLS);
     cluster =
         Simulators.create(
             PAYROLLS.program(),
-            Placement.even(4),
+            Placement.even(workerCount),
             tuning,
             new HashMap<>(),
             new SplittableRandom(1),
@@ -112,8 +119,12 @@ class LongRequestsTest {
   }
 
   @Test
-  @RoundsOnly
   void theClockGoesOnBetweenLongRequestsThatReadIt() {
+    if (cluster
+        instanceof AsyncSimulator) { // Each worker has a slow host, and those run side by side.
+      start(Tuning.DEFAULT, 1);
+      ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
+    }
     for (int n = 0; n < 10; n++) {
       submit(Call.of("Payroll", "stamp"));
     }
@@ -121,6 +132,23 @@ class LongRequestsTest {
     assertThat(runAll().stream().map(SubmissionReply::timeMillis))
         .hasSize(10)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  @AsyncOnly
+  void eachLongRequestThatReadsTheClockSeesTheTimeThatThoseBeforeItTook() {
+    int runMillis = 200;
+    ((AsyncSimulator) cluster).letSlowRunsTake(runMillis * EventLoop.MILLI);
+    for (int n = 0; n < 10; n++) {
+      submit(Call.on("Payroll", "p", "addTime"));
+    }
+
+    List<Long> times = runAll().stream().map(SubmissionReply::timeMillis).sorted().toList();
+
+    assertThat(times).hasSize(10);
+    for (int n = 1; n < 10; n++) {
+      assertThat(times.get(n) - times.get(n - 1)).as("%s", times).isGreaterThanOrEqualTo(runMillis);
+    }
   }
 
   @Test

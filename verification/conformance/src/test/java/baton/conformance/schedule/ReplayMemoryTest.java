@@ -124,6 +124,10 @@ class ReplayMemoryTest {
 
     assertThat(other.acrossWorkers(Simulators.isAsync() ? "replay_slices" : "batches").getMax())
         .isGreaterThanOrEqualTo(200 / 8 / workerCount + 2);
+    if (Simulators.isAsync()) { // No slice has room for more than eight of the calls.
+      int splitCount = log.stream().mapToInt(batch -> (batch.callsInOrder().size() - 1) / 8).sum();
+      assertThat(other.total("replay_slices_within_batches")).isGreaterThanOrEqualTo(splitCount);
+    }
   }
 
   /** With traces it is run once more, and what it has fetched by then is still its own need. */

@@ -3,13 +3,16 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.AsyncOnly;
 import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
+import baton.simulator.async.AsyncSimulator;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.cluster.EventLoop;
 import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
@@ -34,7 +37,9 @@ class SchedulerTest {
               import java.util.List;
               public class Relay extends Entity {
                 private long count;
+                private String padding;
                 Relay(String key) { super(key); }
+                @Workflow public void pad(int length) { padding = "x".repeat(length); }
                 @Workflow public static void open(String key) { new Relay(key); }
                 @Workflow public long add() { return ++count; }
                 @Workflow(readOnly = true) public long peek() { return count; }
@@ -171,7 +176,6 @@ class SchedulerTest {
   }
 
   @Test
-  @RoundsOnly
   void repliesOfUniformChainsSpreadOverTheWorkers() {
     tuning = tuning.with("hoppingPercent", 0);
     start(32);
@@ -179,8 +183,17 @@ class SchedulerTest {
     run(Stream.generate(() -> chain("collect", random.ints(6, 0, 20_000))).limit(1_000));
 
     LongSummaryStatistics replies = cluster.acrossWorkers("returns_received");
-    assertThat(replies.getSum()).isGreaterThan(4_000);
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
+    if (!Simulators.isAsync()) {
+      assertThat(replies.getSum()).isGreaterThan(4_000);
+      return;
+    }
+    // A chain that met another has its five replies on its host.
+    LongSummaryStatistics hosted = cluster.acrossWorkers("hosted_requests");
+    assertThat(replies.getSum() + 5 * hosted.getSum()).isGreaterThan(4_000);
+    assertThat(replies.getMax() + 5.0 * hosted.getMax())
+        .as("%s %s", replies, hosted)
+        .isLessThan(2 * (replies.getAverage() + 5 * hosted.getAverage()));
   }
 
   @Test
@@ -263,6 +276,31 @@ class SchedulerTest {
   }
 
   @Test
+  @AsyncOnly
+  void theObjectsThatABusyOneDrawsToItsHostStayWithinTheBudget() {
+    int budgetBytes = 50_000;
+    tuning = tuning.with("budgetBytes", budgetBytes);
+    start(16);
+    open(2_001);
+    run(
+        IntStream.rangeClosed(1, 2_000)
+            .mapToObj(n -> fresh(Call.on("Relay", "r" + n, "pad", 500))));
+    ((AsyncSimulator) cluster).runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
+    run(Stream.generate(() -> fresh(Call.on("Relay", "r0", "add"))).limit(100));
+    long waitsBefore = total("waits_for_room");
+
+    cluster.submitAll(
+        IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))).toList());
+    long mostLent = ((AsyncSimulator) cluster).peakWhileRunning(2_000, () -> total("lent_bytes"));
+    finish();
+
+    // A host may have a budget and a half, and luggage another half, plus one object of each owner.
+    assertThat(mostLent).isBetween(budgetBytes / 2L, 2L * budgetBytes + 16 * 600);
+    assertThat(total("waits_for_room")).isGreaterThan(waitsBefore);
+    assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
+  }
+
+  @Test
   void aRequestWhoseObjectsCannotFitInMemoryIsRefused() {
     tuning = tuning.with("budgetBytes", 20_000).with("budgetCalls", 10);
     start(4);
@@ -288,6 +326,7 @@ class SchedulerTest {
     open(2_000);
     // With equal counts any relay could stand in for any other.
     run(random.ints(4_000, 0, 2_000).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
+    long runsBefore = Simulators.isAsync() ? runsWithoutEffect() : 0;
     Submission chase = fresh(Call.on("Relay", "r0", "chase", 1_000, 2_000, usesTime));
     cluster.submit(0, chase);
     int othersAnswered = 0;
@@ -302,6 +341,9 @@ class SchedulerTest {
 
     assertThat(othersAnswered).isGreaterThan(10);
     if (!(cluster instanceof BatchSimulator rounds)) {
+
+      // A strike here takes one round trip, and three of them count as one of a whole batch.
+      assertThat(runsWithoutEffect() - runsBefore).isBetween(1L, 3 * 9L);
       return;
     }
     assertThat(total("overdue_requests")).isPositive();
@@ -353,6 +395,38 @@ class SchedulerTest {
     assertThat(total("continuations_sent") - continuations).isLessThanOrEqualTo(10 + 4);
   }
 
+  @Test
+  @AsyncOnly
+  void readsOfAHotObjectRunOnceForEachWorker() {
+    start(4);
+    open(1);
+    long runsBefore = total("transactions");
+
+    List<SubmissionReply> replies =
+        run(
+            IntStream.range(0, 60)
+                .mapToObj(n -> fresh(Call.on("Relay", "r0", n % 6 == 0 ? "add" : "peek"))));
+
+    assertThat(replies).filteredOn(reply -> reply.status() == Status.READ).hasSize(50);
+    assertThat(total("transactions") - runsBefore).isEqualTo(10 + 4);
+    assertThat(total("continuations_sent")).isLessThanOrEqualTo(1 + 10 + 4);
+  }
+
+  @Test
+  @AsyncOnly
+  void aReadSharesNoRunThatHasLeftItsOrigin() {
+    start(4);
+    open(1);
+    AsyncSimulator async = (AsyncSimulator) cluster;
+
+    for (String method : List.of("peek", "add", "peek")) {
+      cluster.submit(0, fresh(Call.on("Relay", "r0", method)));
+      async.runWithoutTheLog(20 * EventLoop.MILLI);
+    }
+
+    assertThat(finish().stream().map(SchedulerTest::bodyOf)).containsExactly("0", "1", "1");
+  }
+
   private void start(int workerCount) {
     cluster =
         Simulators.create(
@@ -398,6 +472,16 @@ class SchedulerTest {
     serial.check(result);
     roundCounts.add(result.logged().rounds());
     return result.answers();
+  }
+
+  private long runsWithoutEffect() {
+    return Stream.of(
+            "struck_for_missing_object",
+            "struck_for_later_stamp",
+            "struck_as_heavy",
+            "positions_kept")
+        .mapToLong(this::total)
+        .sum();
   }
 
   private long total(String counter) {

@@ -63,6 +63,6 @@ final class Simulators {
 
   /** The requests whose real run was on a thread for heavy ones. */
   static long heavyCount(SchedulerSimulator cluster) {
-    return cluster.total(isAsync() ? "struck_as_heavy" : "rehearsed_results_used");
+    return cluster.total(isAsync() ? "heavy_requests" : "rehearsed_results_used");
   }
 }

@@ -265,6 +265,8 @@ public final class AsyncCluster {
   Map<String, Long> totalsOf(int shard) {
     Map<String, Long> totals = new HashMap<>();
     totals.put("packet_bytes_sent", sentBytes[shard]);
+    totals.put("held_reply_bytes", shards.get(shard).heldReplyBytes());
+    totals.put("lent_bytes", shards.get(shard).lentBytes());
     shards.get(shard).counters().addTo(totals);
     for (int address = topology.host(0); address < topology.sequencer(); address++) {
       if (indexOf(address) == shard) {

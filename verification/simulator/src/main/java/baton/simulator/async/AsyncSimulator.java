@@ -22,6 +22,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +53,7 @@ public final class AsyncSimulator implements SchedulerSimulator {
   private long returnedPosition;
   private long answeredPosition;
   private long timeMillis;
+  private boolean hasRunningClock;
   private int unansweredCount;
   private int nextWorker;
 
@@ -104,7 +106,7 @@ public final class AsyncSimulator implements SchedulerSimulator {
             shard -> shard == count - 1 ? options.lastTuning.apply(budgets) : budgets,
             first,
             options.fingerprintKey,
-            () -> timeMillis,
+            () -> hasRunningClock ? loop.now() / EventLoop.MILLI : timeMillis,
             /* isCalm= */ true);
     cluster = new AsyncCluster(loop, history, setup, options.trace != null, this::answered);
   }
@@ -148,6 +150,27 @@ public final class AsyncSimulator implements SchedulerSimulator {
     answersByPosition.headMap(returnedPosition).clear();
     unansweredCount -= answers.size();
     return new Result(logged, answers);
+  }
+
+  /**
+   * From now on each run on a slow host takes that long, and the log's time is the simulation's.
+   */
+  public void letSlowRunsTake(long micros) {
+    cluster.setSlowRunMicros(micros);
+    hasRunningClock = true;
+  }
+
+  /** Runs until that many more requests have run, and returns the highest value of the gauge. */
+  public long peakWhileRunning(int requestCount, LongSupplier gauge) {
+    long end = total("transactions") + requestCount;
+    LongSummaryStatistics seen = new LongSummaryStatistics();
+    await(
+        "a request never runs",
+        () -> {
+          seen.accept(gauge.getAsLong());
+          return total("transactions") >= end;
+        });
+    return seen.getMax();
   }
 
   /** Runs for that long, in which the log commits nothing. */

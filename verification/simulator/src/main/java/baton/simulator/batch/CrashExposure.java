@@ -1,13 +1,13 @@
 package baton.simulator.batch;
 
+import baton.engine.async.common.AsyncCounter;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.plan.Strike;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +29,13 @@ public final class CrashExposure {
                   SchedulerCounter.DUPLICATES_OF_DEFERRED_IDS))
           .toList();
 
-  private final Map<SchedulerCounter, Long> safe = new EnumMap<>(SchedulerCounter.class);
+  private static final List<String> WATCHED_NAMES =
+      Stream.concat(
+              WATCHED.stream().map(CrashExposure::nameOf),
+              Stream.of(AsyncCounter.values()).map(AsyncCounter::metricName))
+          .toList();
+
+  private final Map<String, Long> safe = new HashMap<>();
 
   /** The counter's name in a campaign's findings. */
   public static String nameOf(SchedulerCounter counter) {
@@ -46,20 +52,15 @@ public final class CrashExposure {
   }
 
   /** All events so far may be in a snapshot, or belong to an earlier generation. */
-  public void secured(ToLongFunction<SchedulerCounter> totals) {
-    WATCHED.forEach(counter -> safe.put(counter, totals.applyAsLong(counter)));
-  }
-
-  /** Reads the totals from a worker's status, which has them by name. */
-  public static ToLongFunction<SchedulerCounter> totalsIn(Map<String, Long> counters) {
-    return counter -> counters.getOrDefault(nameOf(counter), 0L);
+  public void secured(Map<String, Long> totals) {
+    WATCHED_NAMES.forEach(name -> safe.put(name, totals.getOrDefault(name, 0L)));
   }
 
   /** Adds one for each kind of event that has happened since. */
-  public void crashed(ToLongFunction<SchedulerCounter> totals, ObjLongConsumer<String> findings) {
-    for (SchedulerCounter counter : WATCHED) {
-      if (totals.applyAsLong(counter) > safe.getOrDefault(counter, 0L)) {
-        findings.accept(exposedNameOf(counter), 1);
+  public void crashed(Map<String, Long> totals, ObjLongConsumer<String> findings) {
+    for (String name : WATCHED_NAMES) {
+      if (totals.getOrDefault(name, 0L) > safe.getOrDefault(name, 0L)) {
+        findings.accept("crashes_met_by_" + name, 1);
       }
     }
     secured(totals);

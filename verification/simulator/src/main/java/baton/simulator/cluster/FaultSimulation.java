@@ -84,6 +84,7 @@ public final class FaultSimulation {
     oracle.quarantineObserver =
         next -> cluster.poisonRequests.requireOnlyPoisonRequestsIn(next.requests());
     oracle.rosterObserver = () -> cluster.processes().forEach(SimulatedProcess::snapshotCommitted);
+    oracle.snapshotObserver = oracle.rosterObserver;
     clients = new SimulatedClients(cluster, oracle, workload.calls());
     for (int i = 0; i < workers; i++) {
       eventLoop.after(eventLoop.span(1, SECOND / 2), cluster.addMachine()::start);

@@ -48,6 +48,8 @@ final class LogOracle {
   /** Told of each roster, which is logged with each snapshot and each new generation. */
   Runnable rosterObserver = () -> {};
 
+  Runnable snapshotObserver = () -> {};
+
   /** A committed batch that cannot run on the reference yet, and the checks that wait for that. */
   private record Unsettled(Batch batch, Manifest.Listed listed, List<Runnable> checks) {}
 
@@ -235,6 +237,7 @@ final class LogOracle {
           eventLoop.count("bases_of_several_slices", slicedNumber == next.base().number() ? 1 : 0);
         }
         snapshot = next;
+        snapshotObserver.run();
         eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }
       case UnfinishedBase base when !base.finished().isEmpty() ->

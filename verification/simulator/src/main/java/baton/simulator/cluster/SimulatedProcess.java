@@ -108,12 +108,12 @@ final class SimulatedProcess implements Platform {
 
   /** What this worker does from now on is certainly in no committed snapshot. */
   void snapshotCommitted() {
-    exposure.secured(CrashExposure.totalsIn(worker.status().counters()));
+    exposure.secured(worker.status().counters());
   }
 
   /** Some member of this worker's generation has stopped, if not this worker itself. */
   void memberCrashed() {
-    exposure.crashed(CrashExposure.totalsIn(worker.status().counters()), eventLoop::count);
+    exposure.crashed(worker.status().counters(), eventLoop::count);
   }
 
   void post(Consumer<Worker> event) {

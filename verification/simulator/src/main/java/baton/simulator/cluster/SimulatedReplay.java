@@ -41,7 +41,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
   private CutPoint reached;
   private ReplayCoordinator replay;
   private BooleanSupplier crashes;
-  private int messagesInFlight;
+
   private boolean hasEnded;
 
   /** The map holds the state at that point, and gets each snapshot and the final state. */
@@ -155,7 +155,8 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
   }
 
   private void cut(CutPoint at) {
-    require(messagesInFlight == 0, "a replay stops with messages in flight");
+    require(
+        links.stream().allMatch(Queue::isEmpty), "a replay stops with a message or a job pending");
     require(at.timeMillis() >= reached.timeMillis(), "time went back in a replay");
     reached = at;
     for (Overlay overlay : overlays) {
@@ -199,13 +200,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
 
     @Override
     public void send(int worker, byte[] message) {
-      messagesInFlight++;
-      linkTo(worker)
-          .add(
-              () -> {
-                messagesInFlight--;
-                members.get(worker).receive(self, message);
-              });
+      linkTo(worker).add(() -> members.get(worker).receive(self, message));
     }
 
     @Override

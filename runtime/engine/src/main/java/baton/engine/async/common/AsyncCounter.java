@@ -8,6 +8,8 @@ import java.util.Locale;
 public enum AsyncCounter {
   // Origins.
   SUBMISSIONS,
+  /** Reads that shared the run of an identical one. */
+  SHARED_READS,
   /** The positions that the whole cluster has given to requests, as far as this one has heard. */
   REQUESTS_ORDERED,
   /** Submissions whose outcome has reached their origin. */
@@ -62,6 +64,8 @@ public enum AsyncCounter {
   HOST_BATCHES,
   /** Requests that have finished on a host. */
   HOSTED_REQUESTS,
+  /** Those of them that have finished on a slow host. */
+  HEAVY_REQUESTS,
   STRUCK_FOR_MISSING_OBJECT,
   STRUCK_FOR_LATER_STAMP,
   STRUCK_AS_BARRED,

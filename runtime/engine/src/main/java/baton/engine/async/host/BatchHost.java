@@ -89,7 +89,7 @@ public final class BatchHost {
   /** Those with pins whose next step has yet to be decided. */
   private final ArrayDeque<Parcel> undecided = new ArrayDeque<>();
 
-  /** Those that wait to be sealed, or on a slow host to be rehearsed. */
+  /** Those that wait to be sealed, or on a slow host for their turn. */
   private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
 
   /** Those that have had to wait are sealed first, or each miss would cost the whole queue. */
@@ -160,8 +160,8 @@ public final class BatchHost {
    */
   public Output advance(long monotonicNanos) {
     nowNanos = monotonicNanos;
-    if (mayRehearse()) {
-      rehearse(queued.remove());
+    if (mayBeginSlowRun()) {
+      beginSlowRun(queued.remove());
     }
     while (!resumable.isEmpty()) {
       runAlone(resumable.getFirst().kept, resumable.remove());
@@ -229,16 +229,24 @@ public final class BatchHost {
     return !turns.isEmpty()
         || !resumable.isEmpty()
         || !unsaved.hasSavedTheLastEpoch()
-        || mayRehearse();
+        || mayBeginSlowRun();
   }
 
-  /** No position of this host's may be open during a long run. */
-  private boolean mayRehearse() {
+  /** No other position of this host's may be open during a long run, or its time would be old. */
+  private boolean mayBeginSlowRun() {
     return isSlow
         && !queued.isEmpty()
         && unplaced.isEmpty()
         && turns.isEmpty()
         && keeping.isEmpty();
+  }
+
+  private void beginSlowRun(Parcel parcel) {
+    if (parcel.needsPosition) {
+      seal(new HostBatch(List.of(parcel), true, false), 0);
+    } else {
+      rehearse(parcel);
+    }
   }
 
   private void rehearse(Parcel parcel) {
@@ -341,10 +349,10 @@ public final class BatchHost {
       fetcher.unpack(parcel);
       barrier.barred = barrier.barred == null ? new ArrayList<>() : barrier.barred;
       barrier.barred.add(parcel);
-    } else if (!parcel.needsPosition) {
+    } else if (!parcel.needsPosition || (isSlow && !parcel.isOverdue)) {
       queued.add(parcel);
-    } else if (parcel.isOverdue || isSlow) {
-      counters.incrementIf(parcel.isOverdue, AsyncCounter.OVERDUE_ATTEMPTS);
+    } else if (parcel.isOverdue) {
+      counters.increment(AsyncCounter.OVERDUE_ATTEMPTS);
       long lead = leadOf(parcel);
       seal(new HostBatch(List.of(parcel), true, lead > 0), lead);
     } else {
@@ -509,6 +517,7 @@ public final class BatchHost {
     run.contention().ran(parcel, verdict != HostRun.Verdict.FINISHED, nowNanos);
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
+      counters.incrementIf(isSlow, AsyncCounter.HEAVY_REQUESTS);
       batch.finished.add(parcel);
       if (parcel.reply != null
           && parcel.reply.body().length >= Math.min(MIN_COUNTED_REPLY_BYTES, tuning.largeBytes())) {

@@ -19,6 +19,14 @@ final class HomeTable {
     return byHandle.length - freeHandles.size();
   }
 
+  /** The stored size of the homes that are lent or copied. */
+  long lentBytes() {
+    return Arrays.stream(byHandle)
+        .filter(home -> home != null && !home.isFree())
+        .mapToLong(Home::sizeBytes)
+        .sum();
+  }
+
   /** Returns null if there is none. */
   Home withHandle(int handle) {
     return byHandle[handle];

@@ -70,6 +70,10 @@ final class Homes {
     return epoch;
   }
 
+  long lentBytes() {
+    return table.lentBytes();
+  }
+
   int size() {
     return table.size();
   }

@@ -116,6 +116,11 @@ public final class ObjectOwner {
     return taken;
   }
 
+  /** The stored size of the objects that requests and hosts have. It visits each. */
+  public long lentBytes() {
+    return homes.lentBytes();
+  }
+
   /** How many keys are lent, or have stamps that are not settled. */
   public int homeCount() {
     return homes.size();

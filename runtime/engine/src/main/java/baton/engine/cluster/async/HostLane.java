@@ -49,7 +49,9 @@ final class HostLane {
   private long inboxBytes;
   private int jobCount;
   private boolean isPipelined;
-  private boolean isClosed;
+
+  /** The lane reads it, so that it begins no run for a generation that has ended. */
+  private volatile boolean isClosed;
 
   /** By number, the events that have come back ahead of an earlier one. */
   private final Long2ObjectOpenHashMap<Runnable> earlyEvents = new Long2ObjectOpenHashMap<>();
@@ -155,7 +157,7 @@ final class HostLane {
       host.allowHeavyRequests(allowsHeavy);
       inputs.forEach(host::receive);
       long nextNanos = nowNanos;
-      for (int turn = 0; nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
+      for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
         BatchHost.Output output = host.advance(nowNanos);
         encoding.accept(inTurn(() -> encode(output)));
         nextNanos = output.wakeAtNanos();

@@ -1,0 +1,40 @@
+# Tests as strict as under rounds
+
+**To repeat it:** `bin/test conformance`, and `AsyncPlantedBugsTest` and `FaultCampaignTest` with `-Dbaton.long=true`, on the async scheduler.
+
+## The problem
+
+A second reader [listed tests](121-the-async-scheduler.md#what-is-left) that asked less of the async scheduler than of rounds, or did not run on it. Deleting rounds would have deleted those promises unnoticed.
+And one planted bug took 500 s to catch, which doubled the time of CI.
+
+## What the stricter tests found
+
+| test | found | now |
+| --- | --- | --- |
+| Ten long requests on one object read the clock | Four at a time got the same time, since a slow host sealed all that it had taken on. The last held its position, and so snapshots, through four runs | A slow host seals one only when its turn comes, unless it is overdue |
+| A long request waits for its thread when its generation ends | By reading: it still ran, and up to three more after it | A lane begins no turn once it is closed |
+| 50 identical reads on four workers | By reading: they ran 50 times, although the manual promises four | `SharedReads` joins those that a shard takes in one turn |
+| `FaultCampaignTest`'s rare paths | It asked only for each counter's name, which every worker reports even at zero | Each must be above zero, and 16 must have met a crash |
+| What counts as meeting a crash | An event counted from the start of its generation, even if a snapshot had held it since | It counts from the last committed snapshot |
+
+The other new bounds passed at once: the bytes of held replies while the log stalls, the bytes that are lent to a busy object's host, the writes of heavy requests, the slices within a replayed batch, and that no job is pending when a replay cuts.
+
+Two bounds had to be translated, because the unit is gone.
+
+- A chain of a thousand calls had under 10 attempts, each of up to 135 rounds. It now has at most 27 runs without effect, each of one round trip. It needs 9 to 11.
+- Of a thousand six-hop chains, over 4,000 replies had to cross the network, evenly. Only 2,869 do now, since a chain that meets another ends on a host. The test counts those five replies at that host.
+
+One has no counterpart. Rounds bounded the long keys that rehearsals ask for to 1 MB before the first had ended. Here 20 such requests send 1.3 MB, and 800 send 9.3 MB, since only admission bounds how many are scouted at once.
+
+## The slow planted bug
+
+Without reservations, a request starves only if later ones keep stamping the keys that it makes from the time. Each attempt pins more keys, so a storm grew slower the longer it ran. All times are from a host with a load of over 100.
+
+| storm | seeds that starve | |
+| --- | --- | --- |
+| The general one, 8,000 overtakers | not counted | 500 s |
+| One slow request among writers of those keys | 1 of 20 | The writers struck each other, and left gaps |
+| Among readers, with random tuning | 7 of 20 | Sound code was overtaken over 2,048 times in 1 seed of 200, so the bound had to stay at 8,000 |
+| **Among readers, with the default tuning, but overdue at once** | within three seeds, from three starts | Sound code stayed under 1,024 in 200 seeds, so the bound is 1,500. Under 20 s, about half of it to start the JVM and compile |
+
+We first guessed that the slow request barred the others, and shortened its reach. That changed nothing.
