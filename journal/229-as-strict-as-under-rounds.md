@@ -14,7 +14,7 @@ And one planted bug took 500 s to catch, which doubled the time of CI.
 | Ten long requests on one object read the clock | Four at a time got the same time, since a slow host sealed all that it had taken on. The last held its position, and so snapshots, through four runs | A slow host seals one only when its turn comes, unless it is overdue |
 | A long request waits for its thread when its generation ends | By reading: it still ran, and up to three more after it | A lane begins no turn once it is closed |
 | 50 identical reads on four workers | By reading: they ran 50 times, although the manual promises four | `SharedReads` joins those that a shard takes in one turn |
-| `FaultCampaignTest`'s rare paths | It asked only for each counter's name, which every worker reports even at zero | Each must be above zero, and 16 must have met a crash |
+| `FaultCampaignTest`'s rare paths | It asked only for each counter's name, which every worker reports even at zero | Each must be above zero, and 16 must have met a crash. No crash of 2,000 seeds met a strike for a later stamp, so a fault now follows the first |
 | What counts as meeting a crash | An event counted from the start of its generation, even if a snapshot had held it since | It counts from the last committed snapshot |
 
 The other new bounds passed at once: the bytes of held replies while the log stalls, the bytes that are lent to a busy object's host, the writes of heavy requests, the slices within a replayed batch, and that no job is pending when a replay cuts.

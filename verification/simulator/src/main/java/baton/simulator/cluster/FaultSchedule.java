@@ -31,6 +31,22 @@ final class FaultSchedule {
     for (long at = eventLoop.now(); (at += eventLoop.random.nextLong(2 * meanGap)) < end; ) {
       eventLoop.at(at, this::arm);
     }
+    awaitLaterStamp();
+  }
+
+  /**
+   * Few seeds have a strike for a later stamp, so a fault at a random time hardly ever meets one.
+   */
+  private void awaitLaterStamp() {
+    if (cluster.processes().stream()
+        .anyMatch(
+            process ->
+                process.worker.status().counters().getOrDefault("struck_for_later_stamp", 0L)
+                    > 0)) {
+      strikeSoon("faults_after_later_stamps");
+    } else if (eventLoop.now() < end) {
+      eventLoop.after(100 * MILLI, this::awaitLaterStamp);
+    }
   }
 
   private void arm() {
