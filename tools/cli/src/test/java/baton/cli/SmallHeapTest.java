@@ -52,6 +52,14 @@ class SmallHeapTest {
         long count() { return ++cells[0] - Long.MIN_VALUE; }
         void fill() { java.util.Arrays.fill(cells, Long.MIN_VALUE); }
         @Workflow public static int scratch(int megabytes) { return new byte[megabytes << 20].length; }
+        @Workflow(readOnly = true) public static String print(int n, int kilobytes) { return "x".repeat(kilobytes << 10); }
+        @Workflow(readOnly = true) public static int countShared(int n, int count) { return countTables("t", count); }
+        @Workflow(readOnly = true) public static int countOwn(int n, int count) { return countTables(n + "/", count); }
+        static int countTables(String prefix, int count) {
+          int found = 0;
+          for (int i = 0; i < count; i++) found += Entity.find(Table.class, prefix + i).isPresent() ? 1 : 0;
+          return found;
+        }
       }
       """;
 
@@ -94,6 +102,24 @@ class SmallHeapTest {
 
     commitAll(400, 1, n -> call("o" + n, "open", "\"t" + n + "\",1"));
     commitAll(800, 1, n -> call("c" + n, "touch", "\"t" + n / 2 + "\""));
+  }
+
+  /** Large replies, many values of some kilobytes, and very many keys with no values. */
+  @ParameterizedTest
+  @CsvSource({"print, 400, 1", "countShared, 200, 1000", "countOwn, 3000, 1000"})
+  void readsThatAreEachWithinTheBudgetMayNeedMoreThanTheHeapTogether(
+      String method, int size, int minAnswered) throws Exception {
+    start(384, 64 << 20, "--set=asyncScheduler=true");
+    commitAll(200, 1, n -> call("o" + n, "openKilobytes", "\"t" + n + "\",7"));
+
+    String replies =
+        post(
+            IntStream.range(0, 1_000)
+                .mapToObj(n -> call("r" + n, method, n + "," + size))
+                .collect(Collectors.joining(",")));
+
+    assertThat(output()).doesNotContain("OutOfMemoryError");
+    assertThat(replies.split("\"asOf\"", -1).length).isGreaterThan(minAnswered);
   }
 
   private void commitAll(int count, int postCount, IntFunction<String> calls) throws Exception {
@@ -213,20 +239,24 @@ class SmallHeapTest {
 
   /** Returns nothing if the connection broke. */
   private String send(String calls) throws InterruptedException {
+    try {
+      String replies = post(calls);
+      if (replies.contains("send the same ID again")) {
+        Await.pause();
+        return send(calls);
+      }
+      return replies;
+    } catch (IOException broken) {
+      return "";
+    }
+  }
+
+  private String post(String calls) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + "/v1/batch"))
             .POST(HttpRequest.BodyPublishers.ofString("[" + calls + "]"))
             .build();
-    try {
-      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-      if (response.body().contains("send the same ID again")) {
-        Await.pause();
-        return send(calls);
-      }
-      return response.body();
-    } catch (IOException broken) {
-      return "";
-    }
+    return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
   private String quarantine(String... flags) {

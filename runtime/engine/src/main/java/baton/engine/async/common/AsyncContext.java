@@ -33,6 +33,15 @@ public record AsyncContext(
   /** Luggage is bounded by its stored size, so it stays decoded only if that adds this at most. */
   public static final int MAX_UNCOUNTED_BYTES = 1 << 10;
 
+  /** Smaller replies and continuations are bounded by the number of open requests. */
+  public static final int MIN_COUNTED_MESSAGE_BYTES = 4 << 10;
+
+  /** So are this many keys of each request. One with more is <em>wide</em>, and its keys count. */
+  public static final int MAX_UNCOUNTED_KEYS = 32;
+
+  /** About what an actor spends on keeping track of one object, however small that is. */
+  public static final int BYTES_FOR_A_KEY = 512;
+
   public AsyncContext(
       Program program,
       Topology topology,

@@ -63,8 +63,8 @@ public final class BatchHost {
   /** The oldest request of a convoy is made to miss each new key, though its queue moves. */
   private static final int LEADS_FOR_A_STRIKE = 4;
 
-  /** Smaller replies are bounded by the number of open requests. */
-  private static final int MIN_COUNTED_REPLY_BYTES = 4 << 10;
+  /** Wide requests may have this many pins, however small the cache is set. */
+  private static final int ASSURED_PINS = 1 << 14;
 
   private final AsyncContext context;
   private final AsyncTuning tuning;
@@ -104,6 +104,7 @@ public final class BatchHost {
   private final ArrayDeque<Parcel> resumable = new ArrayDeque<>();
   private List<HostBatch> closed = new ArrayList<>();
   private int activeCount;
+  private long countedPinCount;
   private int unrunCount;
   private long queuedCount;
   private long turnCount;
@@ -520,7 +521,8 @@ public final class BatchHost {
       counters.incrementIf(isSlow, AsyncCounter.HEAVY_REQUESTS);
       batch.finished.add(parcel);
       if (parcel.reply != null
-          && parcel.reply.body().length >= Math.min(MIN_COUNTED_REPLY_BYTES, tuning.largeBytes())) {
+          && parcel.reply.body().length
+              >= Math.min(AsyncContext.MIN_COUNTED_MESSAGE_BYTES, tuning.largeBytes())) {
         replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
       }
       policy.keepSomeLuggage(parcel);
@@ -528,6 +530,10 @@ public final class BatchHost {
       return;
     }
     pinNeeds(parcel);
+    if (!takesRoomForFindings(parcel)) {
+      forwardToSlowHost(parcel);
+      return;
+    }
     run.pinFindings();
     switch (verdict) {
       case HEAVY -> forwardToSlowHost(parcel);
@@ -554,6 +560,20 @@ public final class BatchHost {
     }
   }
 
+  /** A wide request that finds no room for its pins can wait without any at a slow host. */
+  private boolean takesRoomForFindings(Parcel parcel) {
+    int addedCount = run.findingCount() - AsyncContext.MAX_UNCOUNTED_KEYS - parcel.countedPinCount;
+    if (isSlow || addedCount <= 0) {
+      return true;
+    } else if (countedPinCount
+        > Math.max(ASSURED_PINS, context.roomBytes() / AsyncContext.BYTES_FOR_A_KEY)) {
+      return false;
+    }
+    parcel.countedPinCount += addedCount;
+    countedPinCount += addedCount;
+    return true;
+  }
+
   private void strike(Parcel parcel) {
     if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
       fetcher.unpack(parcel);
@@ -572,12 +592,18 @@ public final class BatchHost {
 
   private void forward(Parcel parcel, int host) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
-    outbox.send(host, parcel.onward());
+    // Nothing counts a slow host's backlog. Keys that few runs have found are soon found again.
+    long maxNeedCount =
+        context.topology().isSlowHost(host)
+            ? (long) AsyncContext.MAX_UNCOUNTED_KEYS * parcel.attemptCount
+            : Long.MAX_VALUE;
+    outbox.send(host, parcel.onward(maxNeedCount));
     leave(parcel);
   }
 
   private void leave(Parcel parcel) {
     activeCount--;
+    countedPinCount -= parcel.countedPinCount;
     parcel.state = Parcel.State.GONE;
     if (parcel.pins != null) {
       policy.unpinAll(parcel);

@@ -217,6 +217,11 @@ final class HostRun {
     return verdict;
   }
 
+  /** How many objects the last run used or lacked. */
+  int findingCount() {
+    return touched.size() + lacked.size();
+  }
+
   /** Pins what the last run used and lacked, but for the luggage that the request still has. */
   void pinFindings() {
     boolean mayWrite = !parcel.join.submission().isRead();

@@ -58,6 +58,9 @@ public final class Parcel {
   long awaitedClasses;
   long usefulClasses;
 
+  /** How many of its pins its host has set room aside for. */
+  int countedPinCount;
+
   int missingCount;
   int strikeCount;
   int leadCount;
@@ -94,10 +97,13 @@ public final class Parcel {
     join = onward(join.moves(), List.of(), join.needs());
   }
 
-  /** Returns it as a message for another host, with all that it is known to need. */
-  AsyncMessage.Join onward() {
+  /** Returns it as a message for another host, with up to that many of its known needs. */
+  AsyncMessage.Join onward(long maxNeedCount) {
     List<Need> needs =
-        pins.stream().map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes)).toList();
+        pins.stream()
+            .limit(maxNeedCount)
+            .map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes))
+            .toList();
     return onward(join.moves() + 1, join.luggage(), needs);
   }
 

@@ -36,6 +36,9 @@ final class OpenRequest {
   int awaitedCount;
   int trialCount;
 
+  /** The keys that trials have found beyond those that any request may have. */
+  int countedKeyCount;
+
   /** Whether a trial could find more keys than the last one did. */
   boolean hasNews;
 

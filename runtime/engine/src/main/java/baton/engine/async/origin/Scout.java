@@ -46,6 +46,13 @@ final class Scout {
   private final RetrialPolicy retrials = new RetrialPolicy();
   private final Trial trial = new Trial();
   private final ByteWriter scratch = new ByteWriter();
+
+  /**
+   * How many more keys of wide requests it may find before some of them have run. All origins
+   * together find what one host has room for, and leave the rest to the hosts.
+   */
+  private long keysLeft;
+
   private long nowNanos;
   private long timeMillis;
 
@@ -54,6 +61,7 @@ final class Scout {
     this.outbox = outbox;
     this.counters = counters;
     budget = context.budget();
+    keysLeft = context.roomBytes() / AsyncContext.BYTES_FOR_A_KEY / context.topology().shardCount();
     executor = new StepExecutor(context.program(), outbox.self());
     executor.noteVisitsIn(marker);
     standIns = new RunAhead<>(context.types().count(), ValueSlot::new);
@@ -146,6 +154,7 @@ final class Scout {
 
   /** The request has run on a host. */
   void ran(OpenRequest request, long usefulClasses) {
+    keysLeft += request.countedKeyCount;
     counters.incrementIf(request.isPredicted(), AsyncCounter.PREDICTED_REQUESTS);
     guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
   }
@@ -399,6 +408,9 @@ final class Scout {
         if (isGuessing && !isWorthGuessing(type)) {
           lastKey = null;
           return skip(type, key, creates);
+        } else if (!takesRoomForKey()) {
+          lastKey = null;
+          return null;
         }
         known = discover(type, key, creates);
       }
@@ -416,6 +428,17 @@ final class Scout {
       } else if (key.hint != null) {
         hints.recount(key.hint);
       }
+    }
+
+    private boolean takesRoomForKey() {
+      if (request.keys.inOrder().size() < AsyncContext.MAX_UNCOUNTED_KEYS) {
+        return true;
+      } else if (keysLeft == 0) {
+        return false;
+      }
+      keysLeft--;
+      request.countedKeyCount++;
+      return true;
     }
 
     private boolean isWorthGuessing(EntityType type) {

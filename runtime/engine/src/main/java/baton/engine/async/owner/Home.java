@@ -33,6 +33,9 @@ public final class Home extends ValueSlot {
   /** The request whose luggage it is. */
   long borrowerAge;
 
+  /** What it counts as in {@link LentBytes} while it is luggage. */
+  int lentBytes;
+
   /** Where its requests should go: the last host that held it, unless that is a slow one. */
   int preferredHost;
 

@@ -143,12 +143,18 @@ public final class ObjectOwner {
   }
 
   /** Whether a request may carry its value about. */
-  boolean isPortable(Home home) {
-    return !isBusy(home) && lentBytes.hasRoomFor(home);
+  boolean isPortable(Home home, boolean isWide) {
+    return !isBusy(home) && lentBytes.hasRoomFor(home, isWide);
   }
 
-  Loan showTo(Home home, long position) {
-    lentBytes.peeked(home, position);
+  /** Whether a traveller may leave with a reply or a continuation of that size. */
+  boolean takesRoomForMessage(int bytes, long position) {
+    return bytes < AsyncContext.MIN_COUNTED_MESSAGE_BYTES
+        || lentBytes.takesRoomForMessage(bytes, position);
+  }
+
+  Loan showTo(Home home, long position, boolean isWide) {
+    lentBytes.peeked(home, position, isWide);
     return home.loan(Loan.PEEKED);
   }
 
@@ -159,12 +165,12 @@ public final class ObjectOwner {
     }
   }
 
-  Loan lendAsLuggage(Home home, long age) {
+  Loan lendAsLuggage(Home home, long age, boolean isWide) {
     require(home.isFree(), "an object has one holder at a time", home);
     counters.increment(AsyncCounter.LUGGAGE_LOANS);
     home.holder = Home.LUGGAGE;
     home.borrowerAge = age;
-    lentBytes.lent(home);
+    lentBytes.lent(home, isWide);
     return home.loan();
   }
 
@@ -182,18 +188,19 @@ public final class ObjectOwner {
     serve(home);
   }
 
+  /** A scout counts its own keys. */
   private void take(AsyncMessage.Take take, Home home) {
     countUses(home, take.uses(), take.writes());
     AsyncMessage answer =
-        home.isFree() && isPortable(home)
-            ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age()))
+        home.isFree() && isPortable(home, false)
+            ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age(), false))
             : busy(home, take.age(), take.needsStale() ? maxNeededStaleBytes : MAX_STALE_BYTES);
     outbox.sendToOrigin(take.age(), answer);
   }
 
   private AsyncMessage.Busy busy(Home home, long age, long maxStaleBytes) {
     counters.increment(AsyncCounter.BUSY_ANSWERS);
-    boolean isSmall = home.sizeBytes() <= maxStaleBytes;
+    boolean fits = home.sizeBytes() <= maxStaleBytes && lentBytes.takesRoomForStale(home);
     return new AsyncMessage.Busy(
         age,
         home.type,
@@ -202,7 +209,7 @@ public final class ObjectOwner {
         isWithAHost(home),
         isShared(home),
         isBusy(home),
-        isSmall ? homes.withValue(home).storedOrNull() : null);
+        fits ? homes.withValue(home).storedOrNull() : null);
   }
 
   private boolean isHot(Home home) {

@@ -15,6 +15,7 @@ import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.batch.Batch;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.StepExecutor;
@@ -38,6 +39,10 @@ import java.util.function.BiPredicate;
  * with an {@link Itinerary} then goes on to its host, by way of its errands.
  */
 public final class Visits {
+
+  /** Owners never decode luggage, so its size stands for the number of its keys. */
+  private static final int WIDE_LUGGAGE_BYTES = 64 * AsyncContext.MAX_UNCOUNTED_KEYS;
+
   private final AsyncContext context;
   private final Limits budget;
   private final ObjectOwner owner;
@@ -166,11 +171,14 @@ public final class Visits {
             || (goesOn && next.hops() >= context.tuning().maxHops());
     // Otherwise every request for a hot object would come to its one owner, only to stop there.
     isStopped |= outcome instanceof Outcome.Call call && isKnownBusy.test(call.type(), call.key());
+    // The reply of a run that has no position is of no use.
+    Outcome sent = isStopped || !(goesOn || ticket.hasPosition()) ? null : outcome;
+    isStopped |= sent != null && !owner.takesRoomForMessage(bytesOf(sent), ticket.position());
     if (isStopped && itinerary != null) {
       followItinerary(next);
     } else if (isStopped || !goesOn) {
       outbox.sendToOrigin(
-          ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : outcome));
+          ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : sent));
     } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
       outbox.sendToOwner(key, new AsyncMessage.Visit(next, type, key, message));
       countSent(message);
@@ -179,6 +187,18 @@ public final class Visits {
       countSent(message);
     }
     stay = null;
+  }
+
+  private static int bytesOf(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Call call -> call.message().length;
+      case Outcome.Return back -> back.message().length;
+      default -> OutcomeDigest.bodyOf(outcome).length;
+    };
+  }
+
+  private boolean isWide() {
+    return luggage.size() > WIDE_LUGGAGE_BYTES;
   }
 
   /** One that is on the disk is left for a message of its own, which can wait. */
@@ -255,14 +275,14 @@ public final class Visits {
   /** Lets the traveller read the object, and returns true, or else it must stop. */
   private boolean admit(Home home) {
     if (!ticket.hasPosition()) {
-      return home.isLuggageOf(ticket.age()) || (owner.isPortable(home) && take(home));
-    } else if (isOut(home) || !owner.isPortable(home) || !mayRead(home)) {
+      return home.isLuggageOf(ticket.age()) || (owner.isPortable(home, isWide()) && take(home));
+    } else if (isOut(home) || !owner.isPortable(home, isWide()) || !mayRead(home)) {
       return false;
     }
     counters.increment(AsyncCounter.PEEKS);
     owner.countUses(home, 1, 0);
     stampPeek(home);
-    AsyncCodec.addLuggage(luggage, owner.showTo(home, ticket.position()));
+    AsyncCodec.addLuggage(luggage, owner.showTo(home, ticket.position(), isWide()));
     return true;
   }
 
@@ -276,7 +296,7 @@ public final class Visits {
       return false;
     }
     owner.countUses(home, ticket.hasPosition() ? 0 : 1, ticket.hasPosition() ? 1 : 0);
-    AsyncCodec.addLuggage(luggage, owner.lendAsLuggage(home, ticket.age()));
+    AsyncCodec.addLuggage(luggage, owner.lendAsLuggage(home, ticket.age(), isWide()));
     if (itinerary != null && !context.types().isRecord(home.type)) {
       itinerary = itinerary.afterTaking(home);
     }

@@ -89,7 +89,7 @@ public sealed interface AsyncMessage {
    * A traveller is back.
    *
    * @param hasEnded false if it stopped on the way
-   * @param outcome null unless it has run to its end
+   * @param outcome null unless it has run to its end at a position
    */
   record Arrived(Ticket ticket, boolean hasEnded, Outcome outcome) implements ToOrigin {}
 
