@@ -200,6 +200,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 217 | [An owner's cache misses](217-an-owners-cache-misses.md) |
 | 218 | [A traveller goes straight to its host](218-straight-to-the-host.md) |
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
+| 237 | [Second attempts to break the async scheduler](237-second-attempts-on-the-async-scheduler.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 229 | [Tests as strict as under rounds](229-as-strict-as-under-rounds.md) |
 | 180 | [Replay side by side](180-replay-side-by-side.md) |
