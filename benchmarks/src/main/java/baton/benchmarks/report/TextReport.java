@@ -82,6 +82,7 @@ public final class TextReport {
               usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
     } else {
       lines.addAll(scheduling(usage));
+      lines.addAll(StageLines.of(usage));
     }
     if (usage.rises("baton_continuations_sent_total").getSum() > 0) {
       lines.add("  " + messages(usage, Math.max(1, summary.answered())));

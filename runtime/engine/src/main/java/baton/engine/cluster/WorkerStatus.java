@@ -15,7 +15,8 @@ import java.util.Map;
  * @param members the leader first
  * @param partitionCounts how many partitions each member owns
  * @param codeHash empty until the code is known
- * @param counters totals since the process began, by names fit for metrics
+ * @param counters totals since the process began, by names fit for metrics. Labels may follow a
+ *     name, as in {@code name,label=value}
  * @param gauges present levels, likewise
  * @param deferralsByWorkflow how often this worker's requests have been struck from a batch
  * @param quarantined complete only while it serves

@@ -51,9 +51,13 @@ final class WorkerMetrics {
     }
     for (String name : status.counters().keySet()) {
       if (registered.add(name)) {
+        List<String> words = List.of(name.split("[,=]", -1));
         FunctionCounter.builder(
-                "baton." + name, engine, each -> each.status().counters().getOrDefault(name, 0L))
-            .description(MetricHelp.of(name))
+                "baton." + words.getFirst(),
+                engine,
+                each -> each.status().counters().getOrDefault(name, 0L))
+            .description(MetricHelp.of(words.getFirst()))
+            .tags(words.subList(1, words.size()).toArray(String[]::new))
             .register(registry);
       }
     }

@@ -16,6 +16,7 @@ import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Need;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.StepExecutor;
+import baton.engine.waits.WaitStage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -132,6 +133,11 @@ public final class BatchHost {
     timeMillis = context.first().timeMillis();
   }
 
+  /** Says when the next inputs arrive, which only measurements need to know. */
+  public void setClock(long monotonicNanos) {
+    nowNanos = monotonicNanos;
+  }
+
   public void receive(Input input) {
     for (AsyncMessage message : input.messages()) {
       switch (message) {
@@ -153,6 +159,7 @@ public final class BatchHost {
         default -> throw new IllegalStateException("not for a host: " + message);
       }
     }
+    input.parcels().forEach(parcel -> parcel.arrivedNanos = nowNanos);
     input.parcels().forEach(isSlow ? backlog::add : this::admit);
   }
 
@@ -402,6 +409,7 @@ public final class BatchHost {
 
   private void seal(HostBatch batch, long lead) {
     counters.increment(AsyncCounter.HOST_BATCHES);
+    batch.sealedNanos = nowNanos;
     unplaced.put(sealCount, batch);
     outbox.send(
         context.topology().sequencer(),
@@ -413,6 +421,7 @@ public final class BatchHost {
     require(batch != null, "a batch is placed once");
     batch.batch = context.batchOf(placed);
     batch.epoch = placed.epoch();
+    batch.placedNanos = nowNanos;
     batch.sources = new BatchSources(placed.firstPosition());
     turns.add(new Turn(batch, placed.epoch()));
   }
@@ -519,6 +528,7 @@ public final class BatchHost {
     if (verdict == HostRun.Verdict.FINISHED) {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       counters.incrementIf(isSlow, AsyncCounter.HEAVY_REQUESTS);
+      counters.times().add(WaitStage.HOST, batch.sealedNanos - parcel.arrivedNanos, 1);
       batch.finished.add(parcel);
       if (parcel.reply != null
           && parcel.reply.body().length

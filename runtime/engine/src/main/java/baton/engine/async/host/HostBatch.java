@@ -2,6 +2,8 @@ package baton.engine.async.host;
 
 import baton.engine.async.common.BatchSources;
 import baton.engine.batch.Batch;
+import baton.engine.waits.StageTimes;
+import baton.engine.waits.WaitStage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +23,10 @@ public final class HostBatch {
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
 
+  long sealedNanos;
+
   // Set once it is placed.
+  long placedNanos;
   Batch batch;
   int epoch;
   BatchSources sources;
@@ -30,5 +35,11 @@ public final class HostBatch {
     this.members = members;
     this.isAlone = isAlone;
     this.isReserving = isReserving;
+  }
+
+  /** Its results leave the worker at that time. */
+  public void noteWaitsIn(StageTimes times, long nowNanos) {
+    times.add(WaitStage.POSITIONS, placedNanos - sealedNanos, finished.size());
+    times.add(WaitStage.RUN, nowNanos - placedNanos, finished.size());
   }
 }

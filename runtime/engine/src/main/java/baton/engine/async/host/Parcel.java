@@ -37,6 +37,7 @@ public final class Parcel {
   /** How many objects it came with. */
   final int broughtCount;
 
+  long arrivedNanos;
   State state = State.QUEUED;
 
   /** The residents that it needs. Null until it first has to wait or is struck. */

@@ -6,6 +6,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.batch.RequestAnswer;
+import baton.engine.waits.WaitStage;
 import baton.steps.RequestLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -17,7 +18,7 @@ import java.util.List;
  * replies and refusals too. Otherwise a generation that has been deposed could serve stale ones.
  */
 final class HeldAnswers {
-  private record Held(RequestAnswer answer, RequestLog log) {
+  private record Held(RequestAnswer answer, RequestLog log, long sinceNanos) {
     int bytes() {
       return answer.reply() == null ? 0 : answer.reply().body().length;
     }
@@ -34,10 +35,15 @@ final class HeldAnswers {
   private long settledPosition;
   private int count;
   private long bytes;
+  private long nowNanos;
 
   HeldAnswers(long firstPosition, AsyncCounters counters) {
     settledPosition = firstPosition;
     this.counters = counters;
+  }
+
+  void setClock(long monotonicNanos) {
+    nowNanos = monotonicNanos;
   }
 
   long settledPosition() {
@@ -58,7 +64,7 @@ final class HeldAnswers {
   }
 
   void add(long batchPosition, RequestAnswer answer, RequestLog log) {
-    Held held = new Held(answer, log);
+    Held held = new Held(answer, log, nowNanos);
     count++;
     bytes += held.bytes();
     if (isCommitted(batchPosition)) {
@@ -102,6 +108,7 @@ final class HeldAnswers {
 
   private void release(long batchPosition, Held held) {
     counters.incrementIf(batchPosition >= settledPosition, AsyncCounter.ANSWERS_OUT_OF_ORDER);
+    counters.times().add(WaitStage.COMMIT, nowNanos - held.sinceNanos, 1);
     count--;
     bytes -= held.bytes();
     answers.add(held.answer);

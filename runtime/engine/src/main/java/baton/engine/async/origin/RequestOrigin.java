@@ -25,6 +25,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.ValueSlot;
+import baton.engine.waits.WaitStage;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteWriter;
@@ -147,6 +148,7 @@ public final class RequestOrigin {
 
   public void receive(AsyncMessage.ToOrigin message, long monotonicNanos) {
     nowNanos = monotonicNanos;
+    answers.setClock(nowNanos);
     scout.setClocks(nowNanos, timeMillis);
     switch (message) {
       case AsyncMessage.Placed given -> place(given);
@@ -395,6 +397,7 @@ public final class RequestOrigin {
       OpenRequest request, long batchPosition, SubmissionReply reply, RequestLog log) {
     counters.increment(AsyncCounter.TRANSACTIONS);
     byAge.remove(request.age);
+    counters.times().add(WaitStage.RESULT, nowNanos - request.admittedNanos, 1);
     window.ran(request.admittedNanos, request.underWayCount, nowNanos);
     answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
   }

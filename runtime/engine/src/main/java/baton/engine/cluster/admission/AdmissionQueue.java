@@ -8,6 +8,7 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.settings.AdmissionSettings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
+import baton.engine.waits.WaitStage;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -318,6 +319,7 @@ public final class AdmissionQueue {
         } else {
           turn.add(queued);
           queued.group().hadTurn(nowMillis);
+          noteWait(WaitStage.QUEUE, queued.group(), nowMillis, 1);
           bytes += SubmissionGroup.bytesOf(queued);
           count++;
         }
@@ -539,7 +541,12 @@ public final class AdmissionQueue {
       groups.remove(group);
       heldBytes -= group.bytes();
       replyBytes -= group.replyBytes();
+      noteWait(WaitStage.POST, group, clock.realMillis(), group.size());
       group.callBack();
     }
+  }
+
+  private void noteWait(WaitStage stage, SubmissionGroup group, long nowMillis, int count) {
+    telemetry.times().add(stage, 1_000_000 * (nowMillis - group.admittedMillis()), count);
   }
 }

@@ -6,6 +6,7 @@ import baton.engine.cluster.commit.HedgedAppends;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.waits.WaitStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,18 +30,22 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
+  private record Waiting(BatchReport report, long sinceNanos) {}
+
+  private final SchedulerContext context;
   private final HedgedAppends appends;
   private final int maxInlineBytes;
   private final Consumer<AsyncControl.Closed> leader;
 
   /** Their requests are still open at their origins, which bounds them. */
-  private final Queue<BatchReport> waiting = new ArrayDeque<>();
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
 
   private long largeInlineBytes;
   private long inlineBytes;
   private long appendedBytes;
 
   BatchAppender(SchedulerContext context, Consumer<AsyncControl.Closed> leader) {
+    this.context = context;
     this.leader = leader;
     appends = new HedgedAppends(context, context.channel().self());
     maxInlineBytes =
@@ -51,7 +56,7 @@ final class BatchAppender {
     byte[] input = report.input();
     if (!takesRoomInAManifest(input)) {
       appendedBytes += input.length;
-      waiting.add(report);
+      waiting.add(new Waiting(report, context.clock().monotonicNanos()));
       appendIfIdle();
     } else {
       inlineBytes += input.length;
@@ -88,16 +93,21 @@ final class BatchAppender {
     if (waiting.isEmpty() || !appends.isIdle()) {
       return;
     }
-    List<BatchReport> reports = new ArrayList<>();
+    List<Waiting> taken = new ArrayList<>();
     for (long bytes = 0; !waiting.isEmpty() && bytes < FULL_APPEND_BYTES; ) {
-      bytes += waiting.element().input().length;
-      reports.add(waiting.remove());
+      bytes += waiting.element().report.input().length;
+      taken.add(waiting.remove());
     }
     appends.append(
-        reports.stream().map(BatchReport::input).toList(),
+        taken.stream().map(each -> each.report.input()).toList(),
         blobRefs -> {
-          for (int i = 0; i < reports.size(); i++) {
-            tellLeader(reports.get(i), List.of(blobRefs.get(i)));
+          long nowNanos = context.clock().monotonicNanos();
+          for (int i = 0; i < taken.size(); i++) {
+            context
+                .telemetry()
+                .times()
+                .add(WaitStage.APPEND, nowNanos - taken.get(i).sinceNanos, 1);
+            tellLeader(taken.get(i).report, List.of(blobRefs.get(i)));
           }
           appendIfIdle();
         });

@@ -4,6 +4,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.support.Telemetry;
+import baton.engine.waits.WaitStage;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -49,6 +50,12 @@ final class BatchDelays {
   void committed(Manifest manifest, long nowNanos) {
     for (Manifest.Listed batch : manifest.batches()) {
       if (sinceNanos.remove(batch.firstPosition()) instanceof Long closedNanos) {
+        telemetry
+            .times()
+            .add(
+                WaitStage.MANIFEST,
+                nowNanos - closedNanos,
+                batch.endPosition() - batch.firstPosition());
         long millis = (nowNanos - Math.max(closedNanos, commitReportedNanos)) / 1_000_000;
         if (telemetry.isLong(millis)) {
           commitReportedNanos = nowNanos;

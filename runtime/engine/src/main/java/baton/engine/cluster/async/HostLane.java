@@ -13,9 +13,11 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
 import baton.engine.run.VisitFailure;
+import baton.engine.waits.StageTimes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +46,7 @@ final class HostLane {
   private final HostDecoder decoder;
   private final BatchHost host;
   private final HostEncoder encoder;
+  private final StageTimes times = new StageTimes();
   private List<Envelope> inbox = new ArrayList<>();
   private long wakeAtNanos = AsyncContext.NEVER;
   private long inboxBytes;
@@ -107,6 +110,11 @@ final class HostLane {
     return host.counters();
   }
 
+  void addCountersTo(Map<String, Long> totals) {
+    counters().addTo(totals);
+    times.addTo(totals);
+  }
+
   Contention.Report contention() {
     return host.contention();
   }
@@ -155,6 +163,7 @@ final class HostLane {
     }
     try {
       host.allowHeavyRequests(allowsHeavy);
+      host.setClock(nowNanos);
       inputs.forEach(host::receive);
       long nextNanos = nowNanos;
       for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
@@ -193,6 +202,7 @@ final class HostLane {
     return unlessClosed(
         () -> {
           wakeAtNanos = nextNanos;
+          output.closed().forEach(batch -> batch.noteWaitsIn(times, platform.monotonicNanos()));
           results.encoded(encoded);
         });
   }

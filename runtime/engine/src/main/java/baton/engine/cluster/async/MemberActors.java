@@ -126,8 +126,8 @@ final class MemberActors implements HostLane.Results {
     shard.counters().addTo(totals);
     openTimes.addTo(totals);
     appender.addCountersTo(totals);
-    host.counters().addTo(totals);
-    slowHost.counters().addTo(totals);
+    host.addCountersTo(totals);
+    slowHost.addCountersTo(totals);
   }
 
   List<Contention.Report> contention() {

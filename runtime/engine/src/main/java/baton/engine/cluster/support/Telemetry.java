@@ -3,6 +3,7 @@ package baton.engine.cluster.support;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
+import baton.engine.waits.StageTimes;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ public final class Telemetry {
   private final Platform platform;
   private final long minReportedDelayMillis;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final StageTimes times = new StageTimes();
 
   public Telemetry(Platform platform, long minReportedDelayMillis) {
     this.platform = platform;
@@ -40,7 +42,13 @@ public final class Telemetry {
     counters.merge(counter, amount, Long::sum);
   }
 
+  public StageTimes times() {
+    return times;
+  }
+
   public Map<String, Long> counters() {
-    return new TreeMap<>(counters);
+    Map<String, Long> all = new TreeMap<>(counters);
+    times.addTo(all);
+    return all;
   }
 }

@@ -1,0 +1,50 @@
+package baton.engine.waits;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** A coarse histogram of the waits in each {@link WaitStage}. Only one thread may add to it. */
+public final class StageTimes {
+  private static final int[] BOUNDS_MILLIS = {4, 8, 16, 24, 32, 48, 64, 96, 128, 256, 1_024};
+
+  /** A stage has its count, its sum, and then the count of waits that exceed each bound. */
+  private static final int TOTALS_OF_A_STAGE = 2 + BOUNDS_MILLIS.length;
+
+  private static final List<String> NAMES = names();
+
+  private final long[] totals = new long[NAMES.size()];
+
+  /** That many requests have each waited so long. */
+  public void add(WaitStage stage, long nanos, long count) {
+    int first = stage.ordinal() * TOTALS_OF_A_STAGE;
+    totals[first] += count;
+    totals[first + 1] += count * (nanos / 1_000);
+    for (int i = 0; i < BOUNDS_MILLIS.length && nanos > 1_000_000L * BOUNDS_MILLIS[i]; i++) {
+      totals[first + 2 + i] += count;
+    }
+  }
+
+  /** Adds them to the sums, by their names as metrics. */
+  public void addTo(Map<String, Long> sums) {
+    for (int i = 0; i < totals.length; i++) {
+      if (totals[i] > 0) {
+        sums.merge(NAMES.get(i), totals[i], Long::sum);
+      }
+    }
+  }
+
+  private static List<String> names() {
+    List<String> names = new ArrayList<>();
+    for (WaitStage stage : WaitStage.values()) {
+      String label = ",stage=" + stage.name().toLowerCase(Locale.ROOT);
+      names.add("stage_waits" + label);
+      names.add("stage_micros" + label);
+      for (int millis : BOUNDS_MILLIS) {
+        names.add("stage_waits_over" + label + ",millis=" + millis);
+      }
+    }
+    return List.copyOf(names);
+  }
+}
