@@ -66,7 +66,7 @@ public final class LogNode {
   private final Peers peers;
   private final AddressChanges addressChanges;
   private final ControllerLogReader controllerLog;
-  private final RaftFilter filter = new RaftFilter();
+  private final RaftFilter filter;
   private final Pledges pledges;
   private final Admission admission;
   private final DiskProbe disk = new DiskProbe();
@@ -84,6 +84,7 @@ public final class LogNode {
     peers = new Peers(settings, tls, this::status);
     addressChanges = new AddressChanges(peers);
     controllerLog = new ControllerLogReader(folder);
+    filter = new RaftFilter(peers::controller);
     pledges = new Pledges(peers, filter, () -> started.flatMap(RunningKafka::position));
     admission = new Admission(settings, folder, peers, pledges);
   }

@@ -1,5 +1,8 @@
 package baton.lognode;
 
+import org.apache.kafka.common.utils.Utils;
+import baton.server.net.Address;
+import java.util.function.IntFunction;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Set;
@@ -28,16 +31,25 @@ import org.apache.kafka.raft.RaftUtil;
 /**
  * Has this node's controller ignore some of the others, which is how it keeps a {@link Pledge}.
  * Kafka's Raft client takes every request and response from one queue, on one thread. This stands
- * in for that queue, and makes those nodes look unreachable.
+ * in for that queue, and makes those nodes look unreachable. It also completes a leader's
+ * resignation, which would crash a node that has just started on an empty disk.
  */
 final class RaftFilter implements RaftMessageQueue {
   private record Entry(RaftMessage message, CompletableFuture<RaftMessage> future)
       implements QueueEntry {}
 
+  private final IntFunction<Address> controllers;
   private final AtomicLong polls = new AtomicLong();
   private final Set<Integer> senders = ConcurrentHashMap.newKeySet();
   private volatile RaftMessageQueue queue;
   private volatile Set<Integer> ignored = Set.of();
+
+  /**
+   * @param controllers gives the address of each node's controller
+   */
+  RaftFilter(IntFunction<Address> controllers) {
+    this.controllers = controllers;
+  }
 
   void ignore(Set<Integer> nodes) {
     ignored = nodes;
@@ -136,7 +148,24 @@ final class RaftFilter implements RaftMessageQueue {
 
   @Override
   public CompletionStage<RaftMessage> add(RaftMessage message) {
+    if (message.data() instanceof EndQuorumEpochRequestData end && end.leaderEndpoints().isEmpty()) {
+      sendersOf(end).findFirst().ifPresent(leader -> addEndpoint(end, controllers.apply(leader)));
+    }
     return queue.add(message);
+  }
+
+  /**
+   * Kafka's leader leaves its address out. The receiver then looks in its list of voters, and ends
+   * the process if it has not fetched one yet.
+   */
+  private static void addEndpoint(EndQuorumEpochRequestData resignation, Address leader) {
+    resignation
+        .leaderEndpoints()
+        .add(
+            new EndQuorumEpochRequestData.LeaderEndpoint()
+                .setName(LogNodeSettings.CONTROLLER_LISTENER)
+                .setHost(Utils.getHost(leader.toString()))
+                .setPort(leader.port()));
   }
 
   @Override

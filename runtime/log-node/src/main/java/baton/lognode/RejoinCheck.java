@@ -133,7 +133,7 @@ public record RejoinCheck(int self, RaftPosition mark) {
       return false;
     }
     if (!nodes.get(self).voting()) {
-      // It could do no harm, but an empty Kafka crashes if it hears an old leader resign.
+      // Until a node serves, there is no controller from which it could catch up.
       return nodes.stream().anyMatch(NodeStatus::serving);
     }
     if (isCurrent(nodes)) {

@@ -319,7 +319,7 @@ class AdmissionTest {
         new Peers(settings, Optional.empty(), () -> starting(folder.clusterId(), nothing));
     Admission admission =
         new Admission(
-            settings, folder, peers, new Pledges(peers, new RaftFilter(), Optional::empty));
+            settings, folder, peers, new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
     FutureTask<Void> vote =
         new FutureTask<>(
             () -> {
@@ -353,7 +353,7 @@ class AdmissionTest {
         new Peers(settings, Optional.empty(), () -> starting("cluster", admission.holdings()));
     admission =
         new Admission(
-            settings, folder, peers, new Pledges(peers, new RaftFilter(), Optional::empty));
+            settings, folder, peers, new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
     admission.survey();
     admission.awaitVote();
     assertThat(folder.replicasByStream()).containsOnlyKeys(stream);
@@ -411,7 +411,7 @@ class AdmissionTest {
     KafkaFolder folder = new KafkaFolder(root);
     Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
     Peers peers = new Peers(settings, Optional.empty(), () -> own);
-    Pledges pledges = new Pledges(peers, new RaftFilter(), Optional::empty);
+    Pledges pledges = new Pledges(peers, new RaftFilter(peers::controller), Optional::empty);
     admission = new Admission(settings, folder, peers, pledges);
     admission.repair();
     admission.survey();

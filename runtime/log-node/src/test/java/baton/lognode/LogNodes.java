@@ -226,7 +226,11 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
-  private Optional<NodeStatus> ask(int node) {
+  Address address(int node) {
+    return addresses.get(node);
+  }
+
+  Optional<NodeStatus> ask(int node) {
     return StatusServer.ask(LogNodePorts.status(addresses.get(node)));
   }
 

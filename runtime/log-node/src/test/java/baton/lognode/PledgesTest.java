@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.server.net.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.server.kafka.status.Holdings;
@@ -41,7 +42,7 @@ class PledgesTest {
           .toList();
   private final LogNodeSettings settings =
       new LogNodeSettings(addresses, 0, null, new Properties());
-  private final RaftFilter filter = new RaftFilter();
+  private final RaftFilter filter = new RaftFilter(_ -> Address.loopback(1));
   private final Pledges pledges =
       new Pledges(
           new Peers(settings, Optional.empty(), () -> status(OWN)), filter, () -> Optional.of(OWN));
