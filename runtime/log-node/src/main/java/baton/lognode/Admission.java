@@ -174,6 +174,8 @@ final class Admission {
               "This folder holds another log than most log nodes do, so this node stays out. Start it on its own disk, or on an empty folder.";
           case LOGS_DIFFER ->
               "The log nodes hold data of different clusters, so none starts. Start the wrong ones on their own disks, or on empty folders.";
+          case FORKED ->
+              "The log nodes' folders hold two histories of this log, so this node stays out. Some nodes have run on old copies, and another has a later folder. Keep one history, and start the nodes of the other on empty folders.";
           case FOR_PEERS -> "Waiting for the first node in --log to begin a new log.";
           case KNOWN_ELSEWHERE ->
               "Another log node looks for this one at another address. Stop the node that runs there, and check the order of --log.";
@@ -186,6 +188,11 @@ final class Admission {
           "{} In the order of --log, they hold {}",
           text,
           new IdentityCheck(answers).descriptions());
+    } else if (hasLasted && reason == DiskCheck.Wait.FORKED) {
+      LOG.error(
+          "{} In the order of --log, their last controllers were elected at {}",
+          text,
+          answers.stream().map(node -> node.quorum().history().lastElection()).toList());
     } else if (hasLasted) {
       LOG.warn("{}", text);
     }

@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
@@ -29,6 +30,8 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
     KNOWN_ELSEWHERE,
     OTHER_LOG,
     LOGS_DIFFER,
+    /** Nodes have run on old copies of their disks, and a later copy has come back. */
+    FORKED,
     BEHIND,
     LOST_MAJORITY
   }
@@ -101,12 +104,31 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
     if (verdict != IdentityCheck.Verdict.OTHER_LOG && identities.isUndecided()) {
       return then(Wait.LOGS_DIFFER);
     }
+    if (verdict != IdentityCheck.Verdict.OTHER_LOG && haveForked(identities.believed())) {
+      return then(Wait.FORKED);
+    }
     return switch (verdict) {
       case OTHER_LOG -> then(Wait.OTHER_LOG);
       case WRONG_CLUSTER_ID -> then(StartAfresh.WRONG_CLUSTER_ID);
       case WRONG_LEADER -> then(StartAfresh.WRONG_LEADER);
       case AGREES -> checkVote(identities.believed(), vouchersIn(round));
     };
+  }
+
+  /**
+   * Either side of a fork may hold acknowledged records, and their streams cannot be compared. So
+   * no node starts while it sees one, even between two others.
+   */
+  private boolean haveForked(List<NodeStatus> nodes) {
+    List<ControllerHistory> all = nodes.stream().map(node -> node.quorum().history()).toList();
+    // A majority that runs, and has forgotten this disk's last election, may fork at any moment.
+    int epoch = nodes.get(self).position().epoch();
+    long unawareCount =
+        nodes.stream()
+            .filter(node -> node.running() && node.voting() && node.election().epoch() < epoch)
+            .count();
+    return 2 * unawareCount > nodes.size()
+        || all.stream().anyMatch(one -> all.stream().anyMatch(one::contradicts));
   }
 
   private DiskCheck checkVote(List<NodeStatus> believed, List<Integer> vouchers) {

@@ -55,6 +55,7 @@ public final class LogNode {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int ASK_MILLIS = 500;
+  private static final int NOTE_MILLIS = 500;
   private static final int SYNC_MILLIS = 10_000;
   private static final int FIRST_SYNC_POLL_MILLIS = 200;
   private static final int TAKEOVER_POLL_MILLIS = 20;
@@ -135,6 +136,10 @@ public final class LogNode {
     started = Optional.of(kafka);
     Watches.repeated("leader-elector", POLL_MILLIS, new LeaderElector(kafka, this::holdings)::poll);
     Watches.repeated("lost-majority", LostMajority.POLL_MILLIS, new LostMajority(peers)::poll);
+    Watches.repeated(
+        "controller-committed",
+        NOTE_MILLIS,
+        () -> new CommittedOffsets(folder).noteController(kafka.committed()));
     admission.awaitHarmlessBroker(kafka);
     Watches.vital("log-start-offsets", () -> trims.keepCopying(kafka::replicasByName));
     kafka.startBroker(folder.salvage());
@@ -363,7 +368,11 @@ public final class LogNode {
         ownHoldings(),
         pledge,
         new QuorumView(
-            folder.directoryId(), end.voters(), admission.mark(), List.copyOf(peers.addresses())));
+            folder.directoryId(),
+            end.voters(),
+            admission.mark(),
+            List.copyOf(peers.addresses()),
+            controllerLog.history()));
   }
 
   /**

@@ -1,8 +1,6 @@
 package baton.lognode;
 
-import org.apache.kafka.common.utils.Utils;
 import baton.server.net.Address;
-import java.util.function.IntFunction;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import kafka.raft.KafkaRaftManager;
 import kafka.server.SharedServer;
@@ -22,6 +21,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.RaftMessage;
 import org.apache.kafka.raft.RaftMessageQueue;
@@ -148,7 +148,8 @@ final class RaftFilter implements RaftMessageQueue {
 
   @Override
   public CompletionStage<RaftMessage> add(RaftMessage message) {
-    if (message.data() instanceof EndQuorumEpochRequestData end && end.leaderEndpoints().isEmpty()) {
+    if (message.data() instanceof EndQuorumEpochRequestData end
+        && end.leaderEndpoints().isEmpty()) {
       sendersOf(end).findFirst().ifPresent(leader -> addEndpoint(end, controllers.apply(leader)));
     }
     return queue.add(message);

@@ -101,6 +101,12 @@ final class RunningKafka {
     return controller.metadataCache().currentImage();
   }
 
+  /** Where {@link #image} ends in the controller's log. */
+  RaftPosition committed() {
+    var last = image().highestOffsetAndEpoch();
+    return new RaftPosition(last.epoch(), last.offset() + 1);
+  }
+
   /** From memory, since damage to the file would make it look shorter. Empty once stopped. */
   Optional<RaftPosition> position() {
     return Optional.ofNullable(broker.sharedServer().raftManager())

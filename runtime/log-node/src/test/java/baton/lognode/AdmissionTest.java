@@ -1,12 +1,12 @@
 package baton.lognode;
 
 import static baton.lognode.RejoinCheck.areEnoughServingWithout;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.lognode.folder.ControllerLogReader;
 import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,10 +37,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
@@ -319,7 +318,10 @@ class AdmissionTest {
         new Peers(settings, Optional.empty(), () -> starting(folder.clusterId(), nothing));
     Admission admission =
         new Admission(
-            settings, folder, peers, new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
+            settings,
+            folder,
+            peers,
+            new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
     FutureTask<Void> vote =
         new FutureTask<>(
             () -> {
@@ -353,21 +355,22 @@ class AdmissionTest {
         new Peers(settings, Optional.empty(), () -> starting("cluster", admission.holdings()));
     admission =
         new Admission(
-            settings, folder, peers, new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
+            settings,
+            folder,
+            peers,
+            new Pledges(peers, new RaftFilter(peers::controller), Optional::empty));
     admission.survey();
     admission.awaitVote();
     assertThat(folder.replicasByStream()).containsOnlyKeys(stream);
   }
 
-  /**
-   * In docs/guarantees.md. The others were put back and have run since, so their controllers wrote
-   * other records at the same offsets in the same epoch. No status tells of that.
-   */
-  @Test
-  void aLaterFolderIsAdmittedBesideCopiesThatWerePutBackAndHaveRun(@TempDir Path copy)
-      throws Exception {
-    own = withControllerRecord(root, "before the copies were put back");
-    NodeStatus other = withControllerRecord(copy, "afterwards");
+  /** The others were put back and have run since, so they have used the same epoch again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterFolderStaysOutBesideCopiesThatWerePutBackAndHaveRun(
+      boolean isSameElection, @TempDir Path copy) throws Exception {
+    own = electedAt(root, 1_000);
+    NodeStatus other = electedAt(copy, isSameElection ? 1_000 : 2_000);
     AtomicInteger questions = new AtomicInteger();
     for (int node : settings.others()) {
       StatusServer.serve(
@@ -379,20 +382,29 @@ class AdmissionTest {
           });
     }
     boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 10);
-    assertThat(isAdmitted).isTrue();
+    assertThat(isAdmitted).isEqualTo(isSameElection);
   }
 
-  private static NodeStatus withControllerRecord(Path path, String text) throws IOException {
+  private static NodeStatus electedAt(Path path, long millis) throws IOException {
     KafkaFolder folder = new KafkaFolder(path);
     Path log = Files.createDirectory(folder.controllerLog());
-    Files.write(log.resolve("%020d.log".formatted(0)), batchAt(0, text));
-    return at(folder.position().endOffset(), false);
-  }
-
-  private static byte[] batchAt(long offset, String text) {
-    SimpleRecord record = new SimpleRecord(1, text.getBytes(UTF_8));
-    ByteBuffer batch = MemoryRecords.withRecords(offset, Compression.NONE, 4, record).buffer();
-    return Arrays.copyOf(batch.array(), batch.limit());
+    var first =
+        MemoryRecords.withLeaderChangeMessage(
+            0, millis, 4, ByteBuffer.allocate(1 << 10), new LeaderChangeMessage());
+    Files.write(log.resolve("%020d.log".formatted(0)), Utils.toArray(first.buffer()));
+    ControllerLogReader reader = new ControllerLogReader(folder);
+    RaftPosition end = reader.read().position();
+    return new NodeStatus(
+        "cluster",
+        end,
+        new Election(4, 2),
+        false,
+        true,
+        false,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE,
+        Optional.empty(),
+        new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), reader.history()));
   }
 
   private static NodeStatus starting(String clusterId, Holdings holdings) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.lognode.QuorumModel.Disk;
 import baton.lognode.QuorumModel.Node;
+import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
@@ -33,7 +34,11 @@ class DiskCheckTest {
   @Test
   void aDiskThatIsTakenAtItsWordAboutItsVoteKeepsAWholeOneOut() {
     assertThatThrownBy(
-            () -> runAll(hiding(view -> new QuorumView("", Map.of(), view.mark(), List.of()))))
+            () ->
+                runAll(
+                    hiding(
+                        view ->
+                            new QuorumView("", Map.of(), view.mark(), List.of(), view.history()))))
         .hasStackTraceContaining("waits for ever");
   }
 
@@ -45,21 +50,48 @@ class DiskCheckTest {
                     hiding(
                         view ->
                             new QuorumView(
-                                view.directory(), view.voters(), RaftPosition.NONE, List.of()))))
+                                view.directory(),
+                                view.voters(),
+                                RaftPosition.NONE,
+                                List.of(),
+                                view.history()))))
         .hasStackTraceContaining("a record is lost");
   }
 
+  @Test
+  void aLaterFolderBesideOldCopiesOverwritesNoRecordThatADiskKnowsToBeCommitted() {
+    assertThat(runAll(status -> status, true)).isGreaterThan(SEEDS / 2);
+  }
+
+  @Test
+  void nodesThatDoNotCompareTheirHistoriesLoseRecordsToALaterFolder() {
+    var blind =
+        hiding(
+            view ->
+                new QuorumView(
+                    view.directory(),
+                    view.voters(),
+                    view.mark(),
+                    List.of(),
+                    ControllerHistory.NONE));
+    assertThatThrownBy(() -> runAll(blind, true)).hasStackTraceContaining("a record is lost");
+  }
+
   private static int runAll(UnaryOperator<NodeStatus> distortion) {
+    return runAll(distortion, false);
+  }
+
+  private static int runAll(UnaryOperator<NodeStatus> distortion, boolean mayFork) {
     int servedCount = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
         QuorumModel model = new QuorumModel(3, distortion);
-        walk(model, new SplittableRandom(seed));
+        walk(model, new SplittableRandom(seed), mayFork);
         boolean mayWait = model.haveMostVotersLostTheirDisks();
         if (model.settles()) {
           servedCount++;
         } else {
-          assertThat(mayWait && model.asksTheOperator())
+          assertThat((mayWait && model.asksTheOperator()) || (mayFork && model.reportsAFork()))
               .as("waits for ever: %s", model.nodes)
               .isTrue();
         }
@@ -70,24 +102,27 @@ class DiskCheckTest {
     return servedCount;
   }
 
-  private static void walk(QuorumModel model, SplittableRandom random) {
+  private static void walk(QuorumModel model, SplittableRandom random, boolean mayFork) {
     List<List<Disk>> copies =
         model.nodes.stream().<List<Disk>>map(node -> new ArrayList<>(List.of(node.disk))).toList();
+    if (mayFork && random.nextBoolean()) {
+      forgetAnElection(model, copies, random);
+    }
     int faultGap = 5 << random.nextInt(4);
     Node frozen = null;
     for (int step = 0; step < STEPS; step++) {
       // A copy that knows of an epoch which all disks have forgotten is of another history, since
-      // they will use that epoch again. Its return is not tolerated.
+      // they will use that epoch again.
       int known =
           model.nodes.stream().mapToInt(each -> each.disk.election().epoch()).max().orElseThrow();
-      copies.forEach(own -> own.removeIf(copy -> copy.election().epoch() > known));
+      copies.forEach(own -> own.removeIf(copy -> !mayFork && copy.election().epoch() > known));
       Node node = any(model.nodes, random);
       if (random.nextInt(faultGap) == 0) {
         switch (random.nextInt(10)) {
           case 0 -> model.nodes.forEach(model::crash);
           case 1, 2 -> model.crash(node);
-          case 3 -> model.replaceDisk(node, Disk.EMPTY);
-          case 4, 5, 6 -> model.replaceDisk(node, any(copies.get(node.id), random));
+          case 3 -> replaceDisk(model, node, Disk.EMPTY, mayFork);
+          case 4, 5, 6 -> replaceDisk(model, node, any(copies.get(node.id), random), mayFork);
           default -> frozen = frozen == null ? node : null;
         }
         if (model.haveMostVotersLostTheirDisks() && random.nextBoolean()) {
@@ -104,6 +139,27 @@ class DiskCheckTest {
           default -> model.ask(node);
         }
       }
+    }
+  }
+
+  /** Two nodes elect one of them, and both go back to before that. Chance seldom does it. */
+  private static void forgetAnElection(
+      QuorumModel model, List<List<Disk>> copies, SplittableRandom random) {
+    List<Node> pair = new ArrayList<>(model.nodes);
+    pair.remove(any(pair, random));
+    for (int left = random.nextInt(1, 4); left > 0; left--) {
+      model.stand(any(pair, random), pair);
+    }
+    for (Node node : pair) {
+      copies.get(node.id).add(node.disk);
+      model.replaceDisk(node, copies.get(node.id).getFirst());
+    }
+  }
+
+  /** Without a note, a record on one disk looks like one that a leader may rightly overwrite. */
+  private static void replaceDisk(QuorumModel model, Node node, Disk disk, boolean mayFork) {
+    if (!mayFork || model.isAllNotedWithout(node)) {
+      model.replaceDisk(node, disk);
     }
   }
 

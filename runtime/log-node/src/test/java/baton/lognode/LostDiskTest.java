@@ -207,6 +207,54 @@ class LostDiskTest {
     writers.assertNothingLost();
   }
 
+  @Test
+  @Timeout(300)
+  void aLaterFolderBesideCopiesThatHaveRunIsKeptAndCanBeTrusted() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      nodes.copyDisk(node);
+    }
+    writers.awaitProgress();
+    awaitNewNote(0);
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1, 2);
+    Path later = Files.move(folder.resolve("log-0"), folder.resolve("later"));
+    Files.createDirectory(folder.resolve("log-0"));
+    for (int node = 0; node < 3; node++) {
+      nodes.restoreDisk(node);
+    }
+    nodes.startAll();
+
+    nodes.kill(0);
+    Files.move(later, folder.resolve("log-0.old"));
+    nodes.restoreDisk(0);
+    nodes.start(0);
+    while (!nodes.output().contains("two histories of this log")) {
+      assertThat(nodes.status(0).running()).as("the later folder is let in").isFalse();
+      Thread.sleep(50);
+    }
+
+    nodes.kill(0, 1, 2);
+    nodes.wipeDisk(1);
+    nodes.wipeDisk(2);
+    nodes.start(1, 2);
+    nodes.status(1);
+    nodes.status(2);
+    nodes.trustDisk(0);
+    nodes.start(0);
+    nodes.awaitReady(0, 1, 2);
+    writers.resume();
+    writers.assertNothingLost();
+  }
+
+  private void awaitNewNote(int node) throws InterruptedException {
+    RaftPosition before = nodes.status(nodes.awaitController(0, 1, 2)).position();
+    while (before.reaches(nodes.status(node).quorum().history().committed())) {
+      Thread.sleep(50);
+    }
+  }
+
   private void copyAndEmpty(int node) throws Exception {
     nodes.copyDisk(node);
     nodes.kill(node);

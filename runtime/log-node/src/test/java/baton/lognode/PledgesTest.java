@@ -1,6 +1,5 @@
 package baton.lognode;
 
-import baton.server.net.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.server.kafka.status.Holdings;

@@ -2,6 +2,8 @@ package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.status.ControllerHistory;
+import baton.server.kafka.status.ControllerHistory.Span;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
@@ -29,8 +31,29 @@ import java.util.stream.Stream;
 final class QuorumModel {
   private record Entry(int epoch, int serial, Map<Integer, String> voters) {}
 
-  record Disk(String directory, boolean isJoining, List<Entry> log, Election election) {
+  /**
+   * @param noted how far the node has noted that its log is committed
+   */
+  record Disk(
+      String directory, boolean isJoining, List<Entry> log, Election election, RaftPosition noted) {
     static final Disk EMPTY = new Disk("", false, List.of(), Election.NONE);
+
+    Disk(String directory, boolean isJoining, List<Entry> log, Election election) {
+      this(directory, isJoining, log, election, RaftPosition.NONE);
+    }
+
+    ControllerHistory history() {
+      ControllerHistory history = new ControllerHistory(List.of(), noted);
+      for (int at = 0; at < log.size(); at++) {
+        history =
+            history.followedBy(new Span(log.get(at).epoch(), log.get(at).serial(), at, at + 1));
+      }
+      return history;
+    }
+
+    private Disk noting(RaftPosition committed) {
+      return new Disk(directory, isJoining, log, election, committed);
+    }
 
     RaftPosition position() {
       return log.isEmpty()
@@ -43,11 +66,11 @@ final class QuorumModel {
     }
 
     private Disk with(List<Entry> entries) {
-      return new Disk(directory, isJoining, entries, election);
+      return new Disk(directory, isJoining, entries, election, noted);
     }
 
     private Disk with(Election next) {
-      return new Disk(directory, isJoining, log, next);
+      return new Disk(directory, isJoining, log, next, noted);
     }
   }
 
@@ -126,6 +149,18 @@ final class QuorumModel {
     }
   }
 
+  /** Whether another disk shows of every committed record that it was committed. */
+  boolean isAllNotedWithout(Node node) {
+    RaftPosition end = new RaftPosition(committed.getLast().epoch(), committed.size());
+    return nodes.stream()
+        .filter(other -> other != node && other.isListedBy(furthest()))
+        .anyMatch(other -> other.disk.noted().equals(end) && hasAll(other.disk.log(), committed));
+  }
+
+  boolean reportsAFork() {
+    return nodes.stream().anyMatch(node -> node.check.action() == DiskCheck.Wait.FORKED);
+  }
+
   /** Starts the node if it is down. It hears one more answer, so that a round is not atomic. */
   void ask(Node node) {
     node.isUp = true;
@@ -161,7 +196,7 @@ final class QuorumModel {
 
   private static void noteVote(Node node) {
     Disk disk = node.disk;
-    node.disk = new Disk(disk.directory(), false, disk.log(), disk.election());
+    node.disk = new Disk(disk.directory(), false, disk.log(), disk.election(), disk.noted());
   }
 
   private static void abstain(Node node, int epoch) {
@@ -219,6 +254,10 @@ final class QuorumModel {
       follower.isLeader = false;
       follower.disk = follower.disk.with(theirs).with(log.subList(0, end));
       commit(source);
+      RaftPosition noted = source.disk.noted();
+      if (noted.epoch() == source.epoch() && end >= noted.endOffset()) {
+        follower.disk = follower.disk.noting(noted);
+      }
       if (end == log.size() && committed.size() == end) {
         join(follower, source);
       }
@@ -240,6 +279,7 @@ final class QuorumModel {
       assertThat(hasAll(log, committed)).as("a record is lost: %s", nodes).isTrue();
       committed = log.subList(0, Math.max(end, committed.size()));
       leader.isServing = true;
+      leader.disk = leader.disk.noting(new RaftPosition(leader.epoch(), end));
     }
   }
 
@@ -304,7 +344,8 @@ final class QuorumModel {
             LogNodeHealth.ABSENT,
             Holdings.NONE,
             Optional.empty(),
-            new QuorumView(disk.directory(), disk.voters(), node.check.mark(), List.of())));
+            new QuorumView(
+                disk.directory(), disk.voters(), node.check.mark(), List.of(), disk.history())));
   }
 
   private static boolean hasAll(List<Entry> log, List<Entry> wanted) {

@@ -2,6 +2,7 @@ package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
@@ -102,7 +103,7 @@ class RejoinCheckTest {
         node.health(),
         node.holdings(),
         node.pledge(),
-        new QuorumView(directory, voters, RaftPosition.NONE, List.of()));
+        new QuorumView(directory, voters, RaftPosition.NONE, List.of(), ControllerHistory.NONE));
   }
 
   @Test

@@ -46,7 +46,8 @@ class ResignationTest {
       throws Exception {
     try (LogNodes nodes = new LogNodes(folder)) {
       for (int peer : List.of(1, 2)) {
-        StatusServer.serve(LogNodePorts.status(nodes.address(peer)), Optional.empty(), this::serving);
+        StatusServer.serve(
+            LogNodePorts.status(nodes.address(peer)), Optional.empty(), this::serving);
       }
       nodes.start(0);
       for (NodeStatus own = nodes.status(0); !own.election().equals(ELECTION); Thread.sleep(100)) {
@@ -60,15 +61,28 @@ class ResignationTest {
 
   private NodeStatus serving() {
     Map<Integer, Receipt> release = Map.of(0, new Receipt(pledgeSerial, false));
-    return new NodeStatus(CLUSTER_ID, new RaftPosition(4, 90), ELECTION, true, true, true,
-        LogNodeHealth.ABSENT, Holdings.NONE,
-        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(), release)), QuorumView.UNKNOWN);
+    return new NodeStatus(
+        CLUSTER_ID,
+        new RaftPosition(4, 90),
+        ELECTION,
+        true,
+        true,
+        true,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE,
+        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(), release)),
+        QuorumView.UNKNOWN);
   }
 
   /** Sends the request that Kafka's own leader builds. */
   private static void resignTo(Address controller) {
-    var data = RaftUtil.singletonEndQuorumEpochRequest(
-        Topic.CLUSTER_METADATA_TOPIC_PARTITION, CLUSTER_ID, ELECTION.epoch(), ELECTION.leader(), List.of());
+    var data =
+        RaftUtil.singletonEndQuorumEpochRequest(
+            Topic.CLUSTER_METADATA_TOPIC_PARTITION,
+            CLUSTER_ID,
+            ELECTION.epoch(),
+            ELECTION.leader(),
+            List.of());
     var request = new EndQuorumEpochRequest.Builder(data).build();
     var header = new RequestHeader(request.apiKey(), request.version(), "leader", 1);
     byte[] bytes = Utils.toArray(request.serializeWithHeader(header));

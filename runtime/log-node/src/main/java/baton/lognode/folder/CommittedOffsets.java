@@ -1,5 +1,6 @@
 package baton.lognode.folder;
 
+import baton.server.kafka.status.RaftPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,19 +14,43 @@ import java.util.function.Supplier;
 /**
  * How far each replica was committed a moment before the node stopped. Kafka's own note has no
  * checksum, so it cannot tell a file that was cut short from a wrong digit. This keeps one that
- * has.
+ * has, and another for the controller's log, of which Kafka keeps none.
  */
 public final class CommittedOffsets {
   private static final Duration BETWEEN_COPIES = Duration.ofMillis(250);
+  private static final String EPOCH = "epoch-";
 
   private final KafkaFolder folder;
   private final OffsetFile kafkas;
   private final OffsetFile ours;
+  private final OffsetFile controllers;
 
   public CommittedOffsets(KafkaFolder folder) {
     this.folder = folder;
     kafkas = new OffsetFile(folder.resolve("replication-offset-checkpoint"));
     ours = new OffsetFile(folder.resolve("baton-committed"));
+    controllers = new OffsetFile(folder.resolve("baton-controller-committed"));
+  }
+
+  /** {@link RaftPosition#NONE} if the note is missing or damaged. */
+  RaftPosition ofController() throws IOException {
+    return controllers.readSealed().entrySet().stream()
+        .map(
+            note ->
+                new RaftPosition(
+                    Integer.parseInt(note.getKey().substring(EPOCH.length())), note.getValue()))
+        .findFirst()
+        .orElse(RaftPosition.NONE);
+  }
+
+  /**
+   * Notes that position only if its epoch is still the latest. A record that a later leader has
+   * committed may rightly be missing from the log of a leader in between.
+   */
+  public void noteController(RaftPosition committed) throws IOException {
+    if (committed.epoch() == folder.election().epoch() && !committed.equals(ofController())) {
+      controllers.writeSealed(Map.of(EPOCH + committed.epoch(), committed.endOffset()));
+    }
   }
 
   /** Each replica, even a missing one, with the higher of the two notes. */

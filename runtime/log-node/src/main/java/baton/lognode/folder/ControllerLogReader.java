@@ -1,5 +1,7 @@
 package baton.lognode.folder;
 
+import baton.server.kafka.status.ControllerHistory;
+import baton.server.kafka.status.ControllerHistory.Span;
 import baton.server.kafka.status.RaftPosition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,9 +10,9 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.VotersRecord.Voter;
@@ -20,8 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Finds the end of the controller's log and its last list of voters, whether or not Kafka runs.
- * Every status needs them, so each call reads only what was appended since the last.
+ * Finds the end of the controller's log, its epochs and its last list of voters, whether or not
+ * Kafka runs. Every status needs them, so each call reads only what was appended since the last.
  */
 public final class ControllerLogReader {
   /**
@@ -32,12 +34,12 @@ public final class ControllerLogReader {
   }
 
   /** A file up to its last whole batch. While Raft keeps that batch, it keeps all before it. */
-  private record Scan(End end, long lastBatchAt, byte[] lastBatch) {
-    static final Scan NONE = new Scan(End.NONE, 0, new byte[0]);
+  private record Scan(End end, ControllerHistory history, long lastBatchAt, byte[] lastBatch) {
+    static final Scan NONE = new Scan(End.NONE, ControllerHistory.NONE, 0, new byte[0]);
   }
 
   private final KafkaFolder folder;
-  private final Map<Path, Scan> scans = new HashMap<>();
+  private final Map<Path, Scan> scans = new TreeMap<>();
 
   public ControllerLogReader(KafkaFolder folder) {
     this.folder = folder;
@@ -63,6 +65,20 @@ public final class ControllerLogReader {
     return new End(position, listing.voters());
   }
 
+  /** The log as the last {@link #read} found it. */
+  public synchronized ControllerHistory history() throws IOException {
+    ControllerHistory history =
+        new ControllerHistory(List.of(), new CommittedOffsets(folder).ofController());
+    for (Map.Entry<Path, Scan> file : scans.entrySet()) {
+      if (file.getKey().toString().endsWith(".log")) {
+        for (Span span : file.getValue().history().spans()) {
+          history = history.followedBy(span);
+        }
+      }
+    }
+    return history;
+  }
+
   private static Scan resume(Path file, Scan before) throws IOException {
     byte[] bytes;
     try (InputStream in =
@@ -74,6 +90,7 @@ public final class ControllerLogReader {
       return resume(file, Scan.NONE);
     }
     End end = before.end();
+    ControllerHistory history = before.history();
     int from = 0;
     int to = 0;
     try {
@@ -83,13 +100,29 @@ public final class ControllerLogReader {
             new End(
                 new RaftPosition(batch.partitionLeaderEpoch(), batch.nextOffset()),
                 votersAfter(batch, end.voters()));
+        if (to >= known) {
+          history = history.followedBy(spanOf(batch));
+        }
         from = to;
         to += batch.sizeInBytes();
       }
     } catch (KafkaException damaged) {
       // The file will be cut there.
     }
-    return new Scan(end, before.lastBatchAt() + from, Arrays.copyOfRange(bytes, from, to));
+    return new Scan(end, history, before.lastBatchAt() + from, Arrays.copyOfRange(bytes, from, to));
+  }
+
+  private static Span spanOf(RecordBatch batch) {
+    long electedMillis = 0;
+    if (batch.isControlBatch()) {
+      for (var record : batch) {
+        if (ControlRecordType.parse(record.key()) == ControlRecordType.LEADER_CHANGE) {
+          electedMillis = record.timestamp();
+        }
+      }
+    }
+    return new Span(
+        batch.partitionLeaderEpoch(), electedMillis, batch.baseOffset(), batch.nextOffset());
   }
 
   private static Map<Integer, String> votersAfter(RecordBatch batch, Map<Integer, String> before) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.lognode.folder.ControllerLogReader.End;
+import baton.server.kafka.status.ControllerHistory;
+import baton.server.kafka.status.ControllerHistory.Span;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.net.Address;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -69,6 +72,29 @@ class ControllerLogReaderTest {
     assertThat(reader.read()).isEqualTo(end(1, 1));
     assertThat(Files.readString(segment, ISO_8859_1)).containsOnlyOnce("a-longer-name");
     assertThat(Files.readAllBytes(segment)).endsWith(damaged);
+  }
+
+  @Test
+  void theHistoryRunsAcrossFilesAndLeavesSnapshotsOut() throws IOException {
+    append(list(1, 2));
+    Files.write(segment.resolveSibling("%020d.log".formatted(2)), list(2, 2));
+    Files.write(snapshot(2, 2), list(0, 2));
+    reader.read();
+    assertThat(reader.history().spans())
+        .containsExactly(new Span(1, 0, 0, 1), new Span(2, 0, 1, 3));
+  }
+
+  @Test
+  void aMissingFileIsNoFork() throws IOException {
+    var other = new ControllerHistory(List.of(new Span(1, 0, 0, 5)), new RaftPosition(1, 5));
+    Path last = Files.write(segment.resolveSibling("%020d.log".formatted(9)), list(9, 2));
+    reader.read();
+    assertThat(reader.history().contradicts(other)).isFalse();
+
+    Files.delete(last);
+    append(list(1, 2));
+    reader.read();
+    assertThat(reader.history().contradicts(other)).isTrue();
   }
 
   private Path snapshot(long endOffset, int epoch) {

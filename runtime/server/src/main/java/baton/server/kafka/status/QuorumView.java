@@ -14,10 +14,14 @@ import java.util.Map;
  * @param addresses where it looks for each node, and where it is itself
  */
 public record QuorumView(
-    String directory, Map<Integer, String> voters, RaftPosition mark, List<Address> addresses) {
+    String directory,
+    Map<Integer, String> voters,
+    RaftPosition mark,
+    List<Address> addresses,
+    ControllerHistory history) {
   /** A node of 0.2.1 says none of this. */
   public static final QuorumView UNKNOWN =
-      new QuorumView("", Map.of(), RaftPosition.NONE, List.of());
+      new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), ControllerHistory.NONE);
 
   /** Whether it looks for that node at another address than this. */
   public boolean misplaces(int node, Address address) {

@@ -1,5 +1,6 @@
 package baton.server.kafka.status;
 
+import baton.server.kafka.status.ControllerHistory.Span;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
@@ -102,6 +103,27 @@ final class StatusCodec {
     for (Address address : quorum.addresses()) {
       out.writeUTF(address.toString());
     }
+    write(quorum.history(), out);
+  }
+
+  private static void write(ControllerHistory history, DataOutputStream out) throws IOException {
+    out.writeInt(history.spans().size());
+    for (Span span : history.spans()) {
+      out.writeInt(span.epoch());
+      out.writeLong(span.electedMillis());
+      out.writeLong(span.startOffset());
+      out.writeLong(span.endOffset());
+    }
+    out.writeInt(history.committed().epoch());
+    out.writeLong(history.committed().endOffset());
+  }
+
+  private static ControllerHistory readHistory(DataInputStream in) throws IOException {
+    List<Span> spans = new ArrayList<>();
+    for (int left = readCount(in); left > 0; left--) {
+      spans.add(new Span(in.readInt(), in.readLong(), in.readLong(), in.readLong()));
+    }
+    return new ControllerHistory(spans, new RaftPosition(in.readInt(), in.readLong()));
   }
 
   private static QuorumView readQuorum(DataInputStream in) throws IOException {
@@ -115,7 +137,7 @@ final class StatusCodec {
     for (int left = readCount(in); left > 0; left--) {
       addresses.add(readAddress(in));
     }
-    return new QuorumView(directory, voters, mark, addresses);
+    return new QuorumView(directory, voters, mark, addresses, readHistory(in));
   }
 
   static Address readAddress(DataInputStream in) throws IOException {

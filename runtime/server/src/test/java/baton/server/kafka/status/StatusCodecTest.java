@@ -17,7 +17,13 @@ class StatusCodecTest {
   private static final Optional<PledgeStatus> PLEDGE =
       Optional.of(new PledgeStatus(7, 1, Set.of(2), Map.of()));
   private static final QuorumView QUORUM =
-      new QuorumView("a", Map.of(0, "a"), new RaftPosition(3, 9), List.of(Address.loopback(1)));
+      new QuorumView(
+          "a",
+          Map.of(0, "a"),
+          new RaftPosition(3, 9),
+          List.of(Address.loopback(1)),
+          new ControllerHistory(
+              List.of(new ControllerHistory.Span(3, 77, 2, 9)), new RaftPosition(3, 8)));
 
   @Test
   void aStatusIsReadAsItWasWritten() throws IOException {
