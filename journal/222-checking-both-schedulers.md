@@ -42,7 +42,7 @@ It passed, but its clients saw stalls of 107 s and 65 s around the two losses of
 
 In `default` 11899, log node 0 had just started on an empty folder when node 2 lost power. Node 1 gave up being the controller, and told node 0 so by `EndQuorumEpoch`.
 Node 0 had fetched no list of voters yet, so Kafka's Raft client knew no address for node 1, and ended the process with `Unknown leader endpoints`. The check started it again, and it began to catch up.
-The stack has only Kafka's code, so we take the bug to be old, but we did not try an earlier release. It is a known issue, and has no test.
+The stack has only Kafka's code, so we take the bug to be old, but we did not try an earlier release. It was [fixed later](225-a-resignation-without-an-address.md).
 
 ## A plan for what is new
 
@@ -77,7 +77,7 @@ The others were made by the authors of the code.
 
 We ran the model without its exclusion, and 17 of about 264,000 seeds lost a committed record of the controller. In 14, all three disks had been replaced at some time. In the seeds 214,711, 227,412 and 248,453 only two had.
 In the first of those, two nodes ran on old copies, and then one got its later folder back. The manual excluded only copies of all the folders, and spoke only of a crash. It now excludes this too, which makes the manual true and mends nothing.
-We did not try it on real nodes, so we do not know whether a request can be lost that way.
+We did not try it on real nodes, so we do not know whether a request can be lost that way. Nodes [now look for such a fork](224-two-histories-of-the-log.md).
 
 ## Has the cold start become slower?
 

@@ -271,6 +271,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 167 | [Stopping and starting log nodes](167-stopping-and-starting-log-nodes.md) |
 | 156 | [Checking the promises again, with runs and indexes](156-checking-the-promises-again.md) |
 | 222 | [Checking the promises under both schedulers](222-checking-both-schedulers.md) |
+| 223 | [A storm that took every copy of a record](223-a-storm-that-took-every-copy.md) |
+| 224 | [Two histories of the log](224-two-histories-of-the-log.md) |
+| 225 | [A resignation that crashed an empty log node](225-a-resignation-without-an-address.md) |
 
 ## The ways in
 

@@ -1,6 +1,6 @@
 # A later log folder beside copies that were put back and have run
 
-This one is open.
+Such a folder is [now refused](224-two-histories-of-the-log.md). This page tells how it stood before.
 
 **How it shows.** Old copies of all three folders are put back and run. One node then gets its later folder again. The other two crashed in Kafka, and nothing served.
 

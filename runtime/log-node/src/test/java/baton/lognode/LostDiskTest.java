@@ -129,14 +129,7 @@ class LostDiskTest {
 
     writers.pause();
     nodes.awaitEqualCopies();
-    nodes.kill(0, 1, 2);
-    nodes.wipeDisk(1);
-    nodes.wipeDisk(2);
-    nodes.start(1, 2);
-    nodes.status(1);
-    nodes.status(2);
-    nodes.trustDisk(0);
-    nodes.start(0);
+    goOnFromTheFirstDiskAlone();
     nodes.awaitServing(0, 1, 2);
     writers.resume();
     writers.assertNothingLost();
@@ -235,6 +228,13 @@ class LostDiskTest {
       Thread.sleep(50);
     }
 
+    goOnFromTheFirstDiskAlone();
+    nodes.awaitReady(0, 1, 2);
+    writers.resume();
+    writers.assertNothingLost();
+  }
+
+  private void goOnFromTheFirstDiskAlone() throws Exception {
     nodes.kill(0, 1, 2);
     nodes.wipeDisk(1);
     nodes.wipeDisk(2);
@@ -243,9 +243,6 @@ class LostDiskTest {
     nodes.status(2);
     nodes.trustDisk(0);
     nodes.start(0);
-    nodes.awaitReady(0, 1, 2);
-    writers.resume();
-    writers.assertNothingLost();
   }
 
   private void awaitNewNote(int node) throws InterruptedException {
