@@ -1,6 +1,5 @@
 package baton.simulator.batch;
 
-import baton.engine.async.common.AsyncCounter;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.plan.Strike;
 import java.util.HashMap;
@@ -29,12 +28,6 @@ public final class CrashExposure {
                   SchedulerCounter.DUPLICATES_OF_DEFERRED_IDS))
           .toList();
 
-  private static final List<String> WATCHED_NAMES =
-      Stream.concat(
-              WATCHED.stream().map(CrashExposure::nameOf),
-              Stream.of(AsyncCounter.values()).map(AsyncCounter::metricName))
-          .toList();
-
   private final Map<String, Long> safe = new HashMap<>();
 
   /** The counter's name in a campaign's findings. */
@@ -53,13 +46,13 @@ public final class CrashExposure {
 
   /** All events so far may be in a snapshot, or belong to an earlier generation. */
   public void secured(Map<String, Long> totals) {
-    WATCHED_NAMES.forEach(name -> safe.put(name, totals.getOrDefault(name, 0L)));
+    safe.putAll(totals);
   }
 
   /** Adds one for each kind of event that has happened since. */
   public void crashed(Map<String, Long> totals, ObjLongConsumer<String> findings) {
-    for (String name : WATCHED_NAMES) {
-      if (totals.getOrDefault(name, 0L) > safe.getOrDefault(name, 0L)) {
+    for (String name : totals.keySet()) {
+      if (totals.get(name) > safe.getOrDefault(name, 0L)) {
         findings.accept("crashes_met_by_" + name, 1);
       }
     }
