@@ -159,6 +159,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 157 | [Attempts to break runs](157-attempts-on-runs.md) |
 | 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
 | 162 | [Attempts on the caches of clones, and two commands that succeeded wrongly](162-attempts-on-clones.md) |
+| 238 | [Large applications](238-large-applications.md) |
 
 ## Scheduling and speed
 

@@ -57,6 +57,10 @@ public final class Application {
     return List.copyOf(classes.values());
   }
 
+  public List<ClassNode> classesStartingWith(String prefix) {
+    return List.copyOf(classes.subMap(prefix, prefix + Character.MAX_VALUE).values());
+  }
+
   /** The application's class of this name, or null. */
   public ClassNode find(String name) {
     ClassNode type = classes.get(name);

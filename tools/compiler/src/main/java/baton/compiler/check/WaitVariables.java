@@ -17,8 +17,8 @@ final class WaitVariables {
 
   /** Those of the class's own {@code run()}, once for each wait that stores them. */
   static List<Field> declaredBy(ClassNode run, Application application) {
-    return application.hierarchy().subtypes(OptIns.WAIT).stream()
-        .filter(wait -> wait.name.startsWith(run.name + "$$"))
+    return application.classesStartingWith(run.name + "$$").stream()
+        .filter(type -> application.hierarchy().isSubtype(type.name, OptIns.WAIT))
         .flatMap(wait -> wait.fields.stream().map(node -> new Field(wait, node)))
         .toList();
   }

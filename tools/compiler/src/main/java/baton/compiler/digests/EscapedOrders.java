@@ -32,15 +32,17 @@ final class EscapedOrders {
   /** As {@link CodeGraph#escapedOrders} names them. */
   static Set<String> of(Originals originals) {
     EscapedOrders finder = new EscapedOrders(originals);
-    Set<String> names = new TreeSet<>();
+    Set<String> compared = new HashSet<>();
+    Set<String> equated = new HashSet<>();
     for (Method method : finder.application.methods()) {
       if (!method.is(ACC_BRIDGE)) {
-        finder.subtypesOf(finder.typesComparedBy(method)).forEach(names::add);
-        finder
-            .subtypesOf(finder.typesEquatedBy(method))
-            .forEach(name -> names.add(name + CodeGraph.EQUALITY));
+        compared.addAll(finder.typesComparedBy(method));
+        equated.addAll(finder.typesEquatedBy(method));
       }
     }
+    Set<String> names = new TreeSet<>();
+    finder.subtypesOf(compared).forEach(names::add);
+    finder.subtypesOf(equated).forEach(name -> names.add(name + CodeGraph.EQUALITY));
     return names;
   }
 

@@ -46,7 +46,7 @@ final class ValueFlow {
 
   /**
    * A parameter, by its index among a call's operands, or the result. The callee is a method, the
-   * site of a lambda, or the name and descriptor that lambdas implement.
+   * site of a lambda, what a virtual call names, or the name and descriptor that lambdas implement.
    */
   private record Port(Object callee, int index) {}
 
@@ -63,6 +63,7 @@ final class ValueFlow {
   private final Hierarchy hierarchy;
   private final boolean followsFunctions;
   private final Map<Object, List<Edge>> edges = new HashMap<>();
+  private final Set<String> virtuals = new HashSet<>();
   private final Map<AbstractInsnNode, List<Set<?>>> operandsOf = new HashMap<>();
   private final Map<Object, MethodInsnNode> bodiesOfLambdas = new HashMap<>();
 
@@ -255,21 +256,36 @@ final class ValueFlow {
 
   private void addCall(MethodInsnNode call, List<Set<?>> operands) {
     operandsOf.put(call, operands);
-    List<Object> callees = new ArrayList<>(originals.ownTargetsOf(call));
-    if (call.itf) {
-      callees.add(call.name + call.desc);
-    }
-    for (Object callee : callees) {
-      for (int i = 0; i < operands.size(); i++) {
-        share(operands.get(i), new Port(callee, i), 0);
+    List<Method> targets = originals.ownTargetsOf(call);
+    if (targets.size() <= 1) {
+      targets.forEach(target -> pass(operands, target, call));
+    } else {
+      // Calls share their edges to the targets, or there would be one for each pair.
+      String virtual = call.owner + "." + call.name + call.desc;
+      pass(operands, virtual, call);
+      if (virtuals.add(virtual)) {
+        List<Set<?>> ports =
+            IntStream.range(0, operands.size())
+                .<Set<?>>mapToObj(i -> Set.of(new Port(virtual, i)))
+                .toList();
+        targets.forEach(target -> pass(ports, target, new Port(virtual, RESULT)));
       }
-      share(Set.of(new Port(callee, RESULT)), call, 0);
+    }
+    if (call.itf) {
+      pass(operands, call.name + call.desc, call);
     }
     if (!operands.isEmpty()
         && !(originals.resolve(call) instanceof Method target
             && originals.isOwn(target.owner().name))) {
       addLibraryCall(call, operands);
     }
+  }
+
+  private void pass(List<Set<?>> operands, Object callee, Object result) {
+    for (int i = 0; i < operands.size(); i++) {
+      share(operands.get(i), new Port(callee, i), 0);
+    }
+    share(Set.of(new Port(callee, RESULT)), result, 0);
   }
 
   /**

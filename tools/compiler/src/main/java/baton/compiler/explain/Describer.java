@@ -49,6 +49,8 @@ final class Describer {
   /** Hops share these lists, since one call may lead to every lambda in the application. */
   private final Map<CallTarget, List<Method>> calleesOfHops = new HashMap<>();
 
+  private final Map<List<Method>, List<Method>> calleesOfTargets = new HashMap<>();
+
   Describer(Application application, SplitProgram program) {
     this.application = application;
     this.graph = new CallGraph(application);
@@ -60,8 +62,7 @@ final class Describer {
   }
 
   List<MethodSteps> describeAll() {
-    Set<Method> workflows = new HashSet<>();
-    application.workflows().forEach(workflow -> workflows.addAll(written(workflow)));
+    Set<Method> workflows = new HashSet<>(writtenBehind(application.workflows()));
     return application.methods().stream()
         .filter(Describer::isWritten)
         .map(method -> describe(method, workflows.contains(method)))
@@ -85,7 +86,11 @@ final class Describer {
 
   /** The written methods that this one is, or stands in front of. */
   private List<Method> written(Method start) {
-    Set<Method> seen = new LinkedHashSet<>(List.of(start));
+    return writtenBehind(List.of(start));
+  }
+
+  private List<Method> writtenBehind(List<Method> starts) {
+    Set<Method> seen = new LinkedHashSet<>(starts);
     Deque<Method> generated = new ArrayDeque<>(seen);
     while (!generated.isEmpty()) {
       Method method = generated.pop();
@@ -100,8 +105,11 @@ final class Describer {
     return seen.stream().filter(Describer::isWritten).toList();
   }
 
-  private List<Method> written(List<Method> methods) {
-    return methods.stream().flatMap(each -> written(each).stream()).distinct().toList();
+  /** Calls that name different subclasses may still lead to the same methods. */
+  private List<Method> calleesOf(Split split) {
+    return calleesOfHops.computeIfAbsent(
+        CallTarget.of(split.call()),
+        _ -> calleesOfTargets.computeIfAbsent(split.callees(), this::writtenBehind));
   }
 
   private MethodSteps describe(Method method, boolean isWorkflow) {
@@ -137,7 +145,7 @@ final class Describer {
         split.line(),
         application.sourceLine(path, split.line()).orElse("").strip(),
         target(split.call()),
-        calleesOfHops.computeIfAbsent(CallTarget.of(split.call()), _ -> written(split.callees())),
+        calleesOf(split),
         split.saved().stream().map(value -> declaration(method, value)).toList(),
         split.route(),
         reasonFor(split),
