@@ -1,6 +1,7 @@
 package baton.benchmarks;
 
 import baton.benchmarks.actors.ActorsCommand;
+import baton.benchmarks.actors.FleetCommand;
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
 import baton.benchmarks.compiler.CodecsCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       DemoCommand.class,
       FaultsCommand.class,
+      FleetCommand.class,
       MixCommand.class,
       StudyCommand.class,
       MeasureCommand.class,

@@ -9,7 +9,6 @@ import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.Topology;
 import baton.engine.batch.Batch;
-import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
@@ -222,12 +221,7 @@ public final class ActorsCommand implements Callable<Integer> {
   }
 
   private Burst burstOf(List<WorkloadCall> calls) {
-    return new Burst(calls.parallelStream().map(this::encode).toList());
-  }
-
-  private Submission.Call encode(WorkloadCall call) {
-    byte[] bytes = program.catalogue().encode(call.type(), call.key(), call.method(), call.args());
-    return new Submission.Call(call.id(), bytes);
+    return new Burst(Burst.encode(program, calls));
   }
 
   private PrintWriter out() {

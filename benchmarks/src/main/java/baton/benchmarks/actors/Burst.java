@@ -4,6 +4,8 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.steps.program.Program;
+import baton.workloads.WorkloadCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,15 @@ final class Burst {
     if (calls.isEmpty()) {
       answered.complete(null);
     }
+  }
+
+  static List<Submission.Call> encode(Program program, List<WorkloadCall> calls) {
+    return calls.parallelStream().map(call -> encode(program, call)).toList();
+  }
+
+  private static Submission.Call encode(Program program, WorkloadCall call) {
+    byte[] bytes = program.catalogue().encode(call.type(), call.key(), call.method(), call.args());
+    return new Submission.Call(call.id(), bytes);
   }
 
   /** At most that many. */

@@ -35,6 +35,14 @@ public final class StageTimes {
     }
   }
 
+  /** Reads it from sums that {@link #addTo} has made. It is zero if nothing has waited. */
+  public static double meanMillis(WaitStage stage, Map<String, Long> sums) {
+    int first = stage.ordinal() * TOTALS_OF_A_STAGE;
+    return sums.getOrDefault(NAMES.get(first + 1), 0L)
+        / 1e3
+        / Math.max(1, sums.getOrDefault(NAMES.get(first), 0L));
+  }
+
   private static List<String> names() {
     List<String> names = new ArrayList<>();
     for (WaitStage stage : WaitStage.values()) {

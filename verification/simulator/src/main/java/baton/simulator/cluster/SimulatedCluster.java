@@ -53,7 +53,13 @@ final class SimulatedCluster {
 
   SimulatedReceiver receiver;
 
-  private final long maxJobMicros;
+  /** Whether engine threads rest between their turns, as real ones do. */
+  boolean isPaced;
+
+  /** Added to each job that appends to the log. */
+  long appendMicros;
+
+  long maxJobMicros;
   private boolean wasFounded;
 
   SimulatedCluster(EventLoop eventLoop, Settings settings, SimulatedReleases releases) {

@@ -4,6 +4,7 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.settings.Settings;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -17,6 +18,9 @@ final class SimulatedMachine {
   final String zone;
   final SimulatedDisk disk = new SimulatedDisk();
   final SimulatedCrashMarkers markers = new SimulatedCrashMarkers();
+
+  /** The sizes of the frames that it has sent or been sent. */
+  LongSummaryStatistics traffic = new LongSummaryStatistics();
 
   /** Added to everything that it sends or gets. */
   long lagMicros;

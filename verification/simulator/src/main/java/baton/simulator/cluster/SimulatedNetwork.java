@@ -22,6 +22,7 @@ final class SimulatedNetwork {
   private final Map<Long, Path> paths = new HashMap<>();
 
   long maxDelayMicros;
+  long minDelayMicros = 20;
 
   /**
    * The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is
@@ -61,11 +62,13 @@ final class SimulatedNetwork {
   void send(SimulatedMachine from, String address, byte[] frame) {
     SimulatedMachine to = machines.get(address);
     Path path = path(from, to);
-
+    from.traffic.accept(frame.length);
+    to.traffic.accept(frame.length);
     if (eventLoop.now() < path.cutUntil && !path.holds) {
       return;
     }
-    long delay = 20 + eventLoop.random.nextLong(maxDelayMicros) + from.lagMicros + to.lagMicros;
+    long delay =
+        minDelayMicros + eventLoop.random.nextLong(maxDelayMicros) + from.lagMicros + to.lagMicros;
     path.lastArrival = Math.max(path.lastArrival, Math.max(eventLoop.now(), path.cutUntil) + delay);
     if (eventLoop.chance(flakiness)) {
       eventLoop.count("frames_repeated", 1);

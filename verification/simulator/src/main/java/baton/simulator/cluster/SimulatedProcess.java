@@ -16,6 +16,7 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.TurnPacer;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.run.RehearsalLane;
@@ -46,6 +47,7 @@ final class SimulatedProcess implements Platform {
   private final SimulatedMachine machine;
   private final ArrayDeque<Consumer<Worker>> inbox = new ArrayDeque<>();
   private final long clockOriginNanos;
+  private final TurnPacer pacer;
   private long frozenUntil;
   private long busyUntil;
   private long runningMicros;
@@ -65,6 +67,7 @@ final class SimulatedProcess implements Platform {
     cluster.foundOnce();
     eventLoop = cluster.eventLoop;
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
+    pacer = new TurnPacer(1_000L * cluster.settings.process().frameMicros(), monotonicNanos());
     member =
         new ClusterMember(
             machine.name(), machine.address(), machine.zone, eventLoop.random.nextLong());
@@ -124,7 +127,7 @@ final class SimulatedProcess implements Platform {
   void deliver(String from, byte[] frame, boolean reachesWorker) {
     byte[] pong = HeartbeatResponder.answer(member, frame);
     if (pong != null) {
-      whenThawed(() -> send(from, pong));
+      whenThawed(() -> cluster.network.send(machine, from, pong));
     }
     if (reachesWorker) {
       long frozenNanos = 1_000 * Math.max(0, frozenUntil - eventLoop.now());
@@ -138,6 +141,7 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public void send(String address, byte[] frame) {
+    pacer.sentFrame();
     cluster.network.send(machine, address, frame);
   }
 
@@ -267,9 +271,11 @@ final class SimulatedProcess implements Platform {
   private void run(Job job) {
     timedOut = false;
     int stepsBefore = machine.disk.stepCount();
+    long appendsBefore = cluster.log.appendCount();
     try {
       Runnable result = job.run();
       long micros = timedOut ? eventLoop.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
+      micros += cluster.log.appendCount() > appendsBefore ? cluster.appendMicros : 0;
       if (machine.diskLagMicros > 0 && machine.disk.stepCount() > stepsBefore) {
         micros += machine.diskLagMicros;
         cluster.disksLagUntil = Math.max(cluster.disksLagUntil, eventLoop.now() + micros);
@@ -307,6 +313,10 @@ final class SimulatedProcess implements Platform {
         inbox.remove().accept(worker);
       }
       worker.flush();
+      long restNanos = cluster.isPaced ? pacer.restNanos(monotonicNanos(), monotonicNanos()) : 0;
+      if (restNanos > 0) {
+        stopThread(Math.ceilDiv(restNanos, 1_000));
+      }
       if (cluster.spentMicros > 0) {
         occupy(cluster.takeSpentMicros());
       }

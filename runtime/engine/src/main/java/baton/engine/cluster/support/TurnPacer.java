@@ -1,4 +1,4 @@
-package baton.server.timing;
+package baton.engine.cluster.support;
 
 /**
  * Says how long the engine thread rests between two turns of its loop, as a network card coalesces

@@ -1,6 +1,6 @@
-package baton.server.timing;
+package baton.engine.cluster.support;
 
-import static baton.server.timing.TurnPacer.MAX_TURN_NANOS;
+import static baton.engine.cluster.support.TurnPacer.MAX_TURN_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,155 @@
+package baton.benchmarks.actors;
+
+import baton.benchmarks.cluster.BatonCommand;
+import baton.command.UsageException;
+import baton.compiler.application.ApplicationReader;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.waits.StageTimes;
+import baton.engine.waits.WaitStage;
+import baton.simulator.cluster.FleetSimulation;
+import baton.steps.program.Program;
+import baton.testkit.Testkit;
+import baton.workloads.SetupPhase;
+import baton.workloads.Workload;
+import baton.workloads.WorkloadCall;
+import baton.workloads.WorkloadSize;
+import baton.workloads.profiles.Profile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code baton fleet}. */
+@Command(
+    name = "fleet",
+    showDefaultValues = true,
+    description = "Counts the frames and times the legs of a large cluster, in simulated time.")
+public final class FleetCommand implements Callable<Integer> {
+  private static final int SETUP_CALLS_PER_SECOND = 20_000;
+  private static final long FREEZE_AT_MICROS = 300_000;
+
+  @Option(names = "--profile", paramLabel = "NAME", description = "As for `baton bench`.")
+  Profile profile = Profile.named("checkout");
+
+  @Option(names = "--scale", paramLabel = "X", description = "1 is the full population.")
+  double scale = 0.005;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Each has a machine.")
+  int workerCount = 16;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Requests a second.")
+  int rate = 100_000;
+
+  @Option(names = "--bulk", paramLabel = "N", description = "Requests in a post.")
+  int postSize = 100;
+
+  @Option(names = "--runs", paramLabel = "N", description = "Each is a second's requests.")
+  int runCount = 3;
+
+  @Option(names = "--round-trip", paramLabel = "MS", description = "Between any two machines.")
+  int roundTripMillis = 2;
+
+  @Option(
+      names = "--freeze",
+      paramLabel = "MS",
+      description = "Stops the second worker for so long, in the last run.")
+  int freezeMillis;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `baton worker`.")
+  Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Option(names = "--seed", paramLabel = "N", description = "Decides every request and delay.")
+  long seed = 1;
+
+  @Option(names = "--counters", description = "Also prints how far each counter rose.")
+  boolean printsCounters;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (IntStream.of(workerCount, rate, postSize, runCount).anyMatch(count -> count < 1)
+        || Math.min(roundTripMillis, freezeMillis) < 0) {
+      throw new UsageException("Each count must be at least 1, and no time may be negative.");
+    }
+    Settings settings = Settings.DEFAULT;
+    for (Map.Entry<String, String> each : overrides.entrySet()) {
+      settings = settings.with(each.getKey(), each.getValue());
+    }
+    Workload workload = profile.workload(WorkloadSize.of(seed, scale, (long) runCount * rate));
+    Program program =
+        Testkit.compile(ApplicationReader.read(BatonCommand.example(workload.application())));
+    FleetSimulation fleet =
+        new FleetSimulation(seed, program, settings, workerCount, 1_000L * roundTripMillis);
+    for (SetupPhase phase : workload.setup()) {
+      fleet.run(Burst.encode(program, phase.calls().toList()), SETUP_CALLS_PER_SECOND, 1);
+    }
+    for (long run = 0; run < runCount; run++) {
+      List<WorkloadCall> calls =
+          LongStream.range(run * rate, (run + 1) * rate).mapToObj(workload::request).toList();
+      long frozenMicros = run == runCount - 1 ? 1_000L * freezeMillis : 0;
+      fleet.freeze(Math.min(1, workerCount - 1), FREEZE_AT_MICROS, frozenMicros);
+      print(fleet.run(Burst.encode(program, calls), rate, postSize), frozenMicros);
+    }
+    return 0;
+  }
+
+  private void print(FleetSimulation.Measured run, long frozenMicros) {
+    long[] waits =
+        IntStream.range(0, rate)
+            .mapToLong(i -> run.answeredMicros()[i] - run.sentMicros()[i])
+            .sorted()
+            .toArray();
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "p50 %.1f ms, p99 %.1f ms; %,d batches, %,d manifests, %,d records in the log%n",
+        waits[rate / 2] / 1e3,
+        waits[(int) (0.99 * rate)] / 1e3,
+        run.counters().get("batches_opened"),
+        run.counters().get("manifests_committed"),
+        run.appendCount());
+    List<LongSummaryStatistics> traffic = run.traffic();
+    out.printf(
+        "  %,d frames of %.1f MB; sent or got by the leader %,d and %.1f, and by any at most %,d and %.1f%n",
+        traffic.stream().mapToLong(LongSummaryStatistics::getCount).sum() / 2,
+        traffic.stream().mapToLong(LongSummaryStatistics::getSum).sum() / 2e6,
+        traffic.getFirst().getCount(),
+        traffic.getFirst().getSum() / 1e6,
+        traffic.stream().mapToLong(LongSummaryStatistics::getCount).max().orElseThrow(),
+        traffic.stream().mapToLong(LongSummaryStatistics::getSum).max().orElseThrow() / 1e6);
+    List<String> stages = new ArrayList<>();
+    for (WaitStage stage : WaitStage.values()) {
+      stages.add(
+          "%s %.1f"
+              .formatted(
+                  stage.name().toLowerCase(Locale.ROOT),
+                  StageTimes.meanMillis(stage, run.counters())));
+    }
+    out.println("  mean waits in ms: " + String.join(", ", stages));
+    if (frozenMicros > 0) {
+      long count =
+          Arrays.stream(run.answeredMicros())
+              .filter(at -> at > FREEZE_AT_MICROS && at < FREEZE_AT_MICROS + frozenMicros)
+              .count();
+      out.printf(
+          "  %.0f%% of the answers kept coming during the freeze%n",
+          1e8 * count / frozenMicros / rate);
+    }
+    if (printsCounters) {
+      run.counters().values().removeIf(rise -> rise == 0);
+      out.println("  " + run.counters());
+    }
+  }
+}
