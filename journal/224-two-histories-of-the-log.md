@@ -26,6 +26,9 @@ A node notes only what the leader of the record's own epoch committed. A leader 
 **The model** has a second campaign, in which any copy may return, and half of the seeds begin with a forgotten election. It loses nothing in 20,000 seeds, and loses records if the outlines are hidden.
 The first campaign is unchanged, and still requires that the log serves again, so it would show a false alarm.
 
+**On real nodes** the author ran the independent check twice, on five cores that tests also used. [`storm` 3436](results/promise-checks/storm-3436.txt) held 52 promises and [`beyond` 23573](results/promise-checks/beyond-23573.txt) held 36.
+Neither broke any, and no node reported a fork.
+
 **The cost** is a synced file twice a second on each node, and 28 bytes of status for each epoch. We did not measure it.
 
 ## What cannot be seen
