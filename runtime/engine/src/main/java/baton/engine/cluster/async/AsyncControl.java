@@ -65,7 +65,14 @@ public sealed interface AsyncControl {
   @Tag(8)
   record ResumeReplay() implements AsyncControl {}
 
-  /** From that worker: the replay has ended at that {@link CutPoint}, or else paused there. */
+  /** From the leader: whether small batches may go inside manifests from now on. */
+  @Tag(10)
+  record Inlining(@Tag(1) boolean isAllowed) implements AsyncControl {}
+
+  /**
+   * From the worker that coordinates it: the replay has ended at that {@link CutPoint}, or else
+   * paused there.
+   */
   @Tag(9)
   record Replayed(
       @Tag(1) long position,

@@ -5,6 +5,7 @@ import baton.engine.async.order.PositionSequencer;
 import baton.engine.async.wire.Envelope;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
+import baton.engine.cluster.commit.InlinePolicy;
 import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -55,6 +56,7 @@ final class AsyncOrdering implements Ordering {
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
   private final BatchDelays delays;
+  private final InlinePolicy inlining;
 
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
@@ -128,6 +130,7 @@ final class AsyncOrdering implements Ordering {
     announcement = new Periodic(clock);
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
+    inlining = new InlinePolicy(settings.maxInlineBytes(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
     reached =
         new CutPoint(
@@ -365,6 +368,10 @@ final class AsyncOrdering implements Ordering {
 
   private void committed(Manifest manifest) {
     delays.committed(manifest, clock.monotonicNanos());
+    if (inlining.committed(manifest, clock.monotonicNanos())) {
+      context.telemetry().count("inlining_changes", 1);
+      packets.sendToAll(new AsyncControl.Inlining(inlining.allowsInline()));
+    }
     sequencer.committed(
         manifest.settledPosition(),
         manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());

@@ -3,6 +3,7 @@ package baton.engine.cluster.async;
 import baton.engine.async.common.BatchReport;
 import baton.engine.batch.PartCompression;
 import baton.engine.cluster.commit.HedgedAppends;
+import baton.engine.cluster.commit.InlinePolicy;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.SchedulerContext;
@@ -30,6 +31,9 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
+  /** While nothing goes inline, the whole cluster begins an append at most this often. */
+  private static final long APPEND_GAP_NANOS = 1_250_000;
+
   private record Waiting(BatchReport report, long sinceNanos) {}
 
   private final SchedulerContext context;
@@ -40,6 +44,8 @@ final class BatchAppender {
   /** Their requests are still open at their origins, which bounds them. */
   private final Queue<Waiting> waiting = new ArrayDeque<>();
 
+  private boolean allowsInlining = true;
+  private boolean isResting;
   private long largeInlineBytes;
   private long inlineBytes;
   private long appendedBytes;
@@ -69,6 +75,11 @@ final class BatchAppender {
     totals.put("appended_input_bytes", appendedBytes);
   }
 
+  /** The leader decides that by its {@link InlinePolicy}. */
+  void allowInlining(boolean isAllowed) {
+    allowsInlining = isAllowed;
+  }
+
   void tick() {
     largeInlineBytes = 0;
     appends.tick();
@@ -79,7 +90,9 @@ final class BatchAppender {
    * the busiest host must not fill the manifests by itself.
    */
   private boolean takesRoomInAManifest(byte[] input) {
-    if (PartCompression.plainBytesOf(input) <= maxInlineBytes) {
+    if (!allowsInlining) {
+      return input.length == 0;
+    } else if (PartCompression.plainBytesOf(input) <= maxInlineBytes) {
       return true;
     } else if (input.length > maxInlineBytes
         || largeInlineBytes >= (long) INLINE_FACTOR_FOR_A_TICK * maxInlineBytes) {
@@ -90,8 +103,11 @@ final class BatchAppender {
   }
 
   private void appendIfIdle() {
-    if (waiting.isEmpty() || !appends.isIdle()) {
+    if (waiting.isEmpty() || !appends.isIdle() || isResting) {
       return;
+    } else if (!allowsInlining) {
+      isResting = true;
+      context.jobs().after(APPEND_GAP_NANOS * context.channel().roster().size(), this::endRest);
     }
     List<Waiting> taken = new ArrayList<>();
     for (long bytes = 0; !waiting.isEmpty() && bytes < FULL_APPEND_BYTES; ) {
@@ -111,6 +127,11 @@ final class BatchAppender {
           }
           appendIfIdle();
         });
+  }
+
+  private void endRest() {
+    isResting = false;
+    appendIfIdle();
   }
 
   private void tellLeader(BatchReport report, List<Payload> parts) {

@@ -117,6 +117,10 @@ final class MemberActors implements HostLane.Results {
     wakeAt(Math.min(shardNanos, hostsNanos), nowNanos);
   }
 
+  void allowInlining(boolean isAllowed) {
+    appender.allowInlining(isAllowed);
+  }
+
   void tick() {
     appender.tick();
     intake.tick(context.clock().monotonicNanos());

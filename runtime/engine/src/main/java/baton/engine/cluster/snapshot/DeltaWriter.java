@@ -35,14 +35,14 @@ public final class DeltaWriter {
   /** A larger copy would hold up pings and rounds, so that standby is left to read the log. */
   private static final int MAX_COPY_BYTES = 16 << 20;
 
-  /** What the log is taken to accept. Far more at once loses packets, and stalls other paths. */
-  private static final int LOG_BYTES_PER_MILLI = 250_000;
+  /** What the log is taken to accept without delaying manifests. */
+  private static final int LOG_BYTES_PER_MILLI = 50_000;
 
   /**
    * The most that one worker's turn delays the next. Deltas that reach the log together delay
    * manifests, but a few workers with huge deltas should not wait long for each other.
    */
-  private static final int LONGEST_TURN_MILLIS = 20;
+  private static final int LONGEST_TURN_MILLIS = 30;
 
   /** A delta that waits for its turn at the log. */
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
@@ -158,7 +158,7 @@ public final class DeltaWriter {
     tick();
   }
 
-  /** The workers append one after another, but all within the first half of the period. */
+  /** The workers append one after another, but all within two thirds of the period. */
   private long waitMillis(long bytes) {
     int workerCount = channel.roster().size();
     long allMillis =
@@ -166,7 +166,7 @@ public final class DeltaWriter {
             workerCount
                 * Math.min(bytes, LONGEST_TURN_MILLIS * LOG_BYTES_PER_MILLI)
                 / LOG_BYTES_PER_MILLI,
-            snapshotPeriodMillis / 2);
+            snapshotPeriodMillis * 2 / 3);
     return allMillis * channel.self() / workerCount - Settings.TICK_MILLIS;
   }
 
