@@ -18,6 +18,7 @@ import baton.engine.run.CrashMarker;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,7 +121,7 @@ final class ThreadedActors implements AutoCloseable {
     thread.advanceBy(
         () -> {
           long nowNanos = System.nanoTime();
-          shard.receiveAll(inbox, nowNanos);
+          shard.receiveAll(new ArrayDeque<>(inbox), nowNanos);
           inbox.clear();
           Burst calls = burst;
           calls

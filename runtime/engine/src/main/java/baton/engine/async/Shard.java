@@ -21,7 +21,9 @@ import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * The actor that owns some partitions and admits some clients' requests. It has its own overlay,
@@ -84,15 +86,29 @@ public final class Shard {
     return origin.heldReplyBytes();
   }
 
-  public void receive(Envelope envelope, long nowNanos) {
-    receiveAll(List.of(envelope), nowNanos);
+  /** See {@link ObjectOwner#heldBackBytes}. */
+  public long heldBackBytes() {
+    return owner.heldBackBytes();
   }
 
-  /** It is quicker than one by one, since the store is read in groups that span them. */
-  public void receiveAll(List<Envelope> envelopes, long nowNanos) {
+  public void receive(Envelope envelope, long nowNanos) {
+    receiveAll(new ArrayDeque<>(List.of(envelope)), nowNanos);
+  }
+
+  /**
+   * Empties the queue, and lets go of each envelope as it does. It is quicker than one by one,
+   * since the store is read in groups that span the small ones.
+   */
+  public void receiveAll(Queue<Envelope> envelopes, long nowNanos) {
     knownBusy.advance(nowNanos);
-    envelopes.forEach(envelope -> sort(envelope, nowNanos));
-    emptyInbox(coldReads, nowNanos);
+    while (!envelopes.isEmpty()) {
+      for (long bytes = 0;
+          bytes < Envelope.FULL_BYTES && envelopes.poll() instanceof Envelope next; ) {
+        sort(next, nowNanos);
+        bytes += next.bytes().length;
+      }
+      emptyInbox(coldReads, nowNanos);
+    }
   }
 
   /**

@@ -52,6 +52,8 @@ final class Homes {
   /** That of the versions which go into the overlay's open layer. */
   private int epoch;
 
+  private long heldBackBytes;
+
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
   private long prefetched;
@@ -76,6 +78,10 @@ final class Homes {
 
   int size() {
     return table.size();
+  }
+
+  long heldBackBytes() {
+    return heldBackBytes;
   }
 
   /** It has a value, unless it is known to be large. */
@@ -125,6 +131,13 @@ final class Homes {
     bulky.clear();
   }
 
+  /** A group of messages may lend many large values, each of which is then in a message too. */
+  void dropIfLarge(Home home) {
+    if (home.sizeBytes() >= largeBytes && !home.isHeldBack) {
+      home.unload();
+    }
+  }
+
   Home withHandle(int handle) {
     Home home = table.withHandle(handle);
     require(home != null && !home.isFree(), "only what is lent is named by its handle", home);
@@ -165,6 +178,7 @@ final class Homes {
     require(version.epoch() >= epoch, "a version comes before its sender's mark", home);
     require(version.epoch() <= epoch + 1, "one snapshot is under way at a time", home);
     largeReads.take(home);
+    heldBackBytes -= home.isHeldBack ? home.sizeBytes() : 0;
     load(home, version.stored());
     home.written = version.position();
     home.raiseUsed(version.position());
@@ -176,6 +190,7 @@ final class Homes {
       home.isHeldBack = true;
       heldBack.add(home);
     }
+    heldBackBytes += home.isHeldBack ? home.sizeBytes() : 0;
   }
 
   /** Call it once every version of the present epoch is here. */
@@ -190,6 +205,7 @@ final class Homes {
       mayForget(home);
     }
     heldBack.clear();
+    heldBackBytes = 0;
     return changes;
   }
 

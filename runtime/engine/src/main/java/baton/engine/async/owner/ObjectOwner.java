@@ -126,6 +126,11 @@ public final class ObjectOwner {
     return homes.size();
   }
 
+  /** The size of the versions that wait outside the overlay until a snapshot has been cut. */
+  public long heldBackBytes() {
+    return homes.heldBackBytes();
+  }
+
   Home homeOf(EntityType type, String key) {
     require(topology.ownerOf(key) == outbox.self(), "a key is asked of its owner", key);
     return homes.get(type, key);
@@ -365,6 +370,7 @@ public final class ObjectOwner {
     outbox.send(
         host,
         new AsyncMessage.Granted(homes.withValue(home).loan(), !waiter.writes(), isBusy(home)));
+    homes.dropIfLarge(home);
   }
 
   private void handTo(int host, Home home) {

@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Gathers one actor's messages, so that each addressee gets one envelope for a whole run of events.
- * An actor's messages to itself go this way too.
+ * An actor's messages to itself go this way too. A full envelope is followed by another, since one
+ * of many megabytes would be in memory several times over as it is grown, copied and decoded.
  */
 public final class AsyncOutbox {
   private static final int MAX_IDLE_BYTES = 256 << 10;
@@ -16,6 +17,7 @@ public final class AsyncOutbox {
   private final Topology topology;
   private final ByteWriter[] buffers;
   private final IntArrayList addressees = new IntArrayList();
+  private final List<Envelope> full = new ArrayList<>();
 
   public AsyncOutbox(Topology topology, int self) {
     this.self = self;
@@ -52,7 +54,9 @@ public final class AsyncOutbox {
 
   /** Returns all that was sent since the last call. */
   public List<Envelope> take() {
-    List<Envelope> envelopes = new ArrayList<>(addressees.size());
+    List<Envelope> envelopes = new ArrayList<>(full.size() + addressees.size());
+    envelopes.addAll(full);
+    full.clear();
     for (int i = 0; i < addressees.size(); i++) {
       int to = addressees.getInt(i);
       envelopes.add(new Envelope(self, to, buffers[to].toByteArray()));
@@ -70,6 +74,9 @@ public final class AsyncOutbox {
     }
     if (buffers[to].size() == 0) {
       addressees.add(to);
+    } else if (buffers[to].size() >= Envelope.FULL_BYTES) {
+      full.add(new Envelope(self, to, buffers[to].toByteArray()));
+      buffers[to].clear();
     }
     return buffers[to];
   }

@@ -310,7 +310,8 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   private boolean isFullOfChanges() {
-    return overlay.unstoredBytes() / FULL_FACTOR > maxUncutBytes;
+    long heldBackBytes = actors == null ? 0 : actors.shard().heldBackBytes();
+    return (overlay.unstoredBytes() + heldBackBytes) / FULL_FACTOR > maxUncutBytes;
   }
 
   private void noteReplayStep() {

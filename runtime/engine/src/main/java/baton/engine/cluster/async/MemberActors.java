@@ -18,9 +18,10 @@ import baton.engine.run.RehearsalLane;
 import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** One worker's shard and hosts, from when its generation begins to serve. */
@@ -39,7 +40,7 @@ final class MemberActors implements HostLane.Results {
   private final OpenTimes openTimes = new OpenTimes();
   private final HostLane host;
   private final HostLane slowHost;
-  private final List<Envelope> shardInbox = new ArrayList<>();
+  private final Queue<Envelope> shardInbox = new ArrayDeque<>();
   private long shardNanos = AsyncContext.NEVER;
   private long timerNanos = AsyncContext.NEVER;
 
@@ -157,7 +158,6 @@ final class MemberActors implements HostLane.Results {
 
   private void deliverToShard() {
     shard.receiveAll(shardInbox, context.clock().monotonicNanos());
-    shardInbox.clear();
   }
 
   private void startFetching(ColdReads.Fetch fetch) {

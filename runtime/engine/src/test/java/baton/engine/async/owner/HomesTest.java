@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.abi.EntityType;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.KeyTypes;
+import baton.engine.async.wire.WrittenVersion;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
 import java.util.List;
@@ -31,5 +32,19 @@ class HomesTest {
     }
     homes.forgetSettled(1_000);
     assertThat(homes.size()).isZero();
+  }
+
+  /** A late mark keeps them from the overlay, whose size is what otherwise pauses the sequencer. */
+  @Test
+  void versionsThatAreHeldBackCountUntilTheCut() {
+    homes.store(homes.get(record, "before"), new WrittenVersion(1, 0, new byte[7]));
+    homes.store(homes.get(record, "twice"), new WrittenVersion(2, 1, new byte[500]));
+    homes.store(homes.get(record, "twice"), new WrittenVersion(3, 1, new byte[100]));
+    homes.store(homes.get(record, "once"), new WrittenVersion(4, 1, new byte[20]));
+    assertThat(homes.heldBackBytes()).isEqualTo(120);
+
+    homes.endEpoch();
+    assertThat(homes.heldBackBytes()).isZero();
+    assertThat(overlay.uncutBytes()).isGreaterThanOrEqualTo(120);
   }
 }
