@@ -165,6 +165,25 @@ class LongRequestsTest {
     }
   }
 
+  /** A slow host takes on four requests at a time, and the answer to a fifth may be on its way. */
+  @Test
+  @AsyncOnly
+  void aWriterDoesNotWaitForTheWholeBacklogOfOlderLongReads() {
+    start(Tuning.DEFAULT, 1);
+    ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
+    for (int n = 0; n < 30; n++) {
+      submit(Call.on("Payroll", "p", "forecast", n));
+    }
+
+    while (cluster.unansweredCount() > 0) {
+      int readsBefore = cluster.unansweredCount();
+      submit(Call.on("Payroll", "p", "add"));
+      runUntilAnswered("r" + (requestCount - 1), 10_000, _ -> {});
+
+      assertThat(readsBefore - cluster.unansweredCount()).isLessThanOrEqualTo(5);
+    }
+  }
+
   @Test
   void aLongWakeMayLookUpKeysThatItMakesFromItsId() {
     cluster.submit(

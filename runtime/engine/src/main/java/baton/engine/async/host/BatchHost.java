@@ -83,6 +83,7 @@ public final class BatchHost {
 
   private final LookAhead lookAhead;
   private final Convoys convoys;
+  private final Ranks ranks;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -130,6 +131,7 @@ public final class BatchHost {
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
     convoys = new Convoys(tuning, lookAhead::explore, counters);
+    ranks = new Ranks(context, self);
     timeMillis = context.first().timeMillis();
   }
 
@@ -154,6 +156,7 @@ public final class BatchHost {
         case AsyncMessage.Committed committed -> {
           run.settled(committed.settledPosition());
           replies.settled(committed.settledPosition());
+          ranks.settled(committed.settledPosition());
           timeMillis = committed.timeMillis();
         }
         default -> throw new IllegalStateException("not for a host: " + message);
@@ -209,7 +212,10 @@ public final class BatchHost {
         && queued.isEmpty()
         && activeCount < MAX_SLOW_AT_ONCE
         && hasRoomForReplies()) {
-      admit(backlog.remove());
+      Parcel heavy = backlog.remove();
+      heavy.usualRank = ranks.nextHeavy(heavy.join.age());
+      heavy.rank = heavy.usualRank;
+      admit(heavy);
     }
     decideAll();
     residents.obeyRecalls(turnCount);
@@ -517,8 +523,8 @@ public final class BatchHost {
   private void letGoOfPosition(Parcel parcel) {
     keeping.remove(parcel);
     parcel.kept = null;
-    if (parcel.rank != parcel.join.age()) {
-      parcel.rank = parcel.join.age();
+    if (parcel.rank != parcel.usualRank) {
+      parcel.rank = parcel.usualRank;
       releaseBarred(parcel); // Some of them are older, and it may have to wait for those.
     }
   }

@@ -43,7 +43,7 @@ final class Fetcher {
   private final int[] usualBytes;
 
   private final TreeSet<Parcel> roomless =
-      new TreeSet<>(Comparator.comparingLong(parcel -> parcel.join.age()));
+      new TreeSet<>(Comparator.comparingLong(parcel -> parcel.usualRank));
 
   /** Null if there is none. */
   private Parcel overdrawing;

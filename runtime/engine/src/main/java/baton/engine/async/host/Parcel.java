@@ -31,7 +31,10 @@ public final class Parcel {
   /** Null for a read. */
   final Need firstKey;
 
-  /** Its age, or else {@link #FIRST_RANK}. */
+  /** See {@link Ranks}. It is fixed before the request pins anything. */
+  long usualRank;
+
+  /** That, or else {@link #FIRST_RANK}. */
   long rank;
 
   /** How many objects it came with. */
@@ -89,7 +92,8 @@ public final class Parcel {
   Parcel(AsyncMessage.Join join, Need firstKey) {
     this.join = join;
     this.firstKey = firstKey;
-    rank = join.age();
+    usualRank = Ranks.ofAge(join.age());
+    rank = usualRank;
     broughtCount = join.luggage().size();
   }
 
