@@ -68,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
     try (TargetCluster running =
         cluster
             ? LocalCluster.up(app, WORKERS, null, firstPort, List.of())
-            : DevServer.start(app, null, firstPort)) {
+            : DevServer.start(app, null, firstPort, List.of())) {
       story.serving(running.urls().getFirst());
       report = new Bench(schedule, running, story).run();
     }

@@ -67,7 +67,7 @@ public final class ClusterOptions {
     return urls.isEmpty() && running == null;
   }
 
-  /** Only a cluster of real workers that {@code open} starts will have them. */
+  /** Only the workers that {@code open} starts will have them. */
   public void addWorkerFlags(List<String> more) {
     workerFlags = Stream.concat(workerFlags.stream(), more.stream()).toList();
   }
@@ -87,7 +87,7 @@ public final class ClusterOptions {
     int firstPort = port > 0 ? port : FreePortFinder.freeBlock();
     Path kept = folder == null ? null : folder.resolve(subfolder);
     return dev
-        ? DevServer.start(app, kept, firstPort)
+        ? DevServer.start(app, kept, firstPort, workerFlags)
         : LocalCluster.up(app, workers, kept, firstPort, flagsForUp());
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The single process of {@code bin/baton dev}. */
@@ -17,12 +18,14 @@ public final class DevServer implements TargetCluster {
   }
 
   /** Returns once it serves, from a temporary folder if {@code folder} is null. */
-  public static DevServer start(Path app, Path folder, int port)
+  public static DevServer start(Path app, Path folder, int port, List<String> workerFlags)
       throws IOException, InterruptedException {
     TemporaryFolder scratch = new TemporaryFolder(folder);
     Path log = scratch.folder().resolve("dev.log");
     String data = scratch.folder().resolve("data").toString();
-    List<String> words = List.of("dev", app.toString(), "--dir", data, "--port", "" + port);
+    List<String> words =
+        new ArrayList<>(List.of("dev", app.toString(), "--dir", data, "--port", "" + port));
+    words.addAll(workerFlags);
     Process process = BatonCommand.command(words).redirectOutput(log.toFile()).start();
     scratch.stopWith(() -> process.destroyForcibly().onExit().join());
     URI url = URI.create("http://127.0.0.1:" + port);

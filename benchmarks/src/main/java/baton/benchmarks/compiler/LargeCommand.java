@@ -117,7 +117,7 @@ public final class LargeCommand implements Callable<Integer> {
   /** A reload lasts from the saving of one changed line to the first reply that shows it. */
   private void timeReloads(Path app) throws IOException, InterruptedException {
     Path file = Files.writeString(app.resolve("Version.java"), VERSION.formatted(0));
-    try (DevServer dev = DevServer.start(app, null, port);
+    try (DevServer dev = DevServer.start(app, null, port, List.of());
         HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       URI calls = dev.urls().getFirst().resolve("/v1/call/");
       for (int version = 1; version <= reloads; version++) {
