@@ -165,7 +165,7 @@ class LongRequestsTest {
     }
   }
 
-  /** A slow host takes on four requests at a time, and the answer to a fifth may be on its way. */
+  /** One read may be running, and the answer to another may be on its way. */
   @Test
   @AsyncOnly
   void aWriterDoesNotWaitForTheWholeBacklogOfOlderLongReads() {
@@ -180,7 +180,7 @@ class LongRequestsTest {
       submit(Call.on("Payroll", "p", "add"));
       runUntilAnswered("r" + (requestCount - 1), 10_000, _ -> {});
 
-      assertThat(readsBefore - cluster.unansweredCount()).isLessThanOrEqualTo(5);
+      assertThat(readsBefore - cluster.unansweredCount()).isLessThanOrEqualTo(2);
     }
   }
 

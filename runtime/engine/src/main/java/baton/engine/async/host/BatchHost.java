@@ -212,10 +212,8 @@ public final class BatchHost {
         && queued.isEmpty()
         && activeCount < MAX_SLOW_AT_ONCE
         && hasRoomForReplies()) {
-      Parcel heavy = backlog.remove();
-      heavy.usualRank = ranks.nextHeavy(heavy.join.age());
-      heavy.rank = heavy.usualRank;
-      admit(heavy);
+      ranks.rankFromNow(backlog.element());
+      admit(backlog.remove());
     }
     decideAll();
     residents.obeyRecalls(turnCount);
@@ -543,6 +541,9 @@ public final class BatchHost {
       }
       policy.keepSomeLuggage(parcel);
       leave(parcel);
+      if (isSlow) {
+        queued.forEach(this::letOthersIn);
+      }
       return;
     }
     pinNeeds(parcel);
@@ -588,6 +589,16 @@ public final class BatchHost {
     parcel.countedPinCount += addedCount;
     countedPinCount += addedCount;
     return true;
+  }
+
+  /**
+   * Those that came during a long run go before the next. Each request yields only a few times, so
+   * it ends.
+   */
+  private void letOthersIn(Parcel next) {
+    if (!next.isOverdue && next.rankingCount < MAX_SLOW_AT_ONCE && !fetcher.isShortOfRoom(next)) {
+      ranks.rankFromNow(next);
+    }
   }
 
   private void strike(Parcel parcel) {

@@ -173,6 +173,11 @@ final class Fetcher {
     return true;
   }
 
+  /** While it is, its rank decides who gets room, and so must not change. */
+  boolean isShortOfRoom(Parcel parcel) {
+    return overdrawing == parcel || roomless.contains(parcel);
+  }
+
   /** The request has ended, or has gone to another host. */
   void left(Parcel parcel) {
     roomless.remove(parcel);

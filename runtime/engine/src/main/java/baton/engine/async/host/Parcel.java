@@ -31,8 +31,11 @@ public final class Parcel {
   /** Null for a read. */
   final Need firstKey;
 
-  /** See {@link Ranks}. It is fixed before the request pins anything. */
+  /** See {@link Ranks}. */
   long usualRank;
+
+  /** How often a slow host has ranked it. */
+  int rankingCount;
 
   /** That, or else {@link #FIRST_RANK}. */
   long rank;

@@ -35,9 +35,11 @@ final class Ranks {
   }
 
   /** Each slow host uses the ages that leave its own remainder, so no two give the same rank. */
-  long nextHeavy(long age) {
-    long least = Math.max(Math.max(age, presentAge), lastHeavyAge + 1);
+  void rankFromNow(Parcel heavy) {
+    long least = Math.max(Math.max(heavy.join.age(), presentAge), lastHeavyAge + 1);
     lastHeavyAge = least + Math.floorMod(self - least, topology.slowHostCount());
-    return ofAge(lastHeavyAge) + 1;
+    heavy.usualRank = ofAge(lastHeavyAge) + 1;
+    heavy.rank = heavy.usualRank;
+    heavy.rankingCount++;
   }
 }
