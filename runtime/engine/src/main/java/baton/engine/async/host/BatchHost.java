@@ -611,6 +611,7 @@ public final class BatchHost {
 
   private void forwardToSlowHost(Parcel parcel) {
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
+    outbox.sendToOrigin(parcel.join.age(), new AsyncMessage.Heavy(parcel.join.age()));
     fetcher.unpack(parcel);
     forward(
         parcel,

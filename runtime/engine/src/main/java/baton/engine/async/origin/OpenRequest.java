@@ -14,6 +14,7 @@ final class OpenRequest {
   // What the origin's window measures it by.
   long admittedNanos;
   int underWayCount;
+  boolean isHeavy;
 
   /** Null for a look-up or an inspection. */
   final StandingPolicy.Score score;

@@ -68,6 +68,12 @@ public final class RequestOrigin {
   private int epoch;
   private int markedEpoch;
 
+  /**
+   * Open requests at slow hosts. The window leaves them out, or their backlog would keep quick ones
+   * waiting.
+   */
+  private int heavyCount;
+
   public RequestOrigin(
       AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
     this.context = context;
@@ -92,7 +98,7 @@ public final class RequestOrigin {
 
   /** How many more requests could run in good time. It may be negative. */
   public int room() {
-    return window.limit() - byAge.size();
+    return window.limit() - (byAge.size() - heavyCount);
   }
 
   /** The size of the replies that wait for their manifests. */
@@ -132,7 +138,7 @@ public final class RequestOrigin {
             workflow == null ? null : policy.scoreOf(workflow));
     byAge.put(request.age, request);
     request.admittedNanos = monotonicNanos;
-    request.underWayCount = byAge.size();
+    request.underWayCount = byAge.size() - heavyCount;
     if (workflow != null) {
       predict(request, workflow);
     }
@@ -163,6 +169,12 @@ public final class RequestOrigin {
         }
         scout.ran(request, result.usefulClasses());
         answer(request, result.batchPosition(), result.reply(), result.log());
+      }
+      case AsyncMessage.Heavy(long age) -> {
+        if (byAge.get(age) instanceof OpenRequest request && !request.isHeavy) {
+          request.isHeavy = true;
+          heavyCount++;
+        }
       }
       case AsyncMessage.Cut(int next) -> {
         require(next == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
@@ -398,7 +410,11 @@ public final class RequestOrigin {
     counters.increment(AsyncCounter.TRANSACTIONS);
     byAge.remove(request.age);
     counters.times().add(WaitStage.RESULT, nowNanos - request.admittedNanos, 1);
-    window.ran(request.admittedNanos, request.underWayCount, nowNanos);
+    if (request.isHeavy) {
+      heavyCount--;
+    } else {
+      window.ran(request.admittedNanos, request.underWayCount, nowNanos);
+    }
     answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
   }
 

@@ -49,6 +49,7 @@ public final class AsyncCodec {
   private static final int REASSIGNED = 24;
   private static final int MARKS_DUE = 25;
   private static final int ERRAND = 26;
+  private static final int HEAVY = 27;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -111,6 +112,7 @@ public final class AsyncCodec {
               .writeString(m.key())
               .writeSigned(m.host())
               .writeUnsigned(m.bytes());
+      case AsyncMessage.Heavy m -> out.writeByte(HEAVY).writeUnsigned(m.age());
       case AsyncMessage.Delayed m ->
           out.writeByte(DELAYED).writeUnsigned(m.type().number()).writeString(m.key());
       case AsyncMessage.Used m ->
@@ -267,6 +269,7 @@ public final class AsyncCodec {
       case REFUSED ->
           new AsyncMessage.Refused(
               readType(in), in.readString(), (int) in.readSigned(), readInt(in));
+      case HEAVY -> new AsyncMessage.Heavy(in.readUnsigned());
       case DELAYED -> new AsyncMessage.Delayed(readType(in), in.readString());
       case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in));
       case REASSIGNED -> new AsyncMessage.Reassigned(readInt(in), readInt(in));

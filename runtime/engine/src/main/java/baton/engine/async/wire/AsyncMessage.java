@@ -128,6 +128,9 @@ public sealed interface AsyncMessage {
       long age, long batchPosition, SubmissionReply reply, RequestLog log, long usefulClasses)
       implements ToOrigin {}
 
+  /** The request has gone to a slow host, whose result may overtake this. */
+  record Heavy(long age) implements ToOrigin {}
+
   /**
    * A request comes to a host, with its cold objects.
    *
