@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.explain.Explanation;
 import baton.steps.run.Programs;
 import java.nio.charset.StandardCharsets;
@@ -139,6 +140,13 @@ class CompilerTest {
     assertThat(Compiler.compileAndExplain(ApplicationReader.fromSources(source)).warnings())
         .map(warning -> warning.location().toString())
         .containsExactly("Item.java:13");
+  }
+
+  @Test
+  void aFullHeapIsReportedWithItsRemedy() {
+    assertThatThrownBy(() -> CompileFailed.guarding(() -> new long[Integer.MAX_VALUE]))
+        .isInstanceOf(CompileFailed.class)
+        .hasMessageContainingAll("run out of memory", "-Xmx");
   }
 
   @Test

@@ -33,6 +33,10 @@ public final class CompileFailed extends RuntimeException {
       return work.get();
     } catch (CompileFailed report) {
       throw report;
+    } catch (OutOfMemoryError _) {
+      throw new CompileFailed(
+          "The compiler has run out of memory, with a heap of %d MB. Give it more by -Xmx, in BATON_JAVA_OPTS or in your build's options for its JVM."
+              .formatted(Runtime.getRuntime().maxMemory() >> 20));
     } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError unforeseen) {
       throw new CompileFailed(unforeseen);
     }
