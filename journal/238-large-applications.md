@@ -42,6 +42,22 @@ Each figure is the CPU time of that part in one profile, on cores that were shar
 
 `Hierarchy` also searched all classes for each type's subtypes, and forgot its answers whenever a class was generated. `Reentry` swept all methods once for each link of a chain of calls.
 
+## At 200,000 lines
+
+These are single runs in one JVM with 4 GB and only the JIT's first tier, on three cores that gave about one. So the seconds are several times too high, and vary with the other load.
+
+| shape | javac, s | the stages after it, s | jar and unpacked, MB | review, s |
+| --- | --- | --- | --- | --- |
+| Kestrel's copies | 57 | 162, before the explanation's last fix | 60, 112 | 105 for a whole deploy, to a cluster with one worker of 4 GB |
+| deep calls | 9 | 48 | 24, 52 | 13 |
+| entities | 35 | 75 | 47, 85 | 42 |
+| stored classes | 19 | 78 | 61, 130 | 51 |
+| long methods | 9 | 74 | 2, 13 | 4 |
+| methods | 8 | 127 | 74, 142 | 114 |
+| lambdas | 15 | 128 | 86, 184 | not done after 178; a worker would accept this jar from a heap of 3 GB |
+| shops | 31 | 273 with 6 GB; not done after 350 with 4 GB | 126, 241 | |
+| workflows | 28 | stopped after 172, with its jar written and being verified | | |
+
 ## Wrong guesses
 
 - That the switch was the fault. With it split, most shapes of 25,000 lines took longer than the 45 s that we waited.
@@ -49,6 +65,6 @@ Each figure is the CPU time of that part in one profile, on cores that were shar
 
 ## Not measured, or still open
 
-- No constant factor was tuned. The aims are three times javac's time, and a reload of 6,000 lines within 2 s. `baton dev` still compiles everything for each edit, and a review loads the program three times.
+- No constant factor was tuned. The aims are three times javac's time, and a reload of 6,000 lines within 2 s, and [neither is met](../docs/performance.md#storage-and-the-other-features). `baton dev` still compiles everything for each edit, and a review loads the program three times.
 - A call through a dispatcher tests the classes one after another, so it costs more in an application with thousands of lambdas that call entities.
 - Some searches of all classes remain, for features that no shape has: static initialisers that change other classes' fields, Kotlin's lazy values, and local classes in a review.
