@@ -1,6 +1,7 @@
 package baton.benchmarks.bench;
 
 import baton.benchmarks.bench.LoadSchedule.Stage;
+import baton.benchmarks.cluster.BatonCommand;
 import baton.benchmarks.cluster.HttpGets;
 import baton.benchmarks.cluster.Metrics;
 import baton.benchmarks.cluster.TargetCluster;
@@ -116,12 +117,17 @@ final class Bench {
 
   private MeasuredRun measure(Driver driver, Stage stage, Optional<BenchFault> fault)
       throws IOException, InterruptedException {
+    BenchFaultInjector injector =
+        new BenchFaultInjector(
+            cluster, BatonCommand.example(schedule.workload().application()), progress);
+    if (fault.isPresent()) {
+      injector.prepare(fault.get());
+    }
     OpenLoopLoad traffic = start(driver, stage);
     long startMillis =
         System.currentTimeMillis() + (traffic.zeroNanos() - System.nanoTime()) / 1_000_000;
     sleepUntil(traffic, 0);
     UsageMeter meter = new UsageMeter(cluster, schedule.share().index() == 0);
-    BenchFaultInjector injector = new BenchFaultInjector(cluster, progress);
     Double faultSecond = null;
     try {
       for (int second = 0; second < stage.seconds(); second++) {

@@ -87,7 +87,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "WHAT:WHOM@S",
       description =
-          "In each run, kill (with its disk) or freeze the hot, leader, worker or log node at second S, as in kill:hot@20. Several, with commas, are used in turn. Give outside@S for a fault that you cause yourself.")
+          "In each run, kill (with its disk), freeze or have leave the hot, leader, worker or log node at second S, as in kill:hot@20. There are also join@S and deploy@S. Several, with commas, are used in turn. Give outside@S for a fault that you cause yourself.")
   String fault;
 
   @Option(

@@ -27,7 +27,7 @@ public final class BatonCommand {
   }
 
   /** Throws, with the command's output, unless it succeeds. */
-  static void run(List<String> arguments) throws IOException {
+  public static void run(List<String> arguments) throws IOException {
     // Not a pipe, which the nodes that it leaves running could hold open.
     Path output = Files.createTempFile("baton-command", ".log");
     try {

@@ -29,6 +29,15 @@ public record NodeProcess(String name, String role, long pid, String data, URI h
     if (isAlive()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
     }
+    awaitEnd();
+  }
+
+  /** Tells it to hand its work over and stop, and returns at once. */
+  public void askToLeave() throws IOException, InterruptedException {
+    signal("TERM");
+  }
+
+  public void awaitEnd() throws InterruptedException {
     while (isAlive()) {
       Thread.sleep(5);
     }

@@ -7,14 +7,14 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** The folder of processes that must not outlive the driver, even if it is interrupted. */
-final class TemporaryFolder implements Closeable {
+public final class TemporaryFolder implements Closeable {
   private final Path folder;
   private final boolean temporary;
   private Closeable processes = () -> {};
   private boolean closed;
 
   /** A folder that the user chose is kept, with the nodes' logs. Without one, nothing is left. */
-  TemporaryFolder(Path chosen) throws IOException {
+  public TemporaryFolder(Path chosen) throws IOException {
     temporary = chosen == null;
     folder = temporary ? Files.createTempDirectory("baton") : Files.createDirectories(chosen);
     try (Stream<Path> contents = Files.list(folder)) {
@@ -25,7 +25,7 @@ final class TemporaryFolder implements Closeable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeAtExit));
   }
 
-  Path folder() {
+  public Path folder() {
     return folder.toAbsolutePath();
   }
 

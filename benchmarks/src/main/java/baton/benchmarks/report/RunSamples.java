@@ -43,7 +43,7 @@ public final class RunSamples {
     }
   }
 
-  static final int TICKS_PER_SECOND = 20;
+  static final int TICKS_PER_SECOND = 100;
   private static final long SECOND_NANOS = 1_000_000_000;
 
   @JsonProperty Second[] seconds;

@@ -1,7 +1,9 @@
 package baton.benchmarks.report;
 
+import baton.engine.waits.PauseStage;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +21,24 @@ final class StageLines {
 
   static List<String> of(Usage usage) {
     return new StageLines(usage).lines();
+  }
+
+  /** Where the changes of generation in that run have spent their time. */
+  static String ofPauses(Usage usage) {
+    StringJoiner stages = new StringJoiner(", ");
+    StageLines totals = new StageLines(usage);
+    for (PauseStage stage : PauseStage.values()) {
+      double millis = totals.sum("baton_pause_millis_total{stage=\"" + stage.label() + "\"}");
+      stages.add(TextReport.format("%s %.0f", stage.label(), millis));
+    }
+    StringJoiner parts = new StringJoiner(", ");
+    for (String part : List.of("input", "owner", "calls")) {
+      double nanos = usage.rises("baton_replay_work_nanos_total{part=\"" + part + "\"}").getMax();
+      parts.add(TextReport.format("%s %.0f", part, Math.max(0, nanos) / 1e6));
+    }
+    return TextReport.format(
+        "    pauses: %.0f; in ms: %s; the most work of any worker in a replay: %s",
+        totals.sum("baton_caught_up_total"), stages, parts);
   }
 
   private List<String> lines() {

@@ -89,6 +89,7 @@ public final class TextReport {
     }
     if (summary.recovery() != null) {
       lines.add("  " + recovery(summary.recovery()));
+      lines.add(StageLines.ofPauses(usage));
     }
     return lines;
   }

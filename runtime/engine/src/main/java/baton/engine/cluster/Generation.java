@@ -62,6 +62,7 @@ final class Generation implements MemberChannel {
   /** Null on every worker but the leader. */
   private LeaderRole leaderRole;
 
+  private long committedPosition;
   private boolean closed;
 
   Generation(
@@ -94,6 +95,7 @@ final class Generation implements MemberChannel {
             jobs,
             services.membership(),
             roster,
+            () -> memberRole().latestSnapshot(),
             outcomes);
     links =
         new Links(
@@ -180,6 +182,7 @@ final class Generation implements MemberChannel {
 
   void tick() {
     jobs.tick();
+    noteProgress();
     if (isReplayAdvancing()) {
       links.forgetRoundTrips();
       pingEnoughPeers();
@@ -317,6 +320,7 @@ final class Generation implements MemberChannel {
       case Ready.Answered answered -> {
         services.admission().answer(answered.answers());
         answered.logs().forEach(platform::logged);
+        services.telemetry().pause().answered(services.admission().queuedCount() > 0);
       }
       case Ready.Cut cut -> memberRole.cut(cut);
       case Ready.Time(long millis) -> heardTime(millis);
@@ -327,6 +331,18 @@ final class Generation implements MemberChannel {
         defer(() -> failover.broken(failure.getMessage()));
       }
     }
+  }
+
+  private void noteProgress() {
+    long position = scheduler.progress().committedPosition();
+    boolean isIdle = services.admission().heldCount() == 0;
+    if (isIdle && isServing()) {
+      services.telemetry().pause().answered(/* hasBacklog= */ false);
+    }
+    if (isIdle || position > committedPosition) {
+      services.telemetry().pause().moved();
+    }
+    committedPosition = position;
   }
 
   private void heardTime(long millis) {

@@ -23,6 +23,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import baton.engine.waits.PauseStage;
 import java.util.List;
 import java.util.Optional;
 
@@ -232,6 +233,7 @@ final class MemberRole {
 
   private void go() {
     going = true;
+    telemetry.pause().ended(PauseStage.RESTORE);
     quarantine.reportsLogged();
     scheduler.start();
   }
@@ -262,6 +264,7 @@ final class MemberRole {
             channel.roster().assignments().get(channel.self()).owned(),
             start);
     serving = true;
+    telemetry.pause().ended(PauseStage.REPLAY);
     services.membership().served();
     servingSince = clock.now();
     telemetry.notice(LifecycleEvent.SERVING, "in generation " + channel.roster().generation());

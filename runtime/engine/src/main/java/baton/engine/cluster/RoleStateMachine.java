@@ -15,6 +15,7 @@ import baton.engine.cluster.membership.WonClaim;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.wire.WireFrame;
+import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -171,6 +172,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
 
   private void founded(LeaderElect.InitialState initialState) {
     leaderElect = null;
+    services.telemetry().pause().ended(PauseStage.ROSTER);
     Roster roster = initialState.roster();
     enter(roster, initialState.agreedSettings(), initialState.snapshot());
     generation.lead(initialState);
@@ -194,6 +196,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       }
       endRole();
       membership.use(roster.generation());
+      services.telemetry().pause().forget();
       enter(roster, entry.agreedSettings(), entry.snapshot());
     }
   }
@@ -282,6 +285,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     services.telemetry().notice(LifecycleEvent.LEFT_GENERATION, why);
     retire();
     membership.exited();
+    services.telemetry().pause().forget();
     seek();
   }
 

@@ -69,7 +69,9 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   }
 
   void receiveAsMember(int from, byte[] message) {
+    long startNanos = context.clock().monotonicNanos();
     member.receive(from, message);
+    count("replay_work_nanos,part=owner", context.clock().monotonicNanos() - startNanos);
   }
 
   void receiveAsCoordinator(byte[] answer) {
@@ -104,13 +106,21 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
 
   @Override
   public <T> void read(Function<Log, T> work, Consumer<T> done) {
-    context.jobs().insist(_ -> work.apply(context.ports().log()), done);
+    Supplier<Runnable> reading =
+        () -> {
+          T result = work.apply(context.ports().log());
+          return () -> done.accept(result);
+        };
+    context.jobs().insist(_ -> timed("replay_work_nanos,part=input", reading), Runnable::run);
   }
 
   /** A committed request cannot be quarantined, so one that fails here stops the process. */
   @Override
   public void run(Supplier<Runnable> work) {
-    context.ports().platform().replay(() -> unlessClosed(work.get()));
+    context
+        .ports()
+        .platform()
+        .replay(() -> unlessClosed(timed("replay_work_nanos,part=calls", work)));
   }
 
   void close() {
@@ -119,6 +129,17 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     if (coordinator != null) {
       coordinator.close();
     }
+  }
+
+  /** Runs on another thread, and returns an event that also counts the time. */
+  private Runnable timed(String counter, Supplier<Runnable> work) {
+    long startNanos = context.clock().monotonicNanos();
+    Runnable event = work.get();
+    long nanos = context.clock().monotonicNanos() - startNanos;
+    return () -> {
+      count(counter, nanos);
+      event.run();
+    };
   }
 
   private Runnable unlessClosed(Runnable event) {

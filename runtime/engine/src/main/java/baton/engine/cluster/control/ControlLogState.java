@@ -63,7 +63,27 @@ public final class ControlLogState {
 
   /** Blocks. */
   public static ControlLogState read(Log log) {
-    List<Log.Entry> logged = entriesFrom(log, 0);
+    return of(entriesFrom(log, 0));
+  }
+
+  /**
+   * Blocks, and reads only what follows the cut of a snapshot that is known to be committed. That
+   * is enough, since its record repeats all else that a leader needs. The log is trimmed only every
+   * few seconds, which under load is tens of megabytes.
+   */
+  public static ControlLogState readSince(Log log, Snapshot committed) {
+    List<Log.Entry> tail = entriesFrom(log, committed.streamOffsets().get(Streams.CONTROL));
+    try {
+      if (!tail.isEmpty()) {
+        return of(tail);
+      }
+    } catch (LogUnavailable _) {
+      // A log that has gone back lacks that snapshot, and only the whole says where it ends.
+    }
+    return read(log);
+  }
+
+  private static ControlLogState of(List<Log.Entry> logged) {
     ControlLogState logState = new ControlLogState();
     if (logged.isEmpty()) {
       return logState;

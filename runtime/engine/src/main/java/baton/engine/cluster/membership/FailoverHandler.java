@@ -6,6 +6,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -20,6 +21,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.WireFrame;
+import baton.engine.waits.PauseStage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -62,6 +65,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final Jobs jobs;
   private final MembershipState membership;
   private final Roster roster;
+  private final Supplier<Snapshot> latestSnapshot;
   private final int self;
   private final Outcomes outcomes;
   private final Timeouts timeouts;
@@ -94,6 +98,7 @@ public final class FailoverHandler implements Links.Trouble {
       Jobs jobs,
       MembershipState membership,
       Roster roster,
+      Supplier<Snapshot> latestSnapshot,
       Outcomes outcomes) {
     this.ownMember = ownMember;
     this.maxWorkersWithoutHubs = maxWorkersWithoutHubs;
@@ -104,6 +109,7 @@ public final class FailoverHandler implements Links.Trouble {
     this.jobs = jobs;
     this.membership = membership;
     this.roster = roster;
+    this.latestSnapshot = latestSnapshot;
     this.outcomes = outcomes;
     self = roster.indexOf(ownMember);
     timeouts = Timeouts.of(settings, roster.size());
@@ -188,6 +194,7 @@ public final class FailoverHandler implements Links.Trouble {
   public void takeOver(Roster handedPlan) {
     if (!claimed) {
       plan = handedPlan;
+      telemetry.pause().beginAfter(PauseStage.SNAPSHOT);
       troubledSince = Math.min(troubledSince, clock.now());
       claim();
     }
@@ -308,10 +315,11 @@ public final class FailoverHandler implements Links.Trouble {
     }
     probedLeaderAt = clock.now();
     isProbingLeader = true;
+    Snapshot latest = latestSnapshot.get();
     jobs.attempt(
         () -> {
           new ControlRecord.LeaderProbe().appendTo(log);
-          return ControlLogState.read(log);
+          return ControlLogState.readSince(log, latest);
         },
         logState -> {
           isProbingLeader = false;
@@ -347,6 +355,9 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   private void alarm() {
+    if (!isTroubled()) {
+      telemetry.pause().beginAfter(PauseStage.DETECTION);
+    }
     troubledSince = Math.min(troubledSince, clock.now());
     if (canvassedAt == NEVER
         && (self == BroadcastTree.LEADER || accused.contains(BroadcastTree.LEADER))) {
@@ -373,7 +384,12 @@ public final class FailoverHandler implements Links.Trouble {
     ControlRecord claim = new ControlRecord.Claim(roster.generation(), ownMember);
     // A log node often fails together with a worker, and Kafka takes longer to replace it.
     jobs.insist(
-        _ -> claim.appendTo(log), _ -> jobs.insist(_ -> ControlLogState.read(log), this::judge));
+        _ -> claim.appendTo(log),
+        _ -> {
+          telemetry.pause().ended(PauseStage.CLAIM);
+          Snapshot latest = latestSnapshot.get();
+          jobs.insist(_ -> ControlLogState.readSince(log, latest), this::judge);
+        });
   }
 
   /** The answers that come while the claim goes through the log are used. None is waited for. */
@@ -390,6 +406,7 @@ public final class FailoverHandler implements Links.Trouble {
 
   private void judge(ControlLogState logState) {
     claiming = false;
+    telemetry.pause().ended(PauseStage.READ);
     if (!membership.mayLead(logState)) {
       telemetry.notice(
           LifecycleEvent.CLAIM_LOST, "generation " + logState.generation() + " came first");

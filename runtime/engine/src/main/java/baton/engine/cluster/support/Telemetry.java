@@ -15,10 +15,12 @@ public final class Telemetry {
   private final long minReportedDelayMillis;
   private final Map<String, Long> counters = new TreeMap<>();
   private final StageTimes times = new StageTimes();
+  private final PauseTimeline pause;
 
   public Telemetry(Platform platform, long minReportedDelayMillis) {
     this.platform = platform;
     this.minReportedDelayMillis = minReportedDelayMillis;
+    pause = new PauseTimeline(platform, this);
   }
 
   /** Counts the event, and has it written to the worker's output. */
@@ -40,6 +42,10 @@ public final class Telemetry {
 
   public void count(String counter, long amount) {
     counters.merge(counter, amount, Long::sum);
+  }
+
+  public PauseTimeline pause() {
+    return pause;
   }
 
   public StageTimes times() {
