@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A folder with {@code gen.py}, and either {@code app/} or {@code app.txt}, which has an example's
- * name or a path.
+ * name or a path. It may have an {@code edit.txt}, whose three lines are a source of that
+ * application, a text in it, and what replaces that text.
  *
  * @param count how many requests of load to generate
  */
@@ -36,7 +38,35 @@ public record Mix(Path folder, int count) {
     return folder.getFileName().toString();
   }
 
+  /** An edited application is a temporary copy, which lasts until this process exits. */
   public Path app() throws IOException {
+    Path original = originalApp();
+    Path editFile = folder.resolve("edit.txt");
+    if (!Files.exists(editFile)) {
+      return original;
+    }
+    List<String> edit = Files.readAllLines(editFile);
+    String source = edit.size() == 3 ? Files.readString(original.resolve(edit.get(0))) : null;
+    if (source == null || !source.contains(edit.get(1))) {
+      throw new UsageException(editFile + " must name a source, a text in it, and a replacement.");
+    }
+    Path copy = temporaryCopyOf(original);
+    Files.writeString(copy.resolve(edit.get(0)), source.replace(edit.get(1), edit.get(2)));
+    return copy;
+  }
+
+  private static Path temporaryCopyOf(Path original) throws IOException {
+    Path copy = Files.createTempDirectory("baton-mix");
+    try (Stream<Path> paths = Files.walk(original)) {
+      for (Path path : paths.toList()) {
+        Path target = copy.resolve(original.relativize(path));
+        Files.copy(path, target, StandardCopyOption.REPLACE_EXISTING).toFile().deleteOnExit();
+      }
+    }
+    return copy;
+  }
+
+  private Path originalApp() throws IOException {
     Path reference = folder.resolve("app.txt");
     if (!Files.exists(reference)) {
       return folder.resolve("app");
