@@ -53,6 +53,8 @@ public enum AsyncCounter {
   GRANTS,
   /** Asks that were answered with another host, or with the object's size. */
   REFUSED_ASKS,
+  /** Busy objects that went to a much heavier one on a lower host. */
+  PULLED_DOWN,
   READ_COPIES,
   RECALLS,
   COPY_RECALLS,

@@ -76,6 +76,7 @@ public final class BatchHost {
   private final Fetcher fetcher;
   private final UnsavedWrites unsaved;
   private final ResidentPolicy policy;
+  private final Eviction eviction;
   private final HostRun run;
 
   /** The large replies that origins may still hold. No more are made while there are too many. */
@@ -128,6 +129,7 @@ public final class BatchHost {
     fetcher = new Fetcher(context, residents, outbox, counters);
     unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
+    eviction = new Eviction(context.roomBytes(), residents, unsaved);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
     convoys = new Convoys(tuning, lookAhead::explore, counters);
@@ -217,7 +219,7 @@ public final class BatchHost {
     }
     decideAll();
     residents.obeyRecalls(turnCount);
-    policy.evictIfCrowded();
+    eviction.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
     wakeAtNanos =
         Math.min(
@@ -341,18 +343,22 @@ public final class BatchHost {
     require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
     int betterHost = parcel.betterHost;
     parcel.betterHost = AsyncMessage.Refused.NOWHERE;
-    if (betterHost > outbox.self() && parcel.lastRun == 0 && parcel.isAnchored()) {
+    int weight = parcel.missingCount == 0 ? 0 : parcel.weight();
+    if (betterHost != AsyncMessage.Refused.NOWHERE
+        && parcel.lastRun == 0
+        && weight > 0
+        && !Demand.outweighs(parcel.betterWeight, weight)) {
       policy.unpinMissing(parcel); // Its busy objects must not move for a scout's wrong guess.
     }
     if (parcel.missingCount > 0) {
-      Demand demand = demandOf(parcel);
+      Demand demand = demandOf(parcel, weight);
       if (betterHost != AsyncMessage.Refused.NOWHERE
-          && demand.yieldsTo(outbox.self(), betterHost)) {
+          && demand.yieldsTo(outbox.self(), weight, betterHost, parcel.betterWeight)) {
         counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
         forward(parcel, betterHost);
       } else {
         parcel.state = Parcel.State.WAITING;
-        fetcher.fetch(parcel, demand);
+        fetcher.fetch(parcel, demand, weight);
       }
     } else if (parcel.kept != null) {
       resumable.add(parcel);
@@ -372,11 +378,13 @@ public final class BatchHost {
     }
   }
 
-  private Demand demandOf(Parcel parcel) {
+  private Demand demandOf(Parcel parcel, int weight) {
     if (isSlow || parcel.isOverdue || parcel.join.moves() >= tuning.maxMoves()) {
       return Demand.INSIST;
+    } else if (weight == 0) {
+      return Demand.FOLLOW;
     }
-    return parcel.isAnchored() ? Demand.PULL : Demand.FOLLOW;
+    return 2 * parcel.join.moves() < tuning.maxMoves() ? Demand.WEIGH : Demand.PULL;
   }
 
   private long leadOf(Parcel parcel) {

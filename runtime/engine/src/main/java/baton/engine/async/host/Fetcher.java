@@ -60,7 +60,7 @@ final class Fetcher {
   }
 
   /** Asks for all that the request lacks. It is woken once it has that, or has other news. */
-  void fetch(Parcel parcel, Demand demand) {
+  void fetch(Parcel parcel, Demand demand, int weight) {
     boolean waitsForAnother = false;
     for (int i = 0; i < parcel.pins.size(); i++) {
       ObjectPin pin = parcel.pins.get(i);
@@ -72,7 +72,7 @@ final class Fetcher {
         waitsForAnother = true;
         break;
       }
-      ask(pin.slot, pin.writes, parcel.rank, demand);
+      ask(pin.slot, pin.writes, parcel.rank, demand, weight);
       waitsForAnother |= pin.slot.residence.isDelayed;
     }
     if (waitsForAnother) {
@@ -90,7 +90,7 @@ final class Fetcher {
     if (asks) {
       counters.increment(AsyncCounter.KEYS_READ_AHEAD);
       slot = residents.open(type, key);
-      ask(slot, true, Residence.YOUNGEST, Demand.GUESS);
+      ask(slot, true, Residence.YOUNGEST, Demand.GUESS, 0);
     }
     if (slot != null) {
       slot.residence.expectedSweeps = SWEEPS_FOR_A_GUESS;
@@ -137,7 +137,7 @@ final class Fetcher {
       residents.endAsks(slot);
       for (ObjectPin pin : slot.residence.pins) {
         if (!pin.isServed()) {
-          pin.parcel.betterHost = Math.max(pin.parcel.betterHost, refused.host());
+          pin.parcel.noteRefusal(refused);
           residents.wake(pin.parcel);
         }
       }
@@ -211,7 +211,7 @@ final class Fetcher {
     }
   }
 
-  private void ask(HostedSlot slot, boolean writes, long age, Demand demand) {
+  private void ask(HostedSlot slot, boolean writes, long age, Demand demand, int weight) {
     Residence residence = slot.residence;
     long askedAge = writes ? residence.askedToWriteAge : residence.askedToReadAge;
     boolean isStronger = demand.compareTo(residence.askedDemand) > 0;
@@ -227,7 +227,13 @@ final class Fetcher {
     outbox.sendToOwner(
         slot.key,
         new AsyncMessage.Ask(
-            age, slot.type, slot.key, writes, residence.askedDemand, residence.reservedBytes));
+            age,
+            slot.type,
+            slot.key,
+            writes,
+            residence.askedDemand,
+            residence.reservedBytes,
+            weight));
   }
 
   /** Its owner recalls it at the oldest age that it has heard, so an older request asks again. */

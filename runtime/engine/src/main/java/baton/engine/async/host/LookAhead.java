@@ -59,8 +59,8 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
       anchor.lookAheadPauses--;
       return;
     }
-    long recentUses = anchor.useCount - anchor.useCountAtSweep + anchor.usesBeforeSweep;
-    long runCount = Math.min(MAX_RUNS, queueLength + 2 * recentUses);
+
+    long runCount = Math.min(MAX_RUNS, queueLength + 2 * anchor.recentUses());
     long turnsLeft = MAX_BUDGETS * budget.loopTurns();
     long bytesLeft = context.roomBytes() / 2;
     int run = 0;

@@ -2,6 +2,7 @@ package baton.engine.async.host;
 
 import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.SubmissionReply;
@@ -52,8 +53,11 @@ public final class Parcel {
   /** The number of its last run. */
   long lastRun;
 
-  /** The highest host that owners have named for it since it was last looked at. */
+  /** The best host that owners have named for it since it was last looked at. */
   int betterHost = AsyncMessage.Refused.NOWHERE;
+
+  /** The weight of the object that is there. */
+  int betterWeight;
 
   /** Whether it must have its position before it runs. Only on a slow host may it run before. */
   boolean needsPosition = true;
@@ -130,14 +134,25 @@ public final class Parcel {
     return null;
   }
 
-  /** Whether it has pinned a busy object that is here. */
-  boolean isAnchored() {
+  /** That of the heaviest busy object which it has pinned and which is here, or else zero. */
+  int weight() {
+    int weight = 0;
     for (ObjectPin pin : pins) {
       if (pin.slot.allows(true) && pin.slot.residence.isBusy) {
-        return true;
+        weight = Math.max(weight, pin.slot.residence.weight());
       }
     }
-    return false;
+    return weight;
+  }
+
+  void noteRefusal(AsyncMessage.Refused refused) {
+    boolean isBetter =
+        betterHost == AsyncMessage.Refused.NOWHERE
+            || Demand.WEIGH.yieldsTo(betterHost, betterWeight, refused.host(), refused.weight());
+    if (isBetter && refused.host() != AsyncMessage.Refused.NOWHERE) {
+      betterHost = refused.host();
+      betterWeight = refused.weight();
+    }
   }
 
   @Override

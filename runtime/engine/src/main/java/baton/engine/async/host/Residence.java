@@ -49,8 +49,8 @@ final class Residence {
   /** Whether it would have gone home, but for {@link Keeping}. */
   boolean isKept;
 
-  /** Whether it has come or been used since the host last looked for room. */
-  boolean isRecent;
+  /** When it came or was last used, by {@link Residents#useClock}. */
+  long lastUse;
 
   // Since it came.
   long useCount;
@@ -87,6 +87,16 @@ final class Residence {
       }
     }
     return null;
+  }
+
+  /** Its uses in this period and the last. */
+  long recentUses() {
+    return useCount - Math.max(0, useCountAtSweep) + usesBeforeSweep;
+  }
+
+  /** See {@link Demand}. */
+  int weight() {
+    return Math.clamp(recentUses() + pins.size(), 0, Integer.MAX_VALUE);
   }
 
   boolean isRecalled() {

@@ -20,6 +20,11 @@ final class ResidentPolicy {
 
   private static final int STEPS_IN_A_SWEEP = 32;
 
+  /**
+   * From here on an owner hears of each doubling, so that it knows a new object's weight in time.
+   */
+  private static final long MIN_WEIGHT_IN_HOT_USES = 4;
+
   private final AsyncContext context;
   private final boolean isSlow;
   private final Residents residents;
@@ -36,8 +41,6 @@ final class ResidentPolicy {
 
   /** The sweep has yet to visit the residents below this index. */
   private int unsweptCount;
-
-  private long bytesAfterEviction;
 
   ResidentPolicy(
       AsyncContext context,
@@ -64,11 +67,14 @@ final class ResidentPolicy {
     residence.useCount++;
     residence.untoldUses++;
     residence.untoldWrites += hasWritten ? 1 : 0;
-    residence.isRecent = true;
+    residents.touch(slot);
     boolean turnsHot = residence.untoldUses == hotUses && !residence.isBusy;
     if (turnsHot) {
       residence.expectedSweeps = 0;
       tellOwner(slot);
+    } else if (residence.useCount > MIN_WEIGHT_IN_HOT_USES * hotUses
+        && Long.bitCount(residence.useCount) == 1) {
+      outbox.sendToOwner(slot.key, new AsyncMessage.Used(slot.handle, 0, 0, residence.weight()));
     }
     if (isSlow || context.types().isRecord(slot.type)) {
       return;
@@ -180,41 +186,6 @@ final class ResidentPolicy {
     return nextStepNanos;
   }
 
-  /** Keeps one room free for fetching. */
-  void evictIfCrowded() {
-    long maxBytes = (Fetcher.ROOMS - 1) * context.roomBytes();
-    long slackBytes = maxBytes / STEPS_IN_A_SWEEP;
-    bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
-    if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + slackBytes)) {
-      evictDownTo(maxBytes - slackBytes, true);
-      evictDownTo(maxBytes - slackBytes, false);
-      bytesAfterEviction = residents.bytes();
-    }
-  }
-
-  /**
-   * One object that is larger than a room stays, or each of its requests would decode it. A pinned
-   * object stays too, but only in its stored form.
-   */
-  private void evictDownTo(long bytes, boolean sparesWanted) {
-    long hugeBytes = 0;
-    for (int i = residents.count() - 1; i >= 0 && residents.bytes() - hugeBytes > bytes; i--) {
-      HostedSlot slot = residents.get(i);
-      boolean isWanted = slot.residence.isRecent || slot.residence.expectedSweeps > 0;
-      if (hugeBytes == 0 && slot.residence.countedBytes > context.roomBytes()) {
-        hugeBytes = slot.residence.countedBytes;
-      } else if (!slot.allows(false) || (sparesWanted && isWanted)) {
-        slot.residence.isRecent = false;
-      } else if (slot.residence.pins.isEmpty()) {
-        residents.giveBack(slot);
-      } else {
-        unsaved.save(slot);
-        slot.dropDecoded();
-        residents.recount(slot);
-      }
-    }
-  }
-
   private void visit(HostedSlot slot) {
     Residence residence = slot.residence;
     if (!slot.allows(false)) {
@@ -244,7 +215,8 @@ final class ResidentPolicy {
     if (isHot) {
       outbox.sendToOwner(
           slot.key,
-          new AsyncMessage.Used(slot.handle, residence.untoldUses, residence.untoldWrites));
+          new AsyncMessage.Used(
+              slot.handle, residence.untoldUses, residence.untoldWrites, residence.weight()));
     }
     residence.untoldUses = 0;
     residence.untoldWrites = 0;

@@ -28,6 +28,7 @@ final class Residents {
   private final SlotTable<HostedSlot> table = new SlotTable<>();
   private final List<HostedSlot> recalled = new ArrayList<>();
   private long bytes;
+  private long useClock;
 
   /** {@code woken} is told of each waiting request that must be looked at again. */
   Residents(
@@ -50,6 +51,15 @@ final class Residents {
   /** Those of the objects that are here, and those set aside for objects that may come. */
   long bytes() {
     return bytes;
+  }
+
+  /** It counts the arrivals and uses of all residents. */
+  long useClock() {
+    return useClock;
+  }
+
+  void touch(HostedSlot slot) {
+    slot.residence.lastUse = ++useClock;
   }
 
   /** Returns null unless it is here, at least as a copy. */
@@ -79,9 +89,10 @@ final class Residents {
     residence.isBusy = false;
     residence.wasFetched = false;
     residence.isKept = false;
-    residence.isRecent = true;
+    touch(slot);
     residence.useCount = 0;
     residence.useCountAtSweep = -1;
+    residence.usesBeforeSweep = 0;
     endAsks(slot);
     recount(slot);
     for (ObjectPin pin : residence.pins) {
@@ -97,6 +108,7 @@ final class Residents {
     slot.access = HostedSlot.Access.EXCLUSIVE;
     slot.residence = new Residence();
     slot.residence.useCount = 1;
+    touch(slot);
     recount(table.add(slot));
   }
 

@@ -17,7 +17,7 @@ public final class Home extends ValueSlot {
   static final int LUGGAGE = -2;
 
   /** A host that waits, for its oldest request that reads or that writes. */
-  record Waiter(int host, boolean writes, long age) {}
+  record Waiter(int host, boolean writes, long age, boolean insists) {}
 
   final HashedKey storedKey;
 
@@ -38,6 +38,11 @@ public final class Home extends ValueSlot {
 
   /** Where its requests should go: the last host that held it, unless that is a slow one. */
   int preferredHost;
+
+  /** What its present holder has said of it. See {@link baton.engine.async.wire.Demand}. */
+  int weight;
+
+  boolean wasPulledDown;
 
   /** The hosts that have a copy. Null until there has been one. */
   IntArrayList copies;

@@ -98,8 +98,7 @@ public final class ObjectOwner {
         dueMarkCount = count;
         cutIfComplete();
       }
-      case AsyncMessage.Used used ->
-          countUses(homes.withHandle(used.handle()), used.uses(), used.writes());
+      case AsyncMessage.Used used -> used(homes.withHandle(used.handle()), used);
       case AsyncMessage.Reassigned(int handle, int host) ->
           homes.withHandle(handle).preferredHost = host;
       case AsyncMessage.Join join -> reroute(join);
@@ -193,6 +192,11 @@ public final class ObjectOwner {
     serve(home);
   }
 
+  private void used(Home home, AsyncMessage.Used used) {
+    countUses(home, used.uses(), used.writes());
+    home.weight = used.weight();
+  }
+
   /** A scout counts its own keys. */
   private void take(AsyncMessage.Take take, Home home) {
     countUses(home, take.uses(), take.writes());
@@ -260,33 +264,66 @@ public final class ObjectOwner {
       return;
     }
     boolean writes = ask.writes() || !(topology.isSlowHost(host) || isShared(home));
-    int elsewhere = writes ? betterHostFor(host, ask.demand(), home) : AsyncMessage.Refused.NOWHERE;
-    if (elsewhere != AsyncMessage.Refused.NOWHERE
-        || home.sizeBytes() > ask.maxBytes()
-        || (ask.demand() == Demand.GUESS && !home.isFree())) {
-      counters.increment(AsyncCounter.REFUSED_ASKS);
-      outbox.send(host, new AsyncMessage.Refused(home.type, home.key, elsewhere, home.sizeBytes()));
+    if (writes && pullsDown(host, ask, home)) {
+      counters.increment(AsyncCounter.PULLED_DOWN);
+      home.wasPulledDown = true;
+      home.preferredHost = host;
+      home.weight = ask.weight();
+      sendOtherWaitersTo(host, home);
+    }
+    int elsewhere = writes ? betterHostFor(host, ask, home) : AsyncMessage.Refused.NOWHERE;
+    if (elsewhere != AsyncMessage.Refused.NOWHERE || home.sizeBytes() > ask.maxBytes()) {
+      refuse(host, home, elsewhere);
       return;
     }
     countUses(home, 1, ask.writes() ? 1 : 0);
     if (home.waiters == null) {
       home.waiters = new ArrayList<>(2);
     }
+    if (writes && !isWithAHost(home) && !topology.isSlowHost(host)) {
+      home.preferredHost = host;
+    }
     home.waiters.removeIf(
         other -> other.host() == host && other.writes() == writes && other.age() >= ask.age());
-    home.waiters.add(new Home.Waiter(host, writes, ask.age()));
+    home.waiters.add(new Home.Waiter(host, writes, ask.age(), ask.demand() == Demand.INSIST));
     serve(home);
     if (!isOnItsWayTo(host, home, writes)) {
       outbox.send(host, new AsyncMessage.Delayed(home.type, home.key));
     }
   }
 
+  private void refuse(int host, Home home, int elsewhere) {
+    counters.increment(AsyncCounter.REFUSED_ASKS);
+    outbox.send(
+        host,
+        new AsyncMessage.Refused(home.type, home.key, elsewhere, home.sizeBytes(), home.weight));
+  }
+
+  private boolean pullsDown(int host, AsyncMessage.Ask ask, Home home) {
+    return ask.demand() != Demand.INSIST
+        && !home.wasPulledDown
+        && isBusy(home)
+        && isWithAHost(home)
+        && host < hostOf(home)
+        && Demand.outweighs(ask.weight(), home.weight);
+  }
+
   /** A busy object that no host has yet attracts only requests that have no other. */
-  private int betterHostFor(int host, Demand demand, Home home) {
-    boolean attracts = isBusy(home) && (isWithAHost(home) || demand == Demand.FOLLOW);
-    return attracts && demand.yieldsTo(host, hostOf(home))
+  private int betterHostFor(int host, AsyncMessage.Ask ask, Home home) {
+    boolean attracts = isBusy(home) && (isWithAHost(home) || ask.demand() == Demand.FOLLOW);
+    return attracts && ask.demand().yieldsTo(host, ask.weight(), hostOf(home), home.weight)
         ? hostOf(home)
         : AsyncMessage.Refused.NOWHERE;
+  }
+
+  /** Otherwise a busy object would visit each of them, while its queue waits at that host. */
+  private void sendOtherWaitersTo(int host, Home home) {
+    for (int i = home.hasWaiters() ? home.waiters.size() - 1 : -1; i >= 0; i--) {
+      Home.Waiter waiter = home.waiters.get(i);
+      if (waiter.writes() && !waiter.insists() && waiter.host() != host) {
+        refuse(home.waiters.remove(i).host(), home, host);
+      }
+    }
   }
 
   /**
@@ -329,6 +366,9 @@ public final class ObjectOwner {
 
   /** Serves the oldest waiter, be it a reader or a writer, or recalls what is in its way. */
   private void serve(Home home) {
+    if (home.hasWaiters() && isBusy(home)) {
+      sendOtherWaitersTo(hostOf(home), home);
+    }
     while (home.hasWaiters()) {
       Home.Waiter oldest = home.waiters.getFirst();
       for (Home.Waiter waiter : home.waiters) {
@@ -375,6 +415,7 @@ public final class ObjectOwner {
 
   private void handTo(int host, Home home) {
     home.holder = host;
+    home.weight = host == home.preferredHost ? home.weight : 0;
     home.preferredHost = topology.isSlowHost(host) ? home.preferredHost : host;
     home.recalledAge = Long.MAX_VALUE;
     if (home.hasWaiters()) {

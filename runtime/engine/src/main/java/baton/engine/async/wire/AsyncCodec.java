@@ -105,13 +105,15 @@ public final class AsyncCodec {
               .writeString(m.key())
               .writeBoolean(m.writes())
               .writeUnsigned(m.demand().ordinal())
-              .writeUnsigned(m.maxBytes());
+              .writeUnsigned(m.maxBytes())
+              .writeUnsigned(m.weight());
       case AsyncMessage.Refused m ->
           out.writeByte(REFUSED)
               .writeUnsigned(m.type().number())
               .writeString(m.key())
               .writeSigned(m.host())
-              .writeUnsigned(m.bytes());
+              .writeUnsigned(m.bytes())
+              .writeUnsigned(m.weight());
       case AsyncMessage.Heavy m -> out.writeByte(HEAVY).writeUnsigned(m.age());
       case AsyncMessage.Delayed m ->
           out.writeByte(DELAYED).writeUnsigned(m.type().number()).writeString(m.key());
@@ -119,7 +121,8 @@ public final class AsyncCodec {
           out.writeByte(USED)
               .writeUnsigned(m.handle())
               .writeUnsigned(m.uses())
-              .writeUnsigned(m.writes());
+              .writeUnsigned(m.writes())
+              .writeUnsigned(m.weight());
       case AsyncMessage.Reassigned m ->
           out.writeByte(REASSIGNED).writeUnsigned(m.handle()).writeUnsigned(m.host());
       case AsyncMessage.MarksDue m ->
@@ -265,13 +268,14 @@ public final class AsyncCodec {
               in.readString(),
               in.readBoolean(),
               DEMANDS.get(in.readBelow(DEMANDS.size())),
+              readInt(in),
               readInt(in));
       case REFUSED ->
           new AsyncMessage.Refused(
-              readType(in), in.readString(), (int) in.readSigned(), readInt(in));
+              readType(in), in.readString(), (int) in.readSigned(), readInt(in), readInt(in));
       case HEAVY -> new AsyncMessage.Heavy(in.readUnsigned());
       case DELAYED -> new AsyncMessage.Delayed(readType(in), in.readString());
-      case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in));
+      case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in), readInt(in));
       case REASSIGNED -> new AsyncMessage.Reassigned(readInt(in), readInt(in));
       case MARKS_DUE -> new AsyncMessage.MarksDue(readInt(in), readInt(in));
       case MOVED -> new AsyncMessage.Moved(readInt(in));

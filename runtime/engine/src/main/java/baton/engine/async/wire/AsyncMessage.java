@@ -53,15 +53,24 @@ public sealed interface AsyncMessage {
 
   /**
    * A host wants an object, or a copy to read. Unless that is on its way already, the answer comes
-   * at once: {@link Granted}, {@link Refused} or {@link Delayed}.
+   * at once: {@link Granted}, {@link Refused} or {@link Delayed}. One of the first two follows the
+   * last.
    *
    * @param maxBytes the room that the host has set aside for it
+   * @param weight see {@link Demand}
    */
-  record Ask(long age, EntityType type, String key, boolean writes, Demand demand, int maxBytes)
+  record Ask(
+      long age,
+      EntityType type,
+      String key,
+      boolean writes,
+      Demand demand,
+      int maxBytes,
+      int weight)
       implements ToOwner {}
 
-  /** What a host has done with its object or copy since it last said so. */
-  record Used(int handle, int uses, int writes) implements ToOwner {}
+  /** What a host has done with its object or copy since it last said so, and its weight now. */
+  record Used(int handle, int uses, int writes, int weight) implements ToOwner {}
 
   /** The holder will return the object, whose requests should then go to that host. */
   record Reassigned(int handle, int host) implements ToOwner {}
@@ -161,11 +170,12 @@ public sealed interface AsyncMessage {
    * @param host where it is busy, or {@link #NOWHERE} if that is not the reason
    * @param bytes its size
    */
-  record Refused(EntityType type, String key, int host, int bytes) implements AsyncMessage {
+  record Refused(EntityType type, String key, int host, int bytes, int weight)
+      implements AsyncMessage {
     public static final int NOWHERE = -1;
   }
 
-  /** The object is out, and will be granted once it is back. */
+  /** The object is out, and the ask waits for it. */
   record Delayed(EntityType type, String key) implements AsyncMessage {}
 
   /** A request of that age waits for the object. */

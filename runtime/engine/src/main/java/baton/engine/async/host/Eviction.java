@@ -1,0 +1,80 @@
+package baton.engine.async.host;
+
+import java.util.Arrays;
+
+/**
+ * A heuristic: keeps one room of a host's memory free for fetching, by giving back the residents
+ * that were used least recently. A sample says how old those are, so nothing is sorted or linked.
+ * Its gain is in journal page 244.
+ */
+final class Eviction {
+  private static final int SAMPLE_COUNT = 64;
+
+  /** It frees this fraction of the memory at a time. */
+  private static final int SLACK_FRACTION = 32;
+
+  /** It first takes from this fraction of the residents, and then from twice as many each time. */
+  private static final int FIRST_FRACTION = 4;
+
+  private final long roomBytes;
+  private final Residents residents;
+  private final UnsavedWrites unsaved;
+  private long bytesAfterEviction;
+  private int index;
+
+  /** One object that is larger than a room stays, or each of its requests would decode it. */
+  private HostedSlot huge;
+
+  Eviction(long roomBytes, Residents residents, UnsavedWrites unsaved) {
+    this.roomBytes = roomBytes;
+    this.residents = residents;
+    this.unsaved = unsaved;
+  }
+
+  void evictIfCrowded() {
+    long maxBytes = (Fetcher.ROOMS - 1) * roomBytes;
+    long slackBytes = maxBytes / SLACK_FRACTION;
+    bytesAfterEviction = Math.min(bytesAfterEviction, residents.bytes());
+    if (residents.bytes() > Math.max(maxBytes, bytesAfterEviction + slackBytes)) {
+      long[] samples = new long[SAMPLE_COUNT];
+      Arrays.setAll(samples, i -> recencyOf(residents.get(i * residents.count() / SAMPLE_COUNT)));
+      Arrays.sort(samples);
+      for (int count = SAMPLE_COUNT / FIRST_FRACTION; count < SAMPLE_COUNT; count *= 2) {
+        evictDownTo(maxBytes - slackBytes, samples[count - 1]);
+      }
+      evictDownTo(maxBytes - slackBytes, Long.MAX_VALUE);
+      bytesAfterEviction = residents.bytes();
+      huge = null;
+    }
+  }
+
+  /** A pinned object stays, but only in its stored form. */
+  private void evictDownTo(long bytes, long maxRecency) {
+    for (int left = residents.count(); left > 0 && bytesButTheHuge() > bytes; left--) {
+      index = (index == 0 ? residents.count() : Math.min(index, residents.count())) - 1;
+      HostedSlot slot = residents.get(index);
+      huge = huge == null && slot.residence.countedBytes > roomBytes ? slot : huge;
+      if (slot == huge || !slot.allows(false) || recencyOf(slot) > maxRecency) {
+        continue;
+      } else if (slot.residence.pins.isEmpty()) {
+        residents.giveBack(slot);
+      } else {
+        unsaved.save(slot);
+        slot.dropDecoded();
+        residents.recount(slot);
+      }
+    }
+  }
+
+  private long bytesButTheHuge() {
+    return residents.bytes() - (huge == null ? 0 : huge.residence.countedBytes);
+  }
+
+  /** What is pinned, or was read ahead and not used yet, counts as used just now. */
+  private long recencyOf(HostedSlot slot) {
+    Residence residence = slot.residence;
+    boolean isAwaited =
+        !residence.pins.isEmpty() || (residence.useCount == 0 && residence.expectedSweeps > 0);
+    return isAwaited ? residents.useClock() : residence.lastUse;
+  }
+}
