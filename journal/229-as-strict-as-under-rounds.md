@@ -38,3 +38,5 @@ Without reservations, a request starves only if later ones keep stamping the key
 | **Among readers, with the default tuning, but overdue at once** | within three seeds, from three starts | Sound code stayed under 1,024 in 200 seeds, so the bound is 1,500. Under 20 s, about half of it to start the JVM and compile |
 
 We first guessed that the slow request barred the others, and shortened its reach. That changed nothing.
+
+The bug "Luggage is taken to have earlier stamps" was caught by luck: at seeds 84 to 463 of the general storm, and by one build not at all. It now has a storm in which every struck request reserves a position at once.

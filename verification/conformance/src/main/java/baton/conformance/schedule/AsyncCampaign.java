@@ -26,7 +26,9 @@ public enum AsyncCampaign {
   STORM_WITH_CRASHES(Scenarios::storm),
   STORM(Scenarios::storm),
   /** A storm whose slow request ends only at a reserved position. */
-  FORECASTS(Scenarios::forecasts);
+  FORECASTS(Scenarios::forecasts),
+  /** A storm in which what a reserved position has written becomes the luggage of earlier ones. */
+  TALLIES(Scenarios::tallies);
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
   private final Function<SplittableRandom, Scenario> scenarios;
@@ -48,6 +50,17 @@ public enum AsyncCampaign {
               seed,
               AsyncTuning.DEFAULT.with("strikesBeforeOverdue", 1).with("strikesBeforeReserving", 1),
               1_500,
+              trace);
+      case TALLIES ->
+          AsyncSeededRun.runTunedStorm(
+              scenario,
+              seed,
+              AsyncTuning.DEFAULT
+                  .with("strikesBeforeOverdue", 1)
+                  .with("strikesBeforeReserving", 0)
+                  .with("hotUses", 1 << 20)
+                  .with("idleMillis", 1),
+              8_000,
               trace);
       default -> AsyncSeededRun.run(scenario, seed, trace);
     };

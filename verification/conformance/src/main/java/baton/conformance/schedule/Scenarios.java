@@ -410,6 +410,14 @@ public final class Scenarios {
     return numbered("forecasts", Storms.FORMS, calls);
   }
 
+  /** A storm in which all requests of about one time write one cold key. */
+  public static Scenario tallies(SplittableRandom random) {
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));
+    random.ints(80, 0, 3).forEach(dial -> calls.add(Call.of("Storm", "tally", dial, 1)));
+    return numbered("tallies", Storms.FORMS, calls);
+  }
+
   private static Call walk(SplittableRandom random, int from, int knots) {
     return Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
   }

@@ -47,7 +47,9 @@ class AsyncPlantedBugsTest {
           "STORM",
           1_500,
           "FORECASTS",
-          20);
+          20,
+          "TALLIES",
+          60);
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
@@ -103,7 +105,7 @@ class AsyncPlantedBugsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS"})
+  @EnumSource(names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS", "TALLIES"})
   void theSameSeedsPassWithNothingPlanted(AsyncCampaign campaign) throws Exception {
     assertThat(firstFailure(campaign.name())).isNull();
   }
