@@ -40,6 +40,7 @@ final class Bench {
   private final Auditor auditor;
   private final List<Stage> sent = new ArrayList<>();
   private final List<String> faultyAnswers = new ArrayList<>();
+  private Driver viewDriver;
 
   Bench(LoadSchedule schedule, TargetCluster cluster, ProgressListener progress)
       throws IOException {
@@ -57,8 +58,9 @@ final class Bench {
 
   BenchReport run() throws IOException, InterruptedException {
     HttpGets.awaitReady(urls, START_TIMEOUT);
-    try (Driver driver =
-        new Driver(urls, settings.driver().threads(), settings.driver().usesHttp2())) {
+    try (Driver driver = newDriver();
+        Driver forViews = newDriver()) {
+      viewDriver = forViews;
       SetupCalls setupCalls = new SetupCalls(driver, urls, schedule, progress);
       double loadSeconds = load(setupCalls);
       warmUp(driver);
@@ -84,6 +86,10 @@ final class Bench {
           books.entries(),
           faultyAnswers);
     }
+  }
+
+  private Driver newDriver() {
+    return new Driver(urls, settings.driver().threads(), settings.driver().usesHttp2());
   }
 
   private double load(SetupCalls setupCalls) throws InterruptedException {
@@ -152,7 +158,7 @@ final class Bench {
 
   private OpenLoopLoad start(Driver driver, Stage stage) {
     sent.add(stage);
-    return new OpenLoopLoad(driver, schedule, stage, auditor);
+    return new OpenLoopLoad(driver, viewDriver, schedule, stage, auditor);
   }
 
   private RunSamples finish(OpenLoopLoad traffic) {

@@ -19,13 +19,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One stage of open-loop traffic, under way. Every request has its time of arrival whatever the
@@ -33,9 +33,6 @@ import java.util.stream.IntStream;
  */
 final class OpenLoopLoad {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** What has not even been sent this long after the end never is, and waits for ever. */
-  private static final long GRACE_NANOS = 3 * SECOND_NANOS;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int RATE_FOR_EACH_LANE = 100_000;
@@ -53,10 +50,13 @@ final class OpenLoopLoad {
   private final long endNanos;
   private final AtomicLong nextIndex;
   private final List<Arrivals> lanes;
+  private final List<ViewLoad> viewLanes = new ArrayList<>();
   private final CompletableFuture<Long> abandoned;
   private final AtomicReference<String> wrongAnswer = new AtomicReference<>();
 
-  OpenLoopLoad(Driver driver, LoadSchedule schedule, Stage stage, Auditor auditor) {
+  /** Views have a driver of their own, so that no request shares a call with them. */
+  OpenLoopLoad(
+      Driver driver, Driver viewDriver, LoadSchedule schedule, Stage stage, Auditor auditor) {
     this.stage = stage;
     this.auditor = auditor;
     workload = schedule.workload();
@@ -75,10 +75,21 @@ final class OpenLoopLoad {
             .mapToObj(lane -> new Arrivals(rate / laneCount, lane == 0 && share.index() == 0))
             .toList();
     Duration linger = rate >= LINGER_FROM_RATE ? LINGER : Duration.ZERO;
+    double viewRate = rate * workload.viewsForARequest();
+    int viewLaneCount =
+        Math.min(viewDriver.laneCount(), (int) Math.ceil(viewRate / RATE_FOR_EACH_LANE));
+    while (viewLanes.size() < viewLaneCount) {
+      viewLanes.add(
+          new ViewLoad(
+              new ArrivalTimes(stage, viewRate / viewLaneCount, zeroNanos),
+              stage.seconds(),
+              number -> auditor.nextView(currentIndex(), number),
+              wrong -> wrongAnswer.compareAndSet(null, wrong)));
+    }
+    SendOptions options =
+        new SendOptions(batchSize, linger, schedule.settings().driver().inFlight(), TIMEOUT);
     abandoned =
-        driver.start(
-            lanes,
-            new SendOptions(batchSize, linger, schedule.settings().driver().inFlight(), TIMEOUT));
+        driver.start(lanes, options).thenCombine(viewDriver.start(viewLanes, options), Long::sum);
   }
 
   /** When the measured seconds begin. */
@@ -100,7 +111,10 @@ final class OpenLoopLoad {
   RunSamples finish() {
     abandoned.join();
     lanes.forEach(Arrivals::abandonUnsent);
-    return lanes.stream().map(lane -> lane.samples).reduce(RunSamples::plus).orElseThrow();
+    return Stream.concat(
+            lanes.stream().map(lane -> lane.samples), viewLanes.stream().map(ViewLoad::finish))
+        .reduce(RunSamples::plus)
+        .orElseThrow();
   }
 
   /** What leaves the run without a result. Ask after {@link #finish}. */
@@ -115,18 +129,16 @@ final class OpenLoopLoad {
     return problems;
   }
 
-  /** One lane's Poisson process. Together, the lanes' make another. */
+  /** One lane's requests. */
   private final class Arrivals implements RequestSource {
     private final RunSamples samples = new RunSamples(stage.seconds());
-    private final SplittableRandom random = new SplittableRandom();
-    private final double meanGapNanos;
-    private long dueNanos = zeroNanos - stage.leadInSeconds() * SECOND_NANOS;
+    private final ArrivalTimes times;
     private long sideRequestDueNanos;
 
     Arrivals(double rate, boolean sendsSideRequests) {
-      meanGapNanos = SECOND_NANOS / rate;
-      sideRequestDueNanos = sendsSideRequests ? dueNanos + SECOND_NANOS / 2 : endNanos;
-      advance();
+      times = new ArrivalTimes(stage, rate, zeroNanos);
+      long startNanos = zeroNanos - stage.leadInSeconds() * SECOND_NANOS;
+      sideRequestDueNanos = sendsSideRequests ? startNanos + SECOND_NANOS / 2 : endNanos;
     }
 
     @Override
@@ -139,16 +151,16 @@ final class OpenLoopLoad {
           return new SideRequest(call, due - zeroNanos, samples);
         }
       }
-      return now - dueNanos < 0 || isExhausted(now) ? null : take();
+      return times.isDue(now) ? take() : null;
     }
 
     @Override
     public boolean isExhausted(long now) {
-      return dueNanos - endNanos >= 0 || now - endNanos > GRACE_NANOS;
+      return times.isExhausted(now);
     }
 
     void abandonUnsent() {
-      while (dueNanos - endNanos < 0) {
+      while (times.hasMore()) {
         take().abandoned();
       }
     }
@@ -162,13 +174,7 @@ final class OpenLoopLoad {
       if (datesIds) {
         call = call.withId(DatedIds.of(System.currentTimeMillis(), UUID.randomUUID()));
       }
-      Arrival arrival = new Arrival(index, call, dueNanos - zeroNanos, samples);
-      advance();
-      return arrival;
-    }
-
-    private void advance() {
-      dueNanos += Math.round(random.nextExponential() * meanGapNanos);
+      return new Arrival(index, call, times.take(), samples);
     }
   }
 

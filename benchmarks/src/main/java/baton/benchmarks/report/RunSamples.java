@@ -51,6 +51,8 @@ public final class RunSamples {
   @JsonProperty LatencyHistogram hot = new LatencyHistogram();
   @JsonProperty LatencyHistogram cold = new LatencyHistogram();
   @JsonProperty LatencyHistogram companions = new LatencyHistogram();
+  @JsonProperty LatencyHistogram views = new LatencyHistogram();
+  @JsonProperty long answeredViews;
   @JsonProperty long unanswered;
 
   private RunSamples() {}
@@ -94,6 +96,19 @@ public final class RunSamples {
     }
   }
 
+  public synchronized void viewAnswered(long dueNanos, long nowNanos) {
+    answeredViews += isMeasured(nowNanos) ? 1 : 0;
+    if (isMeasured(dueNanos)) {
+      views.record(nowNanos - dueNanos);
+    }
+  }
+
+  public synchronized void viewUnanswered(long dueNanos) {
+    if (isMeasured(dueNanos)) {
+      views.record(Long.MAX_VALUE);
+    }
+  }
+
   /** For watching while a lane still writes. */
   public synchronized void addSecondTo(int number, Second sum) {
     sum.add(seconds[number]);
@@ -110,6 +125,8 @@ public final class RunSamples {
       sum.hot.add(part.hot);
       sum.cold.add(part.cold);
       sum.companions.add(part.companions);
+      sum.views.add(part.views);
+      sum.answeredViews += part.answeredViews;
       sum.unanswered += part.unanswered;
     }
     return sum;

@@ -61,6 +61,13 @@ public final class TextReport {
             summary.retried(),
             summary.unanswered()));
     lines.add("  latency: hot " + latencies(summary.hot()) + "; cold " + latencies(summary.cold()));
+    Percentiles views = Percentiles.of(run.tally().views);
+    if (views.count() > 0) {
+      lines.add(
+          format(
+              "  reads: %d/s, all fresh; %s",
+              run.tally().answeredViews / run.tally().seconds.length, latencies(views)));
+    }
     if (summary.companions().count() > 0) {
       lines.add("  long workflows " + latencies(summary.companions()));
     }

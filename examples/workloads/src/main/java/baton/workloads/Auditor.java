@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 public interface Auditor {
   /** A call that reads state back, and what enters its result in the books. */
   record Reading(WorkloadCall call, Consumer<JsonNode> enter) {}
+
+  /** A read-only call during the load, and the results that are as new as every receipt so far. */
+  record View(WorkloadCall call, LongPredicate isFresh) {}
 
   /**
    * Takes the result of a committed request, once, on any thread.
@@ -22,6 +26,11 @@ public interface Auditor {
   /** The same, for the result that begins at the parser's current token. It reads all of that. */
   default boolean committed(long index, WorkloadCall call, JsonParser result) throws IOException {
     return committed(index, call, result.<JsonNode>readValueAsTree());
+  }
+
+  /** Any thread may ask for a view at about the time of that request. The number picks its page. */
+  default View nextView(long index, long number) {
+    throw new UnsupportedOperationException("this workload has no views");
   }
 
   /**

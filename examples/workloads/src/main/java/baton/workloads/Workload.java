@@ -21,6 +21,11 @@ public interface Workload {
   /** Starts keeping the receipts of one share of the requests. */
   Auditor newAuditor(DriverShare share);
 
+  /** How many of the auditor's {@linkplain Auditor#nextView views} go beside each request. */
+  default int viewsForARequest() {
+    return 0;
+  }
+
   /** A call to send once a second beside the others, or null. It changes nothing. */
   default WorkloadCall companion(long second) {
     return null;

@@ -20,6 +20,7 @@ public enum Profile {
   PICK(size -> new Tickets(size, Tickets.Style.PICK, 30)),
   STADIUM(size -> new Tickets(size, Tickets.Style.STADIUM, 30)),
   CHECKOUT_WITH_LONG(size -> new Tickets(size, Tickets.Style.CHECKOUT_WITH_LONG, 30)),
+  READ_STORM(size -> new Tickets(size, Tickets.Style.READ_STORM, 30)),
   CHAINS(ChainsWorkload::new),
   LOOPS(size -> new LoopsWorkload(size, 100, 1_000)),
   LOOPS_100(size -> new LoopsWorkload(size, 100, 100)),

@@ -103,8 +103,13 @@ final class Events {
   }
 
   Event cold(long index, WorkloadRandom random) {
+    return coldAmong(Integer.MAX_VALUE, index, random);
+  }
+
+  /** One of the first so many. */
+  Event coldAmong(int count, long index, WorkloadRandom random) {
     List<Event> cold = seasonOf(index).cold();
-    return cold.get(random.below(cold.size()));
+    return cold.get(random.below(Math.min(count, cold.size())));
   }
 
   /** How far the sale of a hot or a cold event has come by this request, from 0 to 1. */

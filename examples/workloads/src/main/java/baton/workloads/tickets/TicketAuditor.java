@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -44,6 +45,7 @@ final class TicketAuditor implements Auditor {
   /** Each thread has a set of its own, so that the driver's lanes share no lock. */
   private final Map<Thread, BitSet> soldByThread = new ConcurrentHashMap<>();
 
+  private final AtomicIntegerArray ordersByEvent;
   private final LongAdder cancellations = new LongAdder();
   private final LongAdder orders = new LongAdder();
   private final LongAdder seatFingerprints = new LongAdder();
@@ -54,6 +56,7 @@ final class TicketAuditor implements Auditor {
     this.tickets = tickets;
     this.share = share;
     bulk = tickets.size.bulk();
+    ordersByEvent = new AtomicIntegerArray(tickets.events.all().size());
   }
 
   @Override
@@ -97,10 +100,23 @@ final class TicketAuditor implements Auditor {
     }
     seatFingerprints.add(fingerprints);
     orders.increment();
+    ordersByEvent.incrementAndGet(intent.event().number());
     soldByThread
         .computeIfAbsent(Thread.currentThread(), _ -> new BitSet())
         .set(Math.toIntExact(index / share.count()));
     return true;
+  }
+
+  /** No profile with views cancels, so a seat that is on a receipt must never be shown as free. */
+  @Override
+  public View nextView(long index, long number) {
+    Event event = tickets.viewedEvent(index, number);
+    int maxSeatsLeft =
+        event.sections() * Events.SEATS_PER_SECTION
+            - ordersByEvent.get(event.number()) * Events.SEATS_PER_ORDER;
+    return new View(
+        new WorkloadCall("view", "Event", event.key(), "availability", "[]", true),
+        seatsLeft -> seatsLeft >= 0 && seatsLeft <= maxSeatsLeft);
   }
 
   private void pay(Tickets.Intent intent, long amount) {

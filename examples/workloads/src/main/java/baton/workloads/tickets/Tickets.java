@@ -23,7 +23,9 @@ public final class Tickets implements Workload {
     /** Hot events are small and sell out. A tenth of the requests read, and a twentieth cancel. */
     STADIUM,
     /** Beside the checkouts, one workflow a second reads a thousand wallets. */
-    CHECKOUT_WITH_LONG
+    CHECKOUT_WITH_LONG,
+    /** For each checkout, five visitors ask how many seats one of a hundred events has left. */
+    READ_STORM
   }
 
   enum Kind {
@@ -44,6 +46,8 @@ public final class Tickets implements Workload {
 
   private static final int ROWS_IN_VIEW = 250;
   private static final int LONG_CALLS = 1_000;
+  private static final int VIEWS_FOR_A_CHECKOUT = 5;
+  private static final int PAGE_COUNT = 100;
   private static final int CANCEL_WITHIN_REQUESTS = 100_000;
 
   final WorkloadSize size;
@@ -136,6 +140,19 @@ public final class Tickets implements Workload {
                 new JsonArguments.Raw(
                     "{\"section\":" + row.section() + ",\"number\":" + seat + "}"))
         .toList();
+  }
+
+  @Override
+  public int viewsForARequest() {
+    return style == Style.READ_STORM ? VIEWS_FOR_A_CHECKOUT : 0;
+  }
+
+  /** The hot event has the same share of the views as of the checkouts. */
+  Event viewedEvent(long index, long number) {
+    WorkloadRandom random = size.random(number);
+    return random.percent(hotPercent)
+        ? events.hot(index)
+        : events.coldAmong(PAGE_COUNT - 1, index, random);
   }
 
   @Override

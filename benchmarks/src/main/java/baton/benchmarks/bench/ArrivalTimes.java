@@ -1,0 +1,56 @@
+package baton.benchmarks.bench;
+
+import baton.benchmarks.bench.LoadSchedule.Stage;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/** One lane's Poisson process, for one stage. Together, the lanes' make another. */
+final class ArrivalTimes {
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What has not even been sent this long after the end never is, and waits for ever. */
+  private static final long GRACE_NANOS = 3 * SECOND_NANOS;
+
+  private final SplittableRandom random = new SplittableRandom();
+  private final double meanGapNanos;
+  private final long zeroNanos;
+
+  // These count from then.
+  private final long endNanos;
+  private long dueNanos;
+
+  /** The measured seconds begin at {@code zeroNanos}. */
+  ArrivalTimes(Stage stage, double rate, long zeroNanos) {
+    this.zeroNanos = zeroNanos;
+    meanGapNanos = SECOND_NANOS / rate;
+    endNanos = stage.seconds() * SECOND_NANOS;
+    dueNanos = nextGapNanos() - stage.leadInSeconds() * SECOND_NANOS;
+  }
+
+  long sinceZero(long nowNanos) {
+    return nowNanos - zeroNanos;
+  }
+
+  boolean hasMore() {
+    return dueNanos < endNanos;
+  }
+
+  boolean isExhausted(long nowNanos) {
+    return !hasMore() || sinceZero(nowNanos) > endNanos + GRACE_NANOS;
+  }
+
+  boolean isDue(long nowNanos) {
+    return sinceZero(nowNanos) >= dueNanos && !isExhausted(nowNanos);
+  }
+
+  /** Returns the next time of arrival, counted from the first measured second. */
+  long take() {
+    long taken = dueNanos;
+    dueNanos += nextGapNanos();
+    return taken;
+  }
+
+  private long nextGapNanos() {
+    return Math.round(random.nextExponential() * meanGapNanos);
+  }
+}
