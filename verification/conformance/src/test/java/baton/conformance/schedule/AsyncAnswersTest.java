@@ -100,6 +100,33 @@ class AsyncAnswersTest {
     assertThat(reply.position()).isLessThan(100);
   }
 
+  @Test
+  void aHostDoesNotRunAChainAgainForEachLink() {
+    start(Tuning.DEFAULT.with("budgetCalls", 2));
+    ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
+    ask(FORMS.submission("make", Call.of("Storm", "trek", 0, 500)));
+
+    SubmissionReply reply = ask(FORMS.submission("follow", Call.of("Storm", "trek", 0, 500)));
+    cluster.end(false);
+
+    assertThat(reply.body()).asString().isEqualTo("3");
+    assertThat(loop.counters.get("chased_links")).isGreaterThan(450);
+    assertThat(loop.counters.get("struck_for_missing_object")).isLessThan(30);
+  }
+
+  @Test
+  void aWorkflowThatFollowsLongChainsComesToStand() {
+    start(Tuning.DEFAULT);
+    ask(FORMS.submission("open", Call.of("Storm", "open", 0)));
+    for (int turn = 0; turn < 80; turn++) {
+      loop.runFor(EventLoop.SECOND / 3);
+      ask(FORMS.submission("r" + turn, Call.of("Storm", "trek", 0, 100)));
+    }
+    cluster.end(false);
+
+    assertThat(loop.counters.get("stands")).as("%s", loop.counters).isGreaterThan(40);
+  }
+
   private void start(Tuning budgets) {
     cluster =
         new AsyncCluster(

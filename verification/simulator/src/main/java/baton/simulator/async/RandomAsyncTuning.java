@@ -34,6 +34,7 @@ public final class RandomAsyncTuning {
     tuning = sometimes(tuning, "largeBytes", 20 + random.nextInt(300), random);
     tuning = sometimes(tuning, "hintMillis", random.nextInt(20), random);
     tuning = random.nextBoolean() ? tuning.with("firstLead", 1 << random.nextInt(3)) : tuning;
+    tuning = tuning.with("strikesBeforeChasing", 1 + tuning.maxMoves() / 3);
     tuning = tuning.with("patternSamples", 1 + tuning.heatSlotBits() % 3);
     return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);
   }

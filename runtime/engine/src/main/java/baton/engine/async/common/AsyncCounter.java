@@ -44,8 +44,12 @@ public enum AsyncCounter {
   RETURNS_RECEIVED,
   /** Reads by a traveller that took nothing. */
   PEEKS,
+  /** Those of a traveller that could no longer stand, and went on to find its keys. */
+  GUESSED_PEEKS,
   STOPS_AT_LATER_STAMPS,
   LUGGAGE_LOANS,
+  /** Parts of their luggage that travellers have sent ahead to their origins. */
+  DEPOSITS,
   BUSY_ANSWERS,
   REROUTED_JOINS,
   /** Travellers that went to their hosts without coming back to their origins. */
@@ -86,6 +90,8 @@ public enum AsyncCounter {
   KEYS_READ_AHEAD,
   /** Runs that only found the keys that a busy object hands out next. */
   RUNS_AHEAD,
+  /** Objects that were fetched for a continuation which waited, so that no run was struck. */
+  CHASED_LINKS,
   GROUPS_HANDED_OVER,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,

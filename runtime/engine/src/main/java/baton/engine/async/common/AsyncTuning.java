@@ -12,7 +12,7 @@ import java.util.Map;
  * @param sealMicros an actor seals a batch that is not full no sooner than this after its last
  * @param maxBatchSize the most requests in one batch
  * @param deadlineMicros a standing batch strikes the travellers that are not back after this
- * @param maxHops a traveller stops after this many visits
+ * @param maxHops a traveller stops after this many visits, until its workflow is known
  * @param maxLuggageBytes or once it carries this much
  * @param maxDetours a traveller that has stopped picks up this many objects on its way to its host
  * @param maxTrials how often a scout runs a request to find its keys
@@ -33,6 +33,8 @@ import java.util.Map;
  * @param sharePercent a host keeps this much of an even share of the requests
  * @param partingRequests beyond that, it hands over groups that have this many in a period
  * @param maxMoves hosts send a request on to each other at most this often
+ * @param strikesBeforeChasing a request is chased once this many strikes in a row found one key
+ *     each
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
  * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
  * @param firstLead how far ahead that is at first. It doubles with each further strike
@@ -63,6 +65,7 @@ public record AsyncTuning(
     @Range(min = 0) int sharePercent,
     @Range(min = 1) int partingRequests,
     @Range(min = 0) int maxMoves,
+    @Range(min = 1) int strikesBeforeChasing,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
@@ -95,6 +98,7 @@ public record AsyncTuning(
           /* sharePercent= */ 100,
           /* partingRequests= */ 24,
           /* maxMoves= */ 4,
+          /* strikesBeforeChasing= */ 2,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 10,

@@ -85,6 +85,7 @@ public final class BatchHost {
   private final LookAhead lookAhead;
   private final Convoys convoys;
   private final Ranks ranks;
+  private final Chases chases;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -134,6 +135,7 @@ public final class BatchHost {
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
     convoys = new Convoys(tuning, lookAhead::explore, counters);
     ranks = new Ranks(context, self);
+    chases = new Chases(context, self, marker, executor, residents, policy, counters);
     timeMillis = context.first().timeMillis();
   }
 
@@ -360,11 +362,16 @@ public final class BatchHost {
         parcel.state = Parcel.State.WAITING;
         fetcher.fetch(parcel, demand, weight);
       }
+    } else if (chases.isChasing(parcel) && parcel.barrier() == null) {
+      chases.advance(parcel);
+      reconsider(parcel);
     } else if (parcel.kept != null) {
+      chases.end(parcel);
       resumable.add(parcel);
     } else if (parcel.barrier() instanceof Parcel barrier) {
       parcel.state = Parcel.State.BARRED;
       fetcher.unpack(parcel);
+      chases.barred(parcel);
       barrier.barred = barrier.barred == null ? new ArrayList<>() : barrier.barred;
       barrier.barred.add(parcel);
     } else if (!parcel.needsPosition || (isSlow && !parcel.isOverdue)) {
@@ -492,8 +499,11 @@ public final class BatchHost {
 
   private void runAlone(HostBatch batch, Parcel parcel) {
     HostRun.Verdict verdict = run.run(parcel, batch, batch.batch.firstPosition());
-    if (verdict == HostRun.Verdict.MISSING && keepsPosition(parcel)) {
+    // A later position would mostly use some link of a long chain first.
+    boolean needsNoPosition = parcel.trail != null && !run.dependsOnItsPlace();
+    if (verdict == HostRun.Verdict.MISSING && keepsPosition(parcel) && !needsNoPosition) {
       counters.increment(AsyncCounter.POSITIONS_KEPT);
+      reviewChase(parcel, verdict);
       run.pinFindings();
       require(parcel.missingCount > 0, "a request that missed an object waits for it", parcel);
       parcel.kept = batch;
@@ -559,6 +569,7 @@ public final class BatchHost {
       forwardToSlowHost(parcel);
       return;
     }
+    reviewChase(parcel, verdict);
     run.pinFindings();
     switch (verdict) {
       case HEAVY -> forwardToSlowHost(parcel);
@@ -577,11 +588,25 @@ public final class BatchHost {
             convoys.leads(parcel, run.firstLacked())
                 && ++parcel.leadCount % LEADS_FOR_A_STRIKE != 0;
         // Further strikes double the lead, which is no help to a run that had no position.
-        if (parcel.isOverdue ? batch != null : !(isExcused || run.isBehindAnother())) {
+        if (parcel.isOverdue
+            ? batch != null && !chases.isChasing(parcel)
+            : !(isExcused || run.isBehindAnother())) {
           strike(parcel);
         }
         reconsider(parcel);
       }
+    }
+  }
+
+  /** Each link of a chase counts as a strike once it is clear that it has not sufficed. */
+  private void reviewChase(Parcel parcel, HostRun.Verdict verdict) {
+    for (int left = chases.takeLinkCount(parcel); left > 0 && !parcel.isOverdue; left--) {
+      strike(parcel);
+    }
+    if (verdict == HostRun.Verdict.MISSING) {
+      chases.consider(parcel, run);
+    } else if (parcel.trail != null) {
+      run.forgetGuesses();
     }
   }
 
@@ -641,6 +666,7 @@ public final class BatchHost {
     activeCount--;
     countedPinCount -= parcel.countedPinCount;
     parcel.state = Parcel.State.GONE;
+    chases.end(parcel);
     if (parcel.pins != null) {
       policy.unpinAll(parcel);
       fetcher.left(parcel);

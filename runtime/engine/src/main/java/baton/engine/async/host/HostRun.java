@@ -222,6 +222,26 @@ final class HostRun {
     return touched.size() + lacked.size();
   }
 
+  Facts facts() {
+    return facts;
+  }
+
+  boolean hasUsed(HostedSlot slot) {
+    return slot.lastRun == runCount;
+  }
+
+  /** Of the largest object that the last run used. */
+  long largestBytes() {
+    return Math.max(largestBytes, touched.isEmpty() ? 0 : touched.getLast().memoryBytes());
+  }
+
+  /** Forgets what the last run found after the first object that it lacked. */
+  void forgetGuesses() {
+    if (!lacked.isEmpty()) {
+      lacked.subList(1, lacked.size()).clear();
+    }
+  }
+
   /** Pins what the last run used and lacked, but for the luggage that the request still has. */
   void pinFindings() {
     boolean mayWrite = !parcel.join.submission().isRead();
@@ -242,6 +262,7 @@ final class HostRun {
       }
       ObjectPin pin = ObjectPin.of(parcel, slot, mayWrite && need.writes());
       pin.sureInRun = i == 0 ? runCount : pin.sureInRun;
+      pin.lackedInRun = runCount;
     }
   }
 
@@ -300,7 +321,7 @@ final class HostRun {
     return outcome;
   }
 
-  private boolean dependsOnItsPlace() {
+  boolean dependsOnItsPlace() {
     return hasReadPosition || executor.usage().readTime();
   }
 

@@ -11,6 +11,9 @@ final class ObjectPin {
   /** The number of the request's last run that surely needed the object, and did not only guess. */
   long sureInRun = -1;
 
+  /** Likewise of the last run that lacked it. */
+  long lackedInRun = -1;
+
   /** Its place in the object's list. */
   private int index;
 

@@ -72,6 +72,9 @@ public final class Parcel {
   /** How many of its pins its host has set room aside for. */
   int countedPinCount;
 
+  /** Null unless it seems to follow a chain. */
+  Chases.Trail trail;
+
   int missingCount;
   int strikeCount;
   int leadCount;

@@ -7,6 +7,7 @@ import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.run.ValueSlot;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Decides which objects a host has beyond those that are pinned, as a cache's policy does. It keeps
@@ -140,9 +141,13 @@ final class ResidentPolicy {
   }
 
   void unpinMissing(Parcel parcel) {
-    List<ObjectPin> missing = parcel.pins.stream().filter(pin -> !pin.isServed()).toList();
-    parcel.pins.removeIf(pin -> !pin.isServed());
-    missing.forEach(this::unpin);
+    unpinIf(parcel, pin -> !pin.isServed());
+  }
+
+  void unpinIf(Parcel parcel, Predicate<ObjectPin> isUnwanted) {
+    List<ObjectPin> unwanted = parcel.pins.stream().filter(isUnwanted).toList();
+    parcel.pins.removeIf(isUnwanted);
+    unwanted.forEach(this::unpin);
   }
 
   /** One request's guesses take one room at most. What it surely needs is bounded by its runs. */

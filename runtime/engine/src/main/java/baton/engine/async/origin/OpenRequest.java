@@ -34,6 +34,18 @@ final class OpenRequest {
   /** Whether its traveller has come back. */
   boolean hasArrived;
 
+  /** Null unless some of its luggage has come, and not all. */
+  Deposits deposits;
+
+  /** How far its traveller may go. */
+  int maxHops;
+
+  /** Whether that is why it stopped. */
+  boolean wasCutShort;
+
+  /** The trials that have found further keys. */
+  int fruitfulTrialCount;
+
   int awaitedCount;
   int trialCount;
 

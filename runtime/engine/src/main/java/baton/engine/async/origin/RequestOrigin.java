@@ -33,8 +33,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Admits one shard's requests, and answers them. Each first travels as a continuation, most with a
@@ -55,7 +57,7 @@ public final class RequestOrigin {
   private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
   private final ArrayDeque<StandingBatch> unplaced = new ArrayDeque<>();
 
-  /** In order of position. A closed one stays until those before it have closed. */
+  /** In order of position. */
   private final ArrayDeque<StandingBatch> placed = new ArrayDeque<>();
 
   private final ByteWriter scratch = new ByteWriter();
@@ -80,7 +82,7 @@ public final class RequestOrigin {
     this.outbox = outbox;
     this.counters = counters;
     codec = new AsyncCodec(context.types());
-    policy = new StandingPolicy();
+    policy = new StandingPolicy(context.tuning());
     scout = new Scout(context, outbox, marker, counters);
     answers = new HeldAnswers(context.first().firstPosition(), counters);
     timeMillis = context.first().timeMillis();
@@ -158,14 +160,18 @@ public final class RequestOrigin {
     scout.setClocks(nowNanos, timeMillis);
     switch (message) {
       case AsyncMessage.Placed given -> place(given);
-      case AsyncMessage.Arrived arrived -> arrived(requestOf(arrived.ticket().age()), arrived);
+      case AsyncMessage.Arrived arrived when arrived.ticket().depositedBytes() == 0 ->
+          arrived(requestOf(arrived.ticket().age()), arrived);
+      case AsyncMessage.Arrived arrived ->
+          gather(arrived.ticket().age(), parts -> parts.add(arrived));
+      case AsyncMessage.Deposit deposit -> gather(deposit.age(), parts -> parts.add(deposit));
       case AsyncMessage.Lent(long age, Loan loan) -> scout.lent(requestOf(age), loan);
       case AsyncMessage.Busy busy ->
           scout.busy(busy.age() == AsyncMessage.Busy.UNASKED ? null : requestOf(busy.age()), busy);
       case AsyncMessage.Result result -> {
         OpenRequest request = requestOf(result.age());
         if (!request.hasArrived) {
-          noteArrival(request, /* hasEnded= */ false);
+          noteArrival(request, /* isWorthAPosition= */ false);
         }
         scout.ran(request, result.usefulClasses());
         answer(request, result.batchPosition(), result.reply(), result.log());
@@ -193,10 +199,7 @@ public final class RequestOrigin {
   /** Ends a run of events, and returns when it must be called again at the latest. */
   public long advance(long monotonicNanos) {
     nowNanos = monotonicNanos;
-    while (!placed.isEmpty()
-        && (placed.getFirst().undecidedCount == 0 || placed.getFirst().deadlineNanos <= nowNanos)) {
-      strikeLatecomers(placed.remove());
-    }
+    long deadlineNanos = closeOverdueBatches();
     if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
       markedEpoch = epoch;
       outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
@@ -205,9 +208,7 @@ public final class RequestOrigin {
         && (nowNanos >= nextSealNanos || unsealed.size() >= context.tuning().maxBatchSize())) {
       seal();
     }
-    return Math.min(
-        unsealed.isEmpty() ? AsyncContext.NEVER : nextSealNanos,
-        placed.isEmpty() ? AsyncContext.NEVER : placed.getFirst().deadlineNanos);
+    return Math.min(unsealed.isEmpty() ? AsyncContext.NEVER : nextSealNanos, deadlineNanos);
   }
 
   public List<BatchReport> takeReports() {
@@ -252,10 +253,19 @@ public final class RequestOrigin {
   }
 
   private void seal() {
-    StandingBatch batch = new StandingBatch();
-    while (!unsealed.isEmpty() && batch.members.size() < context.tuning().maxBatchSize()) {
-      batch.members.add(unsealed.remove());
+    Map<JourneyLength, StandingBatch> batches = new LinkedHashMap<>();
+    for (int left = Math.min(unsealed.size(), context.tuning().maxBatchSize()); left > 0; left--) {
+      OpenRequest request = unsealed.remove();
+      boolean isLong = request.score != null && request.score.length.isLong();
+      batches
+          .computeIfAbsent(isLong ? request.score.length : null, StandingBatch::new)
+          .members
+          .add(request);
     }
+    batches.values().forEach(this::seal);
+  }
+
+  private void seal(StandingBatch batch) {
     unplaced.add(batch);
     nextSealNanos = nowNanos + 1_000L * context.tuning().sealMicros();
     counters.increment(AsyncCounter.STANDING_BATCHES);
@@ -270,7 +280,11 @@ public final class RequestOrigin {
     StandingBatch standing = unplaced.remove();
     standing.batch = context.batchOf(given);
     standing.epoch = given.epoch();
-    standing.deadlineNanos = nowNanos + 1_000L * context.tuning().deadlineMicros();
+    long waitMicros =
+        standing.length == null
+            ? context.tuning().deadlineMicros()
+            : standing.length.deadlineMicros();
+    standing.deadlineNanos = nowNanos + 1_000 * waitMicros;
     standing.undecidedCount = standing.members.size();
     standing.input = new BatchInput(given.firstPosition(), context.types(), new ByteWriter());
     standing.sources = new BatchSources(given.firstPosition());
@@ -286,29 +300,62 @@ public final class RequestOrigin {
   private void depart(
       OpenRequest request, long position, long batchMillis, IdRules idRules, Itinerary itinerary) {
     counters.increment(AsyncCounter.DEPARTURES);
+    request.maxHops =
+        request.score == null ? context.tuning().maxHops() : request.score.length.maxHops();
     Submission submission = request.submission();
     Need first = RequestRules.firstKeyOf(submission, context.types());
     outbox.send(
         first == null ? outbox.self() : context.topology().ownerOf(first.key()),
         new AsyncMessage.Start(
-            Ticket.first(request.age, position, batchMillis, submission.isRead(), itinerary),
+            Ticket.first(
+                request.age,
+                position,
+                batchMillis,
+                submission.isRead(),
+                request.maxHops,
+                itinerary),
             submission,
             RequestRules.mayRun(submission, idRules)));
   }
 
-  private void noteArrival(OpenRequest request, boolean hasEnded) {
+  private void noteArrival(OpenRequest request, boolean isWorthAPosition) {
     counters.increment(AsyncCounter.ARRIVALS);
     request.hasArrived = true;
     if (request.score != null) {
-      request.score.note(hasEnded);
+      request.score.note(isWorthAPosition);
+    }
+  }
+
+  private void gather(long age, Consumer<Deposits> addition) {
+    OpenRequest request = requestOf(age);
+    request.deposits = request.deposits == null ? new Deposits() : request.deposits;
+    addition.accept(request.deposits);
+    if (request.deposits.whole() instanceof AsyncMessage.Arrived whole) {
+      request.deposits = null;
+      arrived(request, whole);
     }
   }
 
   private void arrived(OpenRequest request, AsyncMessage.Arrived arrived) {
-    noteArrival(request, arrived.hasEnded());
-    List<Loan> luggage = codec.luggageOf(arrived.ticket());
-    if (request.batch != null && arrived.hasEnded()) {
-      stand(request, arrived, luggage);
+    Ticket ticket = arrived.ticket();
+    boolean isLongRead = false;
+    if (arrived.hasEnded() && request.score != null) {
+      request.score.length.ended(request.maxHops - ticket.hopsLeft());
+      isLongRead = request.score.length.isLong() && ticket.stays().length <= 1;
+    }
+    // Without a position, a long traveller would keep all that it reads from others for its whole
+    // way.
+    noteArrival(request, arrived.hasEnded() && (isLongRead || !ticket.isGuessing()));
+    request.wasCutShort = !arrived.hasEnded() && ticket.hopsLeft() == 0;
+    if (request.batch != null && arrived.hasEnded() && ticket.mayStand()) {
+      if (request.batch.length == null) {
+        stand(request.batch, arrived);
+      } else {
+        // Whoever saw its writes would have to wait for the batch, and so would a whole host with
+        // it.
+        request.batch.ended.add(arrived);
+      }
+      decide(request);
       return;
     } else if (request.batch != null) {
       counters.increment(AsyncCounter.STRUCK_ON_THE_WAY);
@@ -317,11 +364,13 @@ public final class RequestOrigin {
     for (int shard : arrived.ticket().stays()) {
       outbox.send(shard, new AsyncMessage.Leave(request.age));
     }
-    scout.begin(request, luggage, arrived.hasEnded());
+    scout.begin(request, codec.luggageOf(ticket), arrived.hasEnded());
   }
 
-  private void stand(OpenRequest request, AsyncMessage.Arrived arrived, List<Loan> luggage) {
-    StandingBatch standing = request.batch;
+  private void stand(StandingBatch standing, AsyncMessage.Arrived arrived) {
+    require(arrived.ticket().mayStand(), "a run that has guessed does not stand");
+    OpenRequest request = requestOf(arrived.ticket().age());
+    List<Loan> luggage = codec.luggageOf(arrived.ticket());
     long position = arrived.ticket().position();
     counters.increment(AsyncCounter.STANDS);
     for (Loan loan : luggage) {
@@ -354,7 +403,7 @@ public final class RequestOrigin {
             shard, new AsyncMessage.Keep(request.age, keepsWrites(outcome), standing.epoch));
       }
       if (!call.isRead()) {
-        record(request, reply, luggage);
+        record(standing, request, reply, luggage);
       }
     }
     answer(
@@ -362,7 +411,6 @@ public final class RequestOrigin {
         standing.batch.firstPosition(),
         reply,
         outcome == null ? RequestLog.NONE : outcome.log());
-    decide(request);
   }
 
   private void noteSource(StandingBatch standing, Loan loan) {
@@ -374,9 +422,9 @@ public final class RequestOrigin {
   }
 
   /** Logs the call, and sends its ID's record home. */
-  private void record(OpenRequest request, SubmissionReply reply, List<Loan> luggage) {
+  private void record(
+      StandingBatch standing, OpenRequest request, SubmissionReply reply, List<Loan> luggage) {
     Submission.Call call = (Submission.Call) request.submission();
-    StandingBatch standing = request.batch;
     Loan id = luggage.getFirst();
     require(
         id.handle() != Loan.PEEKED && id.stored() == ValueSlot.ABSENT,
@@ -418,6 +466,20 @@ public final class RequestOrigin {
     answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
   }
 
+  /** Returns the next deadline. */
+  private long closeOverdueBatches() {
+    long nextNanos = AsyncContext.NEVER;
+    for (StandingBatch standing : placed) {
+      if (standing.deadlineNanos <= nowNanos) {
+        strikeLatecomers(standing);
+      } else if (standing.undecidedCount > 0) {
+        nextNanos = Math.min(nextNanos, standing.deadlineNanos);
+      }
+    }
+    placed.removeIf(standing -> standing.undecidedCount == 0);
+    return nextNanos;
+  }
+
   /** A latecomer goes on travelling, and is then scouted like any other. */
   private void strikeLatecomers(StandingBatch standing) {
     for (OpenRequest request : standing.members) {
@@ -433,6 +495,7 @@ public final class RequestOrigin {
     StandingBatch standing = request.batch;
     request.batch = null;
     if (--standing.undecidedCount == 0) {
+      standing.ended.forEach(arrived -> stand(standing, arrived));
       reports.add(standing.input.close(standing.sources));
     }
   }

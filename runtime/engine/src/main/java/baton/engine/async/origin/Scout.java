@@ -204,7 +204,7 @@ final class Scout {
       ScoutedKey key = keyOf(request, loan.type(), loan.key());
       if (!key.isLuggage()) {
         key.loan = loan;
-        key.hint = null;
+        key.hint = key.isLuggage() ? null : key.hint;
       }
     }
     for (ScoutedKey key : request.keys.inOrder()) {
@@ -240,7 +240,9 @@ final class Scout {
         return;
       }
       int knownCount = findingCount(request);
+      int keyCount = request.keys.inOrder().size();
       trial.run(request, call);
+      request.fruitfulTrialCount += request.keys.inOrder().size() > keyCount ? 1 : 0;
       if (request.streak != null) {
         request.streak.note(findingCount(request) > knownCount);
       }
@@ -307,10 +309,19 @@ final class Scout {
     if (request.learner != null) {
       request.learner.learn((Submission.Call) request.submission(), keys, anchor);
     }
+    if (request.wasCutShort && request.score != null) {
+      request.score.length.cutShort(isWide(request, keys));
+    }
     counters.increment(AsyncCounter.JOINS);
     outbox.send(
         anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
         joinOf(request, anchor, luggage));
+  }
+
+  /** Whether its trials found keys faster than the round trips of a traveller would have. */
+  private static boolean isWide(OpenRequest request, List<ScoutedKey> keys) {
+    return keys.stream().filter(key -> !key.isOnTheJourney).count()
+        > 2L * request.fruitfulTrialCount;
   }
 
   /** Ends the scouting. The anchor may be null. */
@@ -434,6 +445,8 @@ final class Scout {
       if (request.keys.inOrder().size() < AsyncContext.MAX_UNCOUNTED_KEYS) {
         return true;
       } else if (keysLeft == 0) {
+        request.wasCutShort = false; // Such a trial says nothing of the workflow.
+
         return false;
       }
       keysLeft--;

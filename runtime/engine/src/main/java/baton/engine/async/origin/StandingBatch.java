@@ -2,6 +2,7 @@ package baton.engine.async.origin;
 
 import baton.engine.async.common.BatchInput;
 import baton.engine.async.common.BatchSources;
+import baton.engine.async.wire.AsyncMessage;
 import baton.engine.batch.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,12 @@ import java.util.List;
 final class StandingBatch {
   final List<OpenRequest> members = new ArrayList<>();
 
+  /** Null unless its travellers are those of one workflow whose journeys are long. */
+  final JourneyLength length;
+
+  /** Those of a long batch that will stand when it closes. */
+  final List<AsyncMessage.Arrived> ended = new ArrayList<>(0);
+
   // Set once it is placed.
   Batch batch;
   int epoch;
@@ -20,4 +27,8 @@ final class StandingBatch {
   int undecidedCount;
   BatchInput input;
   BatchSources sources;
+
+  StandingBatch(JourneyLength length) {
+    this.length = length;
+  }
 }

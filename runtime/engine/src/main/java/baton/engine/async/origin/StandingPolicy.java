@@ -1,5 +1,6 @@
 package baton.engine.async.origin;
 
+import baton.engine.async.common.AsyncTuning;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,7 +14,12 @@ final class StandingPolicy {
   static final class Score {
     private static final int MAX = 16;
 
+    final JourneyLength length;
     private int value = MAX / 2;
+
+    private Score(JourneyLength length) {
+      this.length = length;
+    }
 
     boolean deservesPosition() {
       return value >= MAX / 2;
@@ -24,9 +30,14 @@ final class StandingPolicy {
     }
   }
 
+  private final AsyncTuning tuning;
   private final Map<String, Score> scores = new HashMap<>();
 
+  StandingPolicy(AsyncTuning tuning) {
+    this.tuning = tuning;
+  }
+
   Score scoreOf(String workflow) {
-    return scores.computeIfAbsent(workflow, _ -> new Score());
+    return scores.computeIfAbsent(workflow, _ -> new Score(new JourneyLength(tuning)));
   }
 }

@@ -43,7 +43,7 @@ final class LentBytes {
   /** A peek is never returned, so it counts until its position is settled. */
   void peeked(Home home, long position, boolean isWide) {
     if (bytesOf(home, isWide) > 0) {
-      peeks.add(position, bytesOf(home, isWide));
+      peeks.add(Math.max(position, settledPosition), bytesOf(home, isWide));
     }
   }
 

@@ -1,5 +1,6 @@
 package baton.engine.async.owner;
 
+import baton.engine.async.common.ExecutorPool;
 import baton.engine.async.common.SlotList;
 import baton.engine.run.ValueSlot;
 import baton.steps.Runner;

@@ -6,6 +6,7 @@ import baton.abi.EntityType;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
+import baton.engine.async.common.ExecutorPool;
 import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
@@ -35,13 +36,18 @@ import java.util.function.BiPredicate;
  *
  * <p>One with a position reads an object by raising its stamp (a peek), and takes only what it has
  * written. One without a position takes all that it enters, as luggage for its real run on a host.
- * Either stops at an object that is busy or lent, or whose stamps are later than its position. One
- * with an {@link Itinerary} then goes on to its host, by way of its errands.
+ * Either stops at a busy object. One with an {@link Itinerary} then goes on to its host, by way of
+ * its errands.
+ *
+ * <p>A cold object may be lent, or have stamps that are later than the position. The traveller then
+ * <em>guesses</em>: it goes on with the owner's last value, only to find its other keys.
  */
 public final class Visits {
 
   /** Owners never decode luggage, so its size stands for the number of its keys. */
   private static final int WIDE_LUGGAGE_BYTES = 64 * AsyncContext.MAX_UNCOUNTED_KEYS;
+
+  private static final int DEPOSITS_IN_THE_MOST_LUGGAGE = 256;
 
   private final AsyncContext context;
   private final Limits budget;
@@ -65,6 +71,7 @@ public final class Visits {
   private Itinerary itinerary;
 
   private boolean isStopped;
+  private boolean isGuessing;
 
   public Visits(
       AsyncContext context,
@@ -79,14 +86,7 @@ public final class Visits {
     this.outbox = outbox;
     this.counters = counters;
     budget = context.budget();
-    executors =
-        new ExecutorPool(
-            context.roomBytes() / 2,
-            () -> {
-              StepExecutor executor = new StepExecutor(context.program(), outbox.self());
-              executor.noteVisitsIn(marker);
-              return executor;
-            });
+    executors = new ExecutorPool(context, outbox.self(), marker);
   }
 
   /** The message and the home are those of one {@link OwnerInbox.Mail}. */
@@ -148,6 +148,7 @@ public final class Visits {
     itinerary = ticket.itinerary();
     require(itinerary == null || !ticket.hasPosition(), "only its origin gives up a position");
     isStopped = false;
+    isGuessing = ticket.isGuessing();
     luggage.clear().writeRaw(ticket.luggage(), 0, ticket.luggage().length);
     stay = staysByAge.get(ticket.age());
     if (stay == null) {
@@ -164,15 +165,14 @@ public final class Visits {
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
     runLocalErrands();
-    Ticket next = ticket.afterHop(keepOrDropStay(), luggage.toByteArray(), itinerary);
+    Ticket next = ticket.afterHop(isGuessing, keepOrDropStay(), luggage.toByteArray(), itinerary);
     boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
     isStopped |=
-        luggage.size() > context.tuning().maxLuggageBytes()
-            || (goesOn && next.hops() >= context.tuning().maxHops());
+        luggageBytes() > context.tuning().maxLuggageBytes() || (goesOn && next.hopsLeft() <= 0);
     // Otherwise every request for a hot object would come to its one owner, only to stop there.
     isStopped |= outcome instanceof Outcome.Call call && isKnownBusy.test(call.type(), call.key());
-    // The reply of a run that has no position is of no use.
-    Outcome sent = isStopped || !(goesOn || ticket.hasPosition()) ? null : outcome;
+    // The reply of a run that cannot stand is of no use.
+    Outcome sent = isStopped || !(goesOn || next.mayStand()) ? null : outcome;
     isStopped |= sent != null && !owner.takesRoomForMessage(bytesOf(sent), ticket.position());
     if (isStopped && itinerary != null) {
       followItinerary(next);
@@ -180,10 +180,10 @@ public final class Visits {
       outbox.sendToOrigin(
           ticket.age(), new AsyncMessage.Arrived(next, !isStopped, isStopped ? null : sent));
     } else if (outcome instanceof Outcome.Call(EntityType type, String key, byte[] message)) {
-      outbox.sendToOwner(key, new AsyncMessage.Visit(next, type, key, message));
+      outbox.sendToOwner(key, new AsyncMessage.Visit(lightened(next), type, key, message));
       countSent(message);
     } else if (outcome instanceof Outcome.Return(int shard, byte[] message)) {
-      outbox.send(shard, new AsyncMessage.Visit(next, null, null, message));
+      outbox.send(shard, new AsyncMessage.Visit(lightened(next), null, null, message));
       countSent(message);
     }
     stay = null;
@@ -197,8 +197,24 @@ public final class Visits {
     };
   }
 
+  /** Otherwise the bytes that a long journey sends would grow with the square of its length. */
+  private Ticket lightened(Ticket next) {
+    if (itinerary != null
+        || luggage.size() <= context.tuning().maxLuggageBytes() / DEPOSITS_IN_THE_MOST_LUGGAGE) {
+      return next;
+    }
+    counters.increment(AsyncCounter.DEPOSITS);
+    outbox.sendToOrigin(
+        next.age(), new AsyncMessage.Deposit(next.age(), next.depositedBytes(), next.luggage()));
+    return next.afterDeposit();
+  }
+
+  private int luggageBytes() {
+    return ticket.depositedBytes() + luggage.size();
+  }
+
   private boolean isWide() {
-    return luggage.size() > WIDE_LUGGAGE_BYTES;
+    return luggageBytes() > WIDE_LUGGAGE_BYTES;
   }
 
   /** One that is on the disk is left for a message of its own, which can wait. */
@@ -207,7 +223,7 @@ public final class Visits {
     for (int i = 0; itinerary != null && i < errands.size(); i++) {
       Need errand = errands.get(i);
       if (homeInReach(errand.type(), errand.key()) instanceof Home home) {
-        if (luggage.size() > context.tuning().maxLuggageBytes() || !admit(home)) {
+        if (luggageBytes() > context.tuning().maxLuggageBytes() || !admit(home)) {
           itinerary = null;
         } else if (errand.writes()) {
           owner.countUses(home, 0, 1);
@@ -276,7 +292,7 @@ public final class Visits {
   private boolean admit(Home home) {
     if (!ticket.hasPosition()) {
       return home.isLuggageOf(ticket.age()) || (owner.isPortable(home, isWide()) && take(home));
-    } else if (isOut(home) || !owner.isPortable(home, isWide()) || !mayRead(home)) {
+    } else if (isGuessing || isOut(home) || !owner.isPortable(home, isWide()) || !mayRead(home)) {
       return false;
     }
     counters.increment(AsyncCounter.PEEKS);
@@ -289,6 +305,26 @@ public final class Visits {
   /** Likewise for an object that it writes. */
   private boolean claim(Home home) {
     return (!ticket.hasPosition() || (mayRead(home) && mayWrite(home))) && take(home);
+  }
+
+  /**
+   * Shows the traveller a value that may not be the real one, and returns true, or else it must
+   * stop.
+   */
+  private boolean guess(Home home) {
+    // A host that has one object of a workflow which seldom stands mostly has the next one too.
+    boolean isBetterAtAHost = !ticket.hasPosition() && home.holder >= 0;
+    if (itinerary != null || isBetterAtAHost || !owner.isPortable(home, isWide())) {
+      return false;
+    }
+    counters.increment(AsyncCounter.GUESSED_PEEKS);
+    giveUpStanding();
+    AsyncCodec.addLuggage(luggage, owner.showTo(home, ticket.position(), isWide()));
+    return true;
+  }
+
+  private void giveUpStanding() {
+    isGuessing = true;
   }
 
   private boolean take(Home home) {
@@ -365,7 +401,8 @@ public final class Visits {
       if (home == null) {
         return null;
       }
-      isStopped = luggage.size() > context.tuning().maxLuggageBytes() || !admit(home);
+      isStopped =
+          luggageBytes() > context.tuning().maxLuggageBytes() || !(admit(home) || guess(home));
       return isStopped ? null : stay.copies.add(new Stay.Copy(home));
     }
 
@@ -380,10 +417,10 @@ public final class Visits {
       Home home = isTarget(copy.type, copy.key) ? target : owner.homeOf(copy.type, copy.key);
       if (!ticket.hasPosition()) {
         owner.countUses(home, 0, 1);
-      } else if (!isStopped && claim(home)) {
+      } else if (!isStopped && !isGuessing && claim(home)) {
         copy.taken = home;
       } else {
-        isStopped = true;
+        giveUpStanding();
       }
     }
 

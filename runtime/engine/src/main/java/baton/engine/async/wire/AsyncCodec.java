@@ -50,6 +50,7 @@ public final class AsyncCodec {
   private static final int MARKS_DUE = 25;
   private static final int ERRAND = 26;
   private static final int HEAVY = 27;
+  private static final int DEPOSIT = 28;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -146,6 +147,11 @@ public final class AsyncCodec {
         out.writeBoolean(m.hasEnded());
         writeOptional(out, m.outcome(), AsyncCodec::writeOutcome);
       }
+      case AsyncMessage.Deposit m ->
+          out.writeByte(DEPOSIT)
+              .writeUnsigned(m.age())
+              .writeUnsigned(m.offset())
+              .writeBytes(m.luggage());
       case AsyncMessage.Lent m -> {
         out.writeByte(LENT).writeUnsigned(m.age());
         writeLoan(out, m.loan());
@@ -290,6 +296,7 @@ public final class AsyncCodec {
       case ARRIVED ->
           new AsyncMessage.Arrived(
               readTicket(in), in.readBoolean(), in.readBoolean() ? readOutcome(in) : null);
+      case DEPOSIT -> new AsyncMessage.Deposit(in.readUnsigned(), readInt(in), in.readBytes());
       case LENT -> new AsyncMessage.Lent(in.readUnsigned(), readLoan(in));
       case BUSY ->
           new AsyncMessage.Busy(
@@ -390,7 +397,10 @@ public final class AsyncCodec {
       out.writeUnsigned(shard);
     }
     out.writeUnsigned(ticket.age()).writeSigned(ticket.position()).writeSigned(ticket.timeMillis());
-    out.writeBoolean(ticket.isRead()).writeUnsigned(ticket.hops()).writeBytes(ticket.luggage());
+    out.writeBoolean(ticket.isRead()).writeBoolean(ticket.isGuessing());
+    out.writeSigned(ticket.hopsLeft())
+        .writeUnsigned(ticket.depositedBytes())
+        .writeBytes(ticket.luggage());
     out.writeBoolean(ticket.itinerary() != null);
     if (ticket.itinerary() instanceof Itinerary(List<Need> errands, int host, byte[] join)) {
       writeList(out, errands, AsyncCodec::writeNeed);
@@ -408,8 +418,10 @@ public final class AsyncCodec {
         in.readSigned(),
         in.readSigned(),
         in.readBoolean(),
-        readInt(in),
+        in.readBoolean(),
+        (int) in.readSigned(),
         stays,
+        readInt(in),
         in.readBytes(),
         in.readBoolean()
             ? new Itinerary(readList(in, this::readNeed), readInt(in), in.readBytes())

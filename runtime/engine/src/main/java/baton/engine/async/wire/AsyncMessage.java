@@ -102,6 +102,9 @@ public sealed interface AsyncMessage {
    */
   record Arrived(Ticket ticket, boolean hasEnded, Outcome outcome) implements ToOrigin {}
 
+  /** A part of a traveller's luggage, which it need not carry any further. */
+  record Deposit(long age, int offset, byte[] luggage) implements ToOrigin {}
+
   record Lent(long age, Loan loan) implements ToOrigin {}
 
   /**

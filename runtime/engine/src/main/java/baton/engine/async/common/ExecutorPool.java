@@ -1,39 +1,43 @@
-package baton.engine.async.owner;
+package baton.engine.async.common;
 
 import static baton.engine.async.common.Invariants.require;
 
+import baton.engine.run.CrashMarker;
 import baton.engine.run.StepExecutor;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 
 /**
- * The executors on which travellers run. An undo log remembers things about each unfinished run, so
- * it can be cleared only when it has none, and on a busy shard that moment never comes. So new
- * stays move on to another executor now and then, and the old one is cleared when its last stay
- * ends.
+ * The executors on which travellers and chases run. An undo log remembers things about each
+ * unfinished run, so it can be cleared only when it has none, and on a busy shard that moment never
+ * comes. So new stays move on to another executor now and then, and the old one is cleared when its
+ * last stay ends.
  */
-final class ExecutorPool {
+public final class ExecutorPool {
   private static final int MAX_STAYS_BETWEEN_CLEARS = 256;
 
   /** An executor and the stays that use it. */
-  final class Lease {
+  public final class Lease {
     private final StepExecutor executor = newExecutor.get();
     private int openCount;
     private int countSinceClear;
     private long bytes;
 
-    StepExecutor executor() {
+    public StepExecutor executor() {
       return executor;
     }
 
     /** The undo log may keep all that a visit has decoded or made, even after its stay. */
-    void countLastVisit() {
-      long added = executor.takeDecodedBytes() + executor.usage().allocatedBytes();
+    public void countLastVisit() {
+      count(executor.takeDecodedBytes() + executor.usage().allocatedBytes());
+    }
+
+    public void count(long added) {
       bytes += added;
       totalBytes += added;
     }
 
-    void release() {
+    public void release() {
       require(openCount > 0, "a stay ends once");
       if (--openCount == 0) {
         executor.undo().clear();
@@ -53,17 +57,22 @@ final class ExecutorPool {
   private Lease current;
   private long totalBytes;
 
-  ExecutorPool(long maxBytes, Supplier<StepExecutor> newExecutor) {
-    this.maxBytes = maxBytes;
-    this.newExecutor = newExecutor;
+  public ExecutorPool(AsyncContext context, int self, CrashMarker marker) {
+    maxBytes = context.roomBytes() / 2;
+    newExecutor =
+        () -> {
+          StepExecutor executor = new StepExecutor(context.program(), self);
+          executor.noteVisitsIn(marker);
+          return executor;
+        };
   }
 
   /** While it is, travellers must stop here, and go on to hosts. */
-  boolean isFull() {
+  public boolean isFull() {
     return totalBytes > maxBytes;
   }
 
-  Lease acquire() {
+  public Lease acquire() {
     if (current == null || current.countSinceClear == MAX_STAYS_BETWEEN_CLEARS) {
       current = spare.isEmpty() ? new Lease() : spare.remove();
     }

@@ -1,0 +1,68 @@
+package baton.engine.async.origin;
+
+import baton.engine.async.common.AsyncTuning;
+
+/**
+ * A heuristic: how far one workflow's travellers go, and how long their batches wait for them.
+ * Along a chain, each key is found in the object before it, and nothing is quicker than a hop for
+ * each. In a loop over computed keys, one trial finds them all. Its gain is in journal page 262.
+ */
+final class JourneyLength {
+  // The limit stays within these factors of the first.
+  private static final int MAX_SHRINKING = 4;
+  private static final int MAX_GROWTH = 128;
+
+  private static final int GROWTH = 4;
+
+  /** A journey to the first limit gets this many of the ordinary deadlines. */
+  private static final int DEADLINES_FOR_THE_FIRST_LIMIT = 16;
+
+  /** One that would get no more than this many is ordinary, and gets one. */
+  private static final int MAX_ORDINARY_DEADLINES = 2;
+
+  private static final int MEAN_OF_THE_LAST = 16;
+
+  private final AsyncTuning tuning;
+  private int maxHops;
+  private double meanHops;
+  private int endedCount;
+
+  JourneyLength(AsyncTuning tuning) {
+    this.tuning = tuning;
+    maxHops = tuning.maxHops();
+  }
+
+  int maxHops() {
+    return maxHops;
+  }
+
+  /** Such travellers get batches of their own, so that no short request waits for them. */
+  boolean isLong() {
+    return deadlineCount() > MAX_ORDINARY_DEADLINES;
+  }
+
+  /** An open position holds up snapshots and effects, so it lasts no longer than a lease. */
+  long deadlineMicros() {
+    double micros =
+        Math.min(deadlineCount() * tuning.deadlineMicros(), 1_000.0 * tuning.leaseMillis());
+    return Math.max(tuning.deadlineMicros(), (long) micros);
+  }
+
+  /** A traveller has come to its end. */
+  void ended(int hops) {
+    endedCount = Math.min(MEAN_OF_THE_LAST, endedCount + 1);
+    meanHops += (hops - meanHops) / endedCount;
+  }
+
+  /** A traveller has stopped at its limit, and its scout has made all its trials. */
+  void cutShort(boolean haveTrialsFoundTheRest) {
+    maxHops =
+        haveTrialsFoundTheRest
+            ? Math.max(Math.ceilDiv(tuning.maxHops(), MAX_SHRINKING), maxHops / 2)
+            : Math.min(MAX_GROWTH * tuning.maxHops(), GROWTH * maxHops);
+  }
+
+  private double deadlineCount() {
+    return meanHops * DEADLINES_FOR_THE_FIRST_LIMIT / tuning.maxHops();
+  }
+}
