@@ -93,11 +93,10 @@ public final class BatchHost {
   /** Those with pins whose next step has yet to be decided. */
   private final ArrayDeque<Parcel> undecided = new ArrayDeque<>();
 
-  /** Those that wait to be sealed, or on a slow host for their turn. */
+  /** On a slow host, those that wait for their turn. */
   private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
 
-  /** Those that have had to wait are sealed first, or each miss would cost the whole queue. */
-  private final ArrayDeque<Parcel> requeued = new ArrayDeque<>();
+  private final RunQueue ready = new RunQueue();
 
   private final Long2ObjectOpenHashMap<HostBatch> unplaced = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
@@ -110,8 +109,7 @@ public final class BatchHost {
   private int activeCount;
   private long countedPinCount;
   private int unrunCount;
-  private long queuedCount;
-  private long turnCount;
+
   private long sealCount;
   private long nextSealNanos = Long.MIN_VALUE;
   private long nowNanos;
@@ -154,7 +152,7 @@ public final class BatchHost {
         case AsyncMessage.Refused refused -> fetcher.refused(refused);
         case AsyncMessage.Delayed delayed -> fetcher.delayed(delayed);
         case AsyncMessage.Recall recall ->
-            residents.recall(recall.type(), recall.key(), recall.age(), queuedCount);
+            residents.recall(recall.type(), recall.key(), recall.age(), ready.addedCount());
         case AsyncMessage.Placed placed -> place(placed);
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
         case AsyncMessage.Committed committed -> {
@@ -220,13 +218,10 @@ public final class BatchHost {
       admit(backlog.remove());
     }
     decideAll();
-    residents.obeyRecalls(turnCount);
+    residents.obeyRecalls(ready.takenCount());
     eviction.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
-    wakeAtNanos =
-        Math.min(
-            wakeAtNanos,
-            convoys.advance(nowNanos, activeCount, this::requeue, this::unpackAndRetry));
+    wakeAtNanos = Math.min(wakeAtNanos, advanceConvoys());
     decideAll();
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
@@ -234,6 +229,10 @@ public final class BatchHost {
       outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
     }
     return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, sealQueued());
+  }
+
+  private long advanceConvoys() {
+    return convoys.advance(nowNanos, activeCount, this::requeue, this::unpackAndRetry);
   }
 
   private boolean hasRoomForReplies() {
@@ -259,7 +258,7 @@ public final class BatchHost {
 
   private void beginSlowRun(Parcel parcel) {
     if (parcel.needsPosition) {
-      seal(new HostBatch(List.of(parcel), true, false), 0);
+      seal(new HostBatch(parcel, false), 0);
     } else {
       rehearse(parcel);
     }
@@ -269,7 +268,7 @@ public final class BatchHost {
     HostRun.Verdict verdict = run.rehearse(parcel, timeMillis);
     if (verdict == HostRun.Verdict.FINISHED) {
       parcel.needsPosition = true; // If that position fails it, it goes the surer way.
-      seal(new HostBatch(List.of(parcel), true, false), 0);
+      seal(new HostBatch(parcel, false), 0);
     } else {
       conclude(parcel, null, verdict);
     }
@@ -288,10 +287,10 @@ public final class BatchHost {
       return;
     }
     activeCount++;
+    parcel.arrivedAtSeal = sealCount;
     parcel.needsPosition = !isSlow;
     if (foundCount == needs.size() && !isSlow) {
-      queued.add(parcel);
-      queuedCount++;
+      ready.addArrival(parcel);
     } else {
       pinNeeds(parcel);
       reconsider(parcel);
@@ -379,7 +378,7 @@ public final class BatchHost {
     } else if (parcel.isOverdue) {
       counters.increment(AsyncCounter.OVERDUE_ATTEMPTS);
       long lead = leadOf(parcel);
-      seal(new HostBatch(List.of(parcel), true, lead > 0), lead);
+      seal(new HostBatch(parcel, lead > 0), lead);
     } else {
       requeue(parcel);
     }
@@ -401,38 +400,32 @@ public final class BatchHost {
   }
 
   private void requeue(Parcel parcel) {
-    requeued.add(parcel);
-    queuedCount++;
+    ready.addRetry(parcel, sealCount);
   }
 
   /** Returns when to try again. */
   private long sealQueued() {
     int maxSize = tuning.maxBatchSize();
-    while (queued.size() + requeued.size() > 0
-        && unrunCount < MAX_UNRUN_BATCHES
-        && hasRoomForReplies()) {
-      if (queued.size() + requeued.size() < maxSize && nowNanos < nextSealNanos) {
+    while (ready.unsealedCount() > 0 && unrunCount < MAX_UNRUN_BATCHES && hasRoomForReplies()) {
+      if (ready.unsealedCount() < maxSize && nowNanos < nextSealNanos) {
         return nextSealNanos;
       }
-      int size = Math.min(queued.size() + requeued.size(), maxSize);
-      List<Parcel> members = new ArrayList<>(size);
-      while (members.size() < size) {
-        members.add((requeued.isEmpty() ? queued : requeued).remove());
-      }
+      HostBatch batch = new HostBatch(Math.min(ready.unsealedCount(), maxSize));
+      ready.sealed(batch);
       unrunCount++;
       nextSealNanos = nowNanos + 1_000L * tuning.sealMicros();
-      seal(new HostBatch(members, false, false), 0);
+      seal(batch, 0);
     }
     return AsyncContext.NEVER;
   }
 
   private void seal(HostBatch batch, long lead) {
     counters.increment(AsyncCounter.HOST_BATCHES);
+    batch.number = sealCount;
     batch.sealedNanos = nowNanos;
     unplaced.put(sealCount, batch);
     outbox.send(
-        context.topology().sequencer(),
-        new AsyncMessage.Seal(sealCount++, batch.members.size(), lead));
+        context.topology().sequencer(), new AsyncMessage.Seal(sealCount++, batch.size, lead));
   }
 
   private void place(AsyncMessage.Placed placed) {
@@ -456,7 +449,7 @@ public final class BatchHost {
     }
     require(isSlow || batch.epoch == epoch, "a cut follows the batches before it");
     if (batch.isAlone) {
-      Parcel parcel = batch.members.getFirst();
+      Parcel parcel = batch.member;
       parcel.leaseEndNanos =
           nowNanos
               + (1_000_000L * tuning.leaseMillis()
@@ -471,11 +464,16 @@ public final class BatchHost {
     long addedBytes = 0; // Memory is freed only between batches.
 
     lookAhead.setTime(batch.batch.timeMillis());
-    for (int i = 0; i < batch.members.size(); i++) {
-      Parcel parcel = batch.members.get(i);
-      if (addedBytes > context.roomBytes() / 2 || !hasRoomForReplies()) {
-        requeue(parcel);
-      } else if (parcel.pins == null && parcel.anchor != null && !parcel.anchor.allows(false)) {
+    decideAll(); // Requests whose objects have just come join this very batch.
+    advanceConvoys();
+    for (int i = 0;
+        i < batch.size
+            && addedBytes <= context.roomBytes() / 2
+            && hasRoomForReplies()
+            && ready.take(batch, position + i) instanceof Parcel parcel;
+        i++) {
+      require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
+      if (parcel.pins == null && parcel.anchor != null && !parcel.anchor.allows(false)) {
         pinNeeds(parcel);
         reconsider(parcel);
       } else if (!convoys.holdsBack(parcel)) {
@@ -484,7 +482,7 @@ public final class BatchHost {
         addedBytes += run.takeAddedBytes();
       }
     }
-    turnCount += batch.members.size();
+    ready.closed(batch);
     unrunCount--;
     close(batch);
   }
@@ -558,6 +556,7 @@ public final class BatchHost {
         replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
       }
       policy.keepSomeLuggage(parcel);
+      fetcher.keepAskedLuggage(parcel, unsaved);
       leave(parcel);
       if (isSlow) {
         queued.forEach(this::letOthersIn);

@@ -61,7 +61,7 @@ final class Convoys {
 
   /** Is told once of each convoy that halts. */
   interface Explorer {
-    void explore(List<Parcel> struck, Residence anchor, int queueLength);
+    void explore(List<Parcel> struck, HostedSlot anchor, HostedSlot lacked, int queueLength);
   }
 
   // The holder is mostly only slow, and unpacking a whole queue would slow it further. So a few
@@ -136,7 +136,7 @@ final class Convoys {
     for (Convoy convoy : halted) {
       if (convoy.endNanos == AsyncContext.NEVER) {
         convoy.endNanos = nowNanos + patienceNanos;
-        lookAhead.explore(convoy.struck, convoy.anchor.residence, activeCount);
+        lookAhead.explore(convoy.struck, convoy.anchor, convoy.lacked, activeCount);
         convoy.struck.clear();
       } else if (!convoy.wasDelayed) {
         convoy.endNanos = nowNanos + patienceNanos; // An owner answers without waiting for anybody.

@@ -11,6 +11,7 @@ import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 
 /**
@@ -118,6 +119,25 @@ final class Fetcher {
       }
     }
     parcel.forgetLuggage();
+  }
+
+  /**
+   * Keeps what a finished request has brought and this host has asked for meanwhile, which spares
+   * it the way through its owner.
+   */
+  void keepAskedLuggage(Parcel parcel, UnsavedWrites unsaved) {
+    List<HostedSlot> luggage = parcel.luggage.inOrder();
+    for (int i = 0; i < luggage.size(); i++) {
+      HostedSlot brought = luggage.get(i);
+      if (brought.residence == null
+          && !context.types().isRecord(brought.type)
+          && residents.hasAskedFor(brought)) {
+        counters.increment(AsyncCounter.KEPT_LUGGAGE);
+        outbox.sendToOwner(brought.key, new AsyncMessage.Moved(brought.handle));
+        unsaved.save(brought);
+        residents.takeOver(brought);
+      }
+    }
   }
 
   void granted(AsyncMessage.Granted granted) {

@@ -12,7 +12,11 @@ import java.util.List;
  * more.
  */
 public final class HostBatch {
-  final List<Parcel> members;
+  /** How many positions it has. */
+  final int size;
+
+  /** Null unless it is alone. Other batches take their requests from the {@link RunQueue}. */
+  final Parcel member;
 
   /** Whether it is one overdue or heavy request, which may end after a later epoch has begun. */
   final boolean isAlone;
@@ -23,6 +27,8 @@ public final class HostBatch {
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
 
+  // Set once it is sealed.
+  long number;
   long sealedNanos;
 
   // Set once it is placed.
@@ -31,9 +37,18 @@ public final class HostBatch {
   int epoch;
   BatchSources sources;
 
-  HostBatch(List<Parcel> members, boolean isAlone, boolean isReserving) {
-    this.members = members;
-    this.isAlone = isAlone;
+  HostBatch(int size) {
+    this(size, null, false);
+  }
+
+  HostBatch(Parcel member, boolean isReserving) {
+    this(1, member, isReserving);
+  }
+
+  private HostBatch(int size, Parcel member, boolean isReserving) {
+    this.size = size;
+    this.member = member;
+    isAlone = member != null;
     this.isReserving = isReserving;
   }
 

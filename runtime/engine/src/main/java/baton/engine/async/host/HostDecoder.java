@@ -9,6 +9,7 @@ import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
+import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import java.util.ArrayList;
 
@@ -47,6 +48,7 @@ public final class HostDecoder {
       HostedSlot slot = parcel.luggage.add(new HostedSlot(loan.type(), loan.key()));
       slot.fill(loan, HostedSlot.Access.LUGGAGE);
       if (!types.isRecord(loan.type())) {
+        slot.hash = SlotTable.hashOf(slot.type, slot.key);
         executor.decodeAhead(slot);
         if (executor.takeDecodedBytes() > AsyncContext.MAX_UNCOUNTED_BYTES) {
           slot.dropDecoded();

@@ -27,6 +27,9 @@ final class HostedSlot extends ValueSlot {
   long written;
   long used;
 
+  /** That of its name in a table. Only luggage has it. */
+  int hash;
+
   /** That of a write which its owner does not have yet, or {@link #SAVED}. */
   int unsavedEpoch = SAVED;
 

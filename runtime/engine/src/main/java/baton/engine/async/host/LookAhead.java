@@ -25,6 +25,8 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   /** It gives up after this many runs without a new key. */
   private static final int MAX_FRUITLESS_RUNS = 512;
 
+  private static final int NONE = -1;
+
   private final AsyncContext context;
   private final Limits budget;
   private final StepExecutor executor;
@@ -33,6 +35,10 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   private final AsyncCounters counters;
   private long timeMillis;
   private Parcel parcel;
+
+  /** A run ends at an object of this class even if that is here, so that it spends nothing else. */
+  private int lastType;
+
   private int fruitlessCount;
 
   LookAhead(
@@ -54,7 +60,9 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   }
 
   /** It goes as far as the queue may reach, and further the busier the object has been. */
-  void explore(List<Parcel> struck, Residence anchor, int queueLength) {
+  void explore(List<Parcel> struck, HostedSlot counter, HostedSlot lacked, int queueLength) {
+    Residence anchor = counter.residence;
+    lastType = lacked.type.number() == counter.type.number() ? NONE : lacked.type.number();
     if (anchor.lookAheadPauses > 0) {
       anchor.lookAheadPauses--;
       return;
@@ -100,7 +108,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     if (slot == null && fetcher.guess(type, key)) {
       fruitlessCount = 0;
     }
-    return slot;
+    return type.number() == lastType ? null : slot;
   }
 
   @Override

@@ -50,6 +50,10 @@ public final class Parcel {
   /** The residents that it needs. Null until it first has to wait or is struck. */
   List<ObjectPin> pins;
 
+  // The numbers of the first seals after it came, and after it last became ready to run.
+  long arrivedAtSeal;
+  long readyAtSeal;
+
   /** The number of its last run. */
   long lastRun;
 

@@ -12,6 +12,10 @@ import java.util.function.Consumer;
  */
 final class ReadAhead {
   private static final int MAX_AHEAD = 4_096;
+
+  /** A new scan's queue grows while it waits, so it gets this far ahead in few round trips. */
+  private static final int QUICK_START = 128;
+
   private static final int MAX_STEP = 8;
   private static final int SECOND_CHANCE_FRACTION = 16;
   private static final int MAX_DIGITS = 15;
@@ -64,8 +68,8 @@ final class ReadAhead {
       scans.put(series, new Scan(number));
     } else if (scan != null && step(scan, number)) {
       // It stays about two periods ahead, so that an owner may stall for that long.
-      long upTo =
-          number + Math.min(MAX_AHEAD, 2L * Math.max(scan.stepCount, scan.earlierStepCount));
+      long steps = Math.max(scan.stepCount, scan.earlierStepCount);
+      long upTo = number + Math.clamp(2 * steps, Math.min(steps * steps, QUICK_START), MAX_AHEAD);
       // A key that was out, or has been recalled, gets a second chance shortly before its turn.
       next.accept(series.prefix + (number + 1 + (upTo - number) / SECOND_CHANCE_FRACTION));
       for (scan.namedUpTo = Math.max(scan.namedUpTo, number); scan.namedUpTo < upTo; ) {

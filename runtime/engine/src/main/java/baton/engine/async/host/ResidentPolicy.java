@@ -93,7 +93,8 @@ final class ResidentPolicy {
 
   /**
    * Whether the request has just made the object, and no other is likely to use it soon. The
-   * encoder then takes the slot over, so nothing on this thread may still act on it.
+   * encoder then takes the slot over, so nothing on this thread may still act on it. It must not
+   * have been luggage, since the return would overtake the word that it has moved.
    */
   boolean isDoneWith(HostedSlot slot) {
     Residence residence = slot.residence;

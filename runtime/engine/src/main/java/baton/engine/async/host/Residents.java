@@ -112,6 +112,25 @@ final class Residents {
     recount(table.add(slot));
   }
 
+  boolean hasAskedFor(HostedSlot luggage) {
+    return table.find(luggage.type, luggage.key, luggage.hash) instanceof HostedSlot slot
+        && slot.residence.reservedBytes > 0;
+  }
+
+  /** Moves the value of a finished request's luggage into the table. It must have been saved. */
+  void takeOver(HostedSlot luggage) {
+    luggage.access = HostedSlot.Access.NONE;
+    arrive(
+        new Loan(
+            luggage.type,
+            luggage.key,
+            luggage.handle,
+            luggage.written,
+            luggage.used,
+            executor.encode(luggage)),
+        HostedSlot.Access.EXCLUSIVE);
+  }
+
   /** Makes it the luggage of a request that has finished, so that the encoder takes it home. */
   void sendHomeWith(Parcel parcel, HostedSlot slot) {
     require(slot.unsavedEpoch == HostedSlot.SAVED, "only one thread may save an object", slot);

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.abi.EntityType;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
-import baton.engine.async.wire.AsyncMessage;
-import baton.engine.batch.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +14,7 @@ class ConvoysTest {
   private final HostedSlot page = resident("page");
   private final Convoys convoys =
       new Convoys(
-          AsyncTuning.DEFAULT.with("convoyLength", 2), (_, _, _) -> {}, new AsyncCounters());
+          AsyncTuning.DEFAULT.with("convoyLength", 2), (_, _, _, _) -> {}, new AsyncCounters());
 
   @Test
   void onlyMissesInARowHoldOthersBack() {
@@ -66,11 +64,7 @@ class ConvoysTest {
   }
 
   private Parcel parcel(long age) {
-    Parcel parcel =
-        new Parcel(
-            new AsyncMessage.Join(
-                age, new Submission.Lookup("id"), 0, true, 0, List.of(), List.of()),
-            null);
+    Parcel parcel = Parcels.ofAge(age);
     parcel.anchor = counter;
     return parcel;
   }
