@@ -96,14 +96,19 @@ class FeedAndBackupTest {
         .containsExactlyInAnyOrderElementsOf(serialState(Long.MAX_VALUE).keySet());
 
     // The reader starts before a crash, and must go on after it.
-    long last = lastPosition();
-    var follower = CompletableFuture.supplyAsync(() -> feed("--after", mark, "--until", last + 1));
+    long until = lastPosition() + 100; // Positions have gaps, so the next one may be void.
+    var follower = CompletableFuture.supplyAsync(() -> feed("--after", mark, "--until", until));
     Await.until(() -> get("/metrics").body().contains("baton_feed_readers 1.0"));
     kill();
     start(data, "one", 600);
     add(List.of("after the crash"), 1);
+    while (lastPosition() < until) {
+      addSome();
+    }
     apply(follower.get(), state);
-    assertThat(state).isEqualTo(serialState(Long.MAX_VALUE));
+    long reached = parse(follower.get()).getLast().path("through").asLong();
+    assertThat(reached).isGreaterThanOrEqualTo(until);
+    assertThat(state).containsKey("after the crash").isEqualTo(serialState(reached));
 
     List<JsonNode> replies = new ArrayList<>();
     for (String shard : List.of("0/3", "1/3", "2/3")) {

@@ -119,7 +119,9 @@ class SmallHeapTest {
                 .collect(Collectors.joining(",")));
 
     assertThat(output()).doesNotContain("OutOfMemoryError");
-    assertThat(replies.split("\"asOf\"", -1).length).isGreaterThan(minAnswered);
+    assertThat(replies.split("\"asOf\"", -1).length)
+        .as("%.300s%n%s", replies, output())
+        .isGreaterThan(minAnswered);
   }
 
   private void commitAll(int count, int postCount, IntFunction<String> calls) throws Exception {
