@@ -174,7 +174,10 @@ final class ThreadedActors implements AutoCloseable {
   }
 
   private void send(List<Envelope> envelopes, List<BatchReport> reports) {
-    envelopes.forEach(envelope -> mailboxes.get(envelope.to()).accept(envelope));
+    context
+        .topology()
+        .spread(envelopes)
+        .forEach(envelope -> mailboxes.get(envelope.to()).accept(envelope));
     for (BatchReport report : reports) {
       sequencerThread.post(
           () -> {

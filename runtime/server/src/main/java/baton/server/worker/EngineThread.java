@@ -6,7 +6,6 @@ import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.cluster.support.TurnPacer;
 import baton.server.net.Sockets;
 import baton.server.timing.BusyPoll;
 import baton.server.timing.DelayReporter;
@@ -48,8 +47,8 @@ final class EngineThread {
   private final Watchdog watchdog;
   private final DelayReporter delays;
   private final BusyPoll busyPoll;
-  private final TurnPacer pacer;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
+  private long restNanos;
   private volatile WorkerStatus status;
 
   /** When the worker last served, or null if it has not since it joined. */
@@ -57,7 +56,6 @@ final class EngineThread {
 
   EngineThread(Settings settings) {
     busyPoll = new BusyPoll(settings.process().busyPollFactor(), System.nanoTime());
-    pacer = new TurnPacer(1_000L * settings.process().frameMicros(), System.nanoTime());
     delays = new DelayReporter(settings.process().delayMillis());
     watchdog = new Watchdog(delays, settings.process().delayMillis());
   }
@@ -80,8 +78,8 @@ final class EngineThread {
   }
 
   /** Only on the engine thread. */
-  void sentFrame() {
-    pacer.sentFrame();
+  void restAfterFlush(long nanos) {
+    restNanos = nanos;
   }
 
   DelayReporter delays() {
@@ -150,9 +148,9 @@ final class EngineThread {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
       }
+      restNanos = 0;
       worker.flush();
       watchdog.backAtSockets();
-      long restNanos = pacer.restNanos(polledNanos, System.nanoTime());
       if (restNanos > 0 && !hasRounds) {
         rest(restNanos);
       }

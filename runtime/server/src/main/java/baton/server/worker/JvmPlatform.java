@@ -88,7 +88,6 @@ final class JvmPlatform implements Platform {
 
   @Override
   public void send(String address, byte[] frame) {
-    engine.sentFrame();
     sender.accept(address, frame);
   }
 
@@ -153,6 +152,11 @@ final class JvmPlatform implements Platform {
   @Override
   public void after(long nanos, Runnable event) {
     engine.sockets().schedule(() -> engine.post(_ -> event.run()), nanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void rest(long nanos) {
+    engine.restAfterFlush(nanos);
   }
 
   @Override

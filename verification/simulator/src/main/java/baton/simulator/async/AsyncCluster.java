@@ -405,7 +405,7 @@ public final class AsyncCluster {
 
   /** A report may first wait for its input to reach the log, so reports keep no order. */
   private void send(List<Envelope> envelopes, List<BatchReport> reports) {
-    for (Envelope envelope : envelopes) {
+    for (Envelope envelope : topology.spread(envelopes)) {
       sentBytes[indexOf(envelope.from())] +=
           indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length;
       links.send(envelope.from(), envelope.to(), () -> deliver(envelope));

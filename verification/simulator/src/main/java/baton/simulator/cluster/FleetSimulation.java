@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Whole workers under a steady load, each on a machine of its own. Running code takes no simulated
- * time, so this counts what the protocol sends, and times its legs and its pacing alone.
+ * Whole workers under a steady load, each on a machine of its own. Only sending takes simulated
+ * time of a thread, so this counts what the protocol sends, and times its legs and its pacing.
  */
 public final class FleetSimulation {
   /**
@@ -37,6 +37,7 @@ public final class FleetSimulation {
       long appendCount,
       Map<String, Long> counters) {}
 
+  private static final long FRAME_MICROS = 40;
   private static final long JOB_MICROS = 300;
 
   /** An append takes this, a round trip to its broker, and about one and a half between brokers. */
@@ -57,7 +58,8 @@ public final class FleetSimulation {
             loop,
             settings.with("expectedWorkers", workerCount),
             new SimulatedReleases(List.of(program)));
-    cluster.isPaced = true;
+    cluster.isTimed = true;
+    cluster.frameMicros = FRAME_MICROS;
     cluster.maxJobMicros = JOB_MICROS;
     cluster.appendMicros = SYNC_MICROS + 5 * roundTripMicros / 2;
     cluster.network.minDelayMicros = roundTripMicros / 2;

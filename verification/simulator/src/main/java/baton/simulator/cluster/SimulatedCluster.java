@@ -53,8 +53,10 @@ final class SimulatedCluster {
 
   SimulatedReceiver receiver;
 
-  /** Whether engine threads rest between their turns, as real ones do. */
-  boolean isPaced;
+  /** Whether engine threads rest as they are advised to, and take {@link #frameMicros}. */
+  boolean isTimed;
+
+  long frameMicros;
 
   /** Added to each job that appends to the log. */
   long appendMicros;

@@ -16,7 +16,6 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.cluster.support.TurnPacer;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.run.RehearsalLane;
@@ -35,6 +34,9 @@ import java.util.function.Consumer;
  * heartbeat responder and its jobs can each be stalled.
  */
 final class SimulatedProcess implements Platform {
+  /** Stands for the work that has made those bytes. */
+  private static final int BYTES_AS_DEAR_AS_A_FRAME = 4 << 10;
+
   final ClusterMember member;
   final Worker worker;
 
@@ -47,7 +49,11 @@ final class SimulatedProcess implements Platform {
   private final SimulatedMachine machine;
   private final ArrayDeque<Consumer<Worker>> inbox = new ArrayDeque<>();
   private final long clockOriginNanos;
-  private final TurnPacer pacer;
+  private long restNanos;
+
+  /** How long the frames of the present run of events have taken so far. */
+  private long sendingMicros;
+
   private long frozenUntil;
   private long busyUntil;
   private long runningMicros;
@@ -67,7 +73,6 @@ final class SimulatedProcess implements Platform {
     cluster.foundOnce();
     eventLoop = cluster.eventLoop;
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
-    pacer = new TurnPacer(1_000L * cluster.settings.process().frameMicros(), monotonicNanos());
     member =
         new ClusterMember(
             machine.name(), machine.address(), machine.zone, eventLoop.random.nextLong());
@@ -141,8 +146,18 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public void send(String address, byte[] frame) {
-    pacer.sentFrame();
-    cluster.network.send(machine, address, frame);
+    if (cluster.isTimed) {
+      sendingMicros +=
+          cluster.frameMicros + frame.length * cluster.frameMicros / BYTES_AS_DEAR_AS_A_FRAME;
+      eventLoop.after(sendingMicros, () -> cluster.network.send(machine, address, frame));
+    } else {
+      cluster.network.send(machine, address, frame);
+    }
+  }
+
+  @Override
+  public void rest(long nanos) {
+    restNanos = nanos;
   }
 
   @Override
@@ -197,7 +212,7 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public long monotonicNanos() {
-    return clockOriginNanos + eventLoop.now() * 1_000;
+    return clockOriginNanos + (eventLoop.now() + sendingMicros) * 1_000;
   }
 
   @Override
@@ -313,9 +328,10 @@ final class SimulatedProcess implements Platform {
         inbox.remove().accept(worker);
       }
       worker.flush();
-      long restNanos = cluster.isPaced ? pacer.restNanos(monotonicNanos(), monotonicNanos()) : 0;
-      if (restNanos > 0) {
-        stopThread(Math.ceilDiv(restNanos, 1_000));
+      if (cluster.isTimed) {
+        stopThread(sendingMicros + Math.max(0, Math.ceilDiv(restNanos, 1_000)));
+        sendingMicros = 0;
+        restNanos = 0;
       }
       if (cluster.spentMicros > 0) {
         occupy(cluster.takeSpentMicros());

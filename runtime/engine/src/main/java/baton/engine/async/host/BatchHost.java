@@ -7,6 +7,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchSources;
+import baton.engine.async.common.SealPace;
 import baton.engine.async.common.UnsettledBytes;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
@@ -72,6 +73,7 @@ public final class BatchHost {
   private final boolean isSlow;
   private final AsyncCounters counters = new AsyncCounters();
   private final AsyncOutbox outbox;
+  private final SealPace sealPace;
   private final Residents residents;
   private final Fetcher fetcher;
   private final UnsavedWrites unsaved;
@@ -119,6 +121,7 @@ public final class BatchHost {
 
   public BatchHost(AsyncContext context, int self, CrashMarker marker) {
     this.context = context;
+    sealPace = new SealPace(context.tuning());
     tuning = context.tuning();
     isSlow = context.topology().isSlowHost(self);
     outbox = new AsyncOutbox(context.topology(), self);
@@ -156,6 +159,7 @@ public final class BatchHost {
         case AsyncMessage.Placed placed -> place(placed);
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
         case AsyncMessage.Committed committed -> {
+          sealPace.heard(committed);
           run.settled(committed.settledPosition());
           replies.settled(committed.settledPosition());
           ranks.settled(committed.settledPosition());
@@ -194,6 +198,11 @@ public final class BatchHost {
     run.allowHeavy(allowed || !isSlow);
   }
 
+  /** Whether the word of a manifest could let it go on. */
+  public boolean awaitsCommit() {
+    return !hasRoomForReplies();
+  }
+
   /** Whether it has no request and no object. */
   public boolean isIdle() {
     return activeCount == 0 && backlog.isEmpty() && residents.count() == 0;
@@ -226,7 +235,7 @@ public final class BatchHost {
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
-      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
+      outbox.sendMark(epoch);
     }
     return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, sealQueued());
   }
@@ -413,7 +422,7 @@ public final class BatchHost {
       HostBatch batch = new HostBatch(Math.min(ready.unsealedCount(), maxSize));
       ready.sealed(batch);
       unrunCount++;
-      nextSealNanos = nowNanos + 1_000L * tuning.sealMicros();
+      nextSealNanos = nowNanos + sealPace.nanosAfter(batch.size);
       seal(batch, 0);
     }
     return AsyncContext.NEVER;
@@ -684,7 +693,7 @@ public final class BatchHost {
     unsaved.saveUrgent();
     closed.add(batch);
     if (isSlow) {
-      outbox.sendToEachShard(new AsyncMessage.Mark(batch.epoch + 1));
+      outbox.sendMark(batch.epoch + 1);
     }
   }
 

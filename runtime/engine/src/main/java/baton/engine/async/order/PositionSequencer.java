@@ -13,6 +13,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -33,6 +34,7 @@ public final class PositionSequencer {
   private record Sealed(int from, AsyncMessage.Seal seal) {}
 
   private static final long NONE = -1;
+  private static final int MANIFESTS_FOR_A_COUNT = 16;
   private static final long MAX_EARNED_LEAD = 1 << 16;
 
   private final AsyncContext context;
@@ -53,6 +55,11 @@ public final class PositionSequencer {
 
   /** Of this epoch. */
   private int slowBatchCount;
+
+  // The actors that have sealed since they were last counted, and that count.
+  private final BitSet sealers = new BitSet();
+  private int sealerCount;
+  private long manifestCount;
 
   public PositionSequencer(AsyncContext context) {
     this.context = context;
@@ -99,14 +106,13 @@ public final class PositionSequencer {
 
   /** Says that a manifest is committed, with the batches that begin at those positions. */
   public void committed(long settledPosition, long[] batchPositions) {
-    outbox.sendToEachShard(
-        new AsyncMessage.Committed(
-            settledPosition, next.timeMillis(), orderedCount, batchPositions));
-    AsyncMessage settled =
-        new AsyncMessage.Committed(settledPosition, next.timeMillis(), orderedCount, new long[0]);
-    for (int host = context.topology().host(0); host < context.topology().sequencer(); host++) {
-      outbox.send(host, settled);
+    if (++manifestCount % MANIFESTS_FOR_A_COUNT == 0) {
+      sealerCount = sealers.cardinality();
+      sealers.clear();
     }
+    outbox.sendToEveryActor(
+        new AsyncMessage.Committed(
+            settledPosition, next.timeMillis(), orderedCount, sealerCount, batchPositions));
   }
 
   /** Whether {@link #place} would place a batch. */
@@ -178,6 +184,7 @@ public final class PositionSequencer {
   }
 
   private void give(Sealed sealed, long position) {
+    sealers.set(sealed.from);
     slowBatchCount += context.topology().isSlowHost(sealed.from) ? 1 : 0;
     Batch batch = next.movedTo(position, next.timeMillis(), next.idRules());
     ranges.add(new Range(batch, position + sealed.seal.count(), false));

@@ -11,7 +11,7 @@ package baton.engine.async.origin;
  * for the manifest is left out, since a slow log is no reason to run less.
  */
 final class AdmissionWindow {
-  static final long TARGET_NANOS = 100_000_000;
+  static final long TARGET_NANOS = 200_000_000;
   static final int MIN_LIMIT = 512;
 
   /** After this long, what has been measured counts half. */

@@ -9,6 +9,7 @@ import baton.engine.async.common.BatchInput;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.common.BatchSources;
 import baton.engine.async.common.RequestRules;
+import baton.engine.async.common.SealPace;
 import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
@@ -47,6 +48,7 @@ public final class RequestOrigin {
   private final AsyncContext context;
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
+  private final SealPace sealPace;
   private final AsyncCounters counters;
   private final StandingPolicy policy;
   private final Scout scout;
@@ -79,6 +81,7 @@ public final class RequestOrigin {
   public RequestOrigin(
       AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
     this.context = context;
+    sealPace = new SealPace(context.tuning());
     this.outbox = outbox;
     this.counters = counters;
     codec = new AsyncCodec(context.types());
@@ -187,6 +190,7 @@ public final class RequestOrigin {
         epoch = next;
       }
       case AsyncMessage.Committed committed -> {
+        sealPace.heard(committed);
         timeMillis = Math.max(timeMillis, committed.timeMillis());
         counters.add(
             AsyncCounter.REQUESTS_ORDERED,
@@ -202,7 +206,7 @@ public final class RequestOrigin {
     long deadlineNanos = closeOverdueBatches();
     if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
       markedEpoch = epoch;
-      outbox.sendToEachShard(new AsyncMessage.Mark(epoch));
+      outbox.sendMark(epoch);
     }
     while (!unsealed.isEmpty()
         && (nowNanos >= nextSealNanos || unsealed.size() >= context.tuning().maxBatchSize())) {
@@ -267,7 +271,7 @@ public final class RequestOrigin {
 
   private void seal(StandingBatch batch) {
     unplaced.add(batch);
-    nextSealNanos = nowNanos + 1_000L * context.tuning().sealMicros();
+    nextSealNanos = nowNanos + sealPace.nanosAfter(batch.members.size());
     counters.increment(AsyncCounter.STANDING_BATCHES);
     outbox.send(
         context.topology().sequencer(),

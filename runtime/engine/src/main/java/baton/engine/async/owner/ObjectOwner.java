@@ -92,7 +92,7 @@ public final class ObjectOwner {
         require(home.holder == from, "only its holder saves an object", home);
         homes.store(home, version);
       }
-      case AsyncMessage.Mark(int epoch) -> mark(epoch);
+      case AsyncMessage.Mark(int epoch, int count) -> mark(epoch, count);
       case AsyncMessage.MarksDue(int epoch, int count) -> {
         require(epoch == homes.epoch() + 1, "one snapshot is under way at a time");
         dueMarkCount = count;
@@ -441,11 +441,11 @@ public final class ObjectOwner {
   /**
    * Each mark follows its sender's versions on one link, so the last one completes the snapshot.
    */
-  private void mark(int epoch) {
+  private void mark(int epoch, int count) {
     int ahead = epoch - homes.epoch();
     require(ahead == 1 || ahead == 2, "marks are for the snapshot under way, or the next");
-    markCount += ahead == 1 ? 1 : 0;
-    nextMarkCount += ahead == 1 ? 0 : 1;
+    markCount += ahead == 1 ? count : 0;
+    nextMarkCount += ahead == 1 ? 0 : count;
     cutIfComplete();
   }
 

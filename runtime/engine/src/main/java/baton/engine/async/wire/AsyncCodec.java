@@ -140,7 +140,8 @@ public final class AsyncCodec {
             .writeSigned(m.used());
         writeOptional(out, m.version(), AsyncCodec::writeVersion);
       }
-      case AsyncMessage.Mark m -> out.writeByte(MARK).writeUnsigned(m.epoch());
+      case AsyncMessage.Mark m ->
+          out.writeByte(MARK).writeUnsigned(m.epoch()).writeUnsigned(m.count());
       case AsyncMessage.Arrived m -> {
         out.writeByte(ARRIVED);
         writeTicket(out, m.ticket());
@@ -206,7 +207,8 @@ public final class AsyncCodec {
       case AsyncMessage.Cut m -> out.writeByte(CUT).writeUnsigned(m.epoch());
       case AsyncMessage.Committed m -> {
         out.writeByte(COMMITTED).writeUnsigned(m.settledPosition()).writeSigned(m.timeMillis());
-        writePositions(out.writeUnsigned(m.orderedCount()), m.batchPositions());
+        writePositions(
+            out.writeUnsigned(m.orderedCount()).writeUnsigned(m.sealerCount()), m.batchPositions());
       }
     }
   }
@@ -217,6 +219,19 @@ public final class AsyncCodec {
       messages.add(read(in));
     }
     return messages;
+  }
+
+  public static byte[] encode(AsyncMessage message) {
+    ByteWriter out = new ByteWriter();
+    write(out, message);
+    return out.toByteArray();
+  }
+
+  /** Only for an envelope to {@link Topology#EVERY_OWNER}. */
+  public static AsyncMessage.Mark markIn(Envelope envelope) {
+    ByteReader in = new ByteReader(envelope.bytes());
+    in.readByte();
+    return readMark(in);
   }
 
   public List<Loan> luggageOf(Ticket ticket) {
@@ -292,7 +307,7 @@ public final class AsyncCodec {
               in.readBoolean(),
               in.readSigned(),
               in.readBoolean() ? readVersion(in) : null);
-      case MARK -> new AsyncMessage.Mark(readInt(in));
+      case MARK -> readMark(in);
       case ARRIVED ->
           new AsyncMessage.Arrived(
               readTicket(in), in.readBoolean(), in.readBoolean() ? readOutcome(in) : null);
@@ -329,9 +344,17 @@ public final class AsyncCodec {
       case CUT -> new AsyncMessage.Cut(readInt(in));
       case COMMITTED ->
           new AsyncMessage.Committed(
-              in.readUnsigned(), in.readSigned(), in.readUnsigned(), readPositions(in));
+              in.readUnsigned(),
+              in.readSigned(),
+              in.readUnsigned(),
+              readInt(in),
+              readPositions(in));
       default -> throw new MalformedBytes("an unknown kind of message");
     };
+  }
+
+  private static AsyncMessage.Mark readMark(ByteReader in) {
+    return new AsyncMessage.Mark(readInt(in), readInt(in));
   }
 
   private AsyncMessage.Join readJoin(ByteReader in) {

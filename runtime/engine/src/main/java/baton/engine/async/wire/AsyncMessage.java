@@ -88,8 +88,10 @@ public sealed interface AsyncMessage {
   /**
    * The sender has sent all that it wrote before that epoch. A slow host may be in a long run when
    * an epoch begins, so it says this of each batch by itself.
+   *
+   * @param count one, unless the marks of several senders have been added up on the way
    */
-  record Mark(int epoch) implements ToOwner {}
+  record Mark(int epoch, int count) implements ToOwner {}
 
   /** That epoch has begun, and so many marks complete the snapshot before it. */
   record MarksDue(int epoch, int count) implements ToOwner {}
@@ -204,8 +206,14 @@ public sealed interface AsyncMessage {
    * @param settledPosition every position before it is committed or void
    * @param timeMillis the latest that has been given out
    * @param orderedCount how many positions this generation has given to requests
+   * @param sealerCount how many actors have sealed a batch lately
    * @param batchPositions where each of its batches begins
    */
-  record Committed(long settledPosition, long timeMillis, long orderedCount, long[] batchPositions)
+  record Committed(
+      long settledPosition,
+      long timeMillis,
+      long orderedCount,
+      int sealerCount,
+      long[] batchPositions)
       implements ToOrigin {}
 }

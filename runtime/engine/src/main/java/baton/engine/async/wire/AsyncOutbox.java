@@ -17,6 +17,7 @@ public final class AsyncOutbox {
   private final Topology topology;
   private final ByteWriter[] buffers;
   private final IntArrayList addressees = new IntArrayList();
+  private final List<Envelope> broadcasts = new ArrayList<>();
   private final List<Envelope> full = new ArrayList<>();
 
   public AsyncOutbox(Topology topology, int self) {
@@ -52,6 +53,17 @@ public final class AsyncOutbox {
     }
   }
 
+  /** Every owner gets it after all that it has been sent so far. */
+  public void sendMark(int epoch) {
+    broadcasts.add(
+        new Envelope(
+            self, Topology.EVERY_OWNER, AsyncCodec.encode(new AsyncMessage.Mark(epoch, 1))));
+  }
+
+  public void sendToEveryActor(AsyncMessage.Committed committed) {
+    broadcasts.add(new Envelope(self, Topology.EVERY_ACTOR, AsyncCodec.encode(committed)));
+  }
+
   /** Returns all that was sent since the last call. */
   public List<Envelope> take() {
     List<Envelope> envelopes = new ArrayList<>(full.size() + addressees.size());
@@ -65,6 +77,8 @@ public final class AsyncOutbox {
       }
     }
     addressees.clear();
+    envelopes.addAll(broadcasts);
+    broadcasts.clear();
     return envelopes;
   }
 

@@ -1,6 +1,9 @@
 package baton.engine.async.wire;
 
 import baton.engine.state.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The actors of one generation. Each has a number as its address: first the shards, then the hosts,
@@ -9,6 +12,12 @@ import baton.engine.state.Placement;
  * @param shards which shard owns each partition
  */
 public record Topology(Placement shards, int hostCount, int slowHostCount) {
+  /** The addressee of an envelope that has one {@link AsyncMessage.Mark}. */
+  public static final int EVERY_OWNER = -1;
+
+  /** That of one that has one {@link AsyncMessage.Committed}. The sequencer is left out. */
+  public static final int EVERY_ACTOR = -2;
+
   public Topology {
     if (slowHostCount < 1 || hostCount < slowHostCount || shards.workerCount() < hostCount) {
       throw new IllegalArgumentException("a host needs a shard, and a slow host needs a host");
@@ -52,6 +61,20 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
 
   public boolean isSlowHost(int address) {
     return address >= slowHost(0) && address < sequencer();
+  }
+
+  /** Replaces each envelope for many actors by one for each of them. */
+  public List<Envelope> spread(List<Envelope> envelopes) {
+    List<Envelope> single = new ArrayList<>(envelopes.size());
+    for (Envelope envelope : envelopes) {
+      if (envelope.to() >= 0) {
+        single.add(envelope);
+      } else {
+        IntStream.range(0, envelope.to() == EVERY_OWNER ? shardCount() : sequencer())
+            .forEach(to -> single.add(new Envelope(envelope.from(), to, envelope.bytes())));
+      }
+    }
+    return single;
   }
 
   /** It is also the number of all other actors. */

@@ -1,8 +1,11 @@
 package baton.engine.cluster.async;
 
+import baton.engine.async.wire.AsyncCodec;
+import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import java.util.ArrayDeque;
@@ -21,10 +24,13 @@ final class AsyncPackets {
   static final int TO_REPLAY = 2;
 
   static final int BUNDLE = 3;
-  private static final int FIRST_ENVELOPE = 4;
+  private static final int COMMITTED = 4;
+  private static final int FIRST_ENVELOPE = 5;
 
   /** A worker's shard, host and slow host, and the leader's sequencer. */
   private static final int ROLE_COUNT = 4;
+
+  private static final int SEQUENCER = ROLE_COUNT - 1;
 
   private final MemberChannel channel;
   private final PacketRelay relay;
@@ -35,10 +41,16 @@ final class AsyncPackets {
 
   private long sentBytes;
 
-  AsyncPackets(MemberChannel channel) {
+  AsyncPackets(MemberChannel channel, int maxWorkersWithoutHubs) {
     this.channel = channel;
-    relay = new PacketRelay(channel, BUNDLE);
     workerCount = channel.roster().size();
+    relay =
+        new PacketRelay(
+            channel.self(),
+            workerCount,
+            new PacketRoutes(workerCount, maxWorkersWithoutHubs),
+            AsyncPackets::isUrgent,
+            (bundle, neighbour) -> channel.send(neighbour, new Message.Packet(BUNDLE, bundle)));
   }
 
   /** An actor's address is its role's number times the number of workers, plus its worker. */
@@ -48,18 +60,39 @@ final class AsyncPackets {
 
   void send(List<Envelope> envelopes) {
     for (Envelope envelope : envelopes) {
-      int kind =
-          FIRST_ENVELOPE + envelope.from() / workerCount * ROLE_COUNT + envelope.to() / workerCount;
-      sendFromActor(envelope.to() % workerCount, kind, envelope.bytes());
+      if (envelope.to() == Topology.EVERY_OWNER) {
+        int epoch = AsyncCodec.markIn(envelope).epoch();
+        relay.sendMarkToOthers(epoch);
+        own.add(packetOfMarks(epoch, 1));
+      } else if (envelope.to() == Topology.EVERY_ACTOR) {
+        Message.Packet packet = new Message.Packet(COMMITTED, envelope.bytes());
+        relay.sendToOthers(packet);
+        own.add(packet);
+      } else {
+        int kind =
+            FIRST_ENVELOPE
+                + envelope.from() / workerCount * ROLE_COUNT
+                + envelope.to() / workerCount;
+        sendFromActor(envelope.to() % workerCount, kind, envelope.bytes());
+      }
     }
   }
 
   Envelope envelopeOf(int from, Message.Packet packet) {
+    if (packet.kind() == COMMITTED) {
+      return new Envelope(SEQUENCER * workerCount, Topology.EVERY_ACTOR, packet.bytes());
+    }
     int roles = packet.kind() - FIRST_ENVELOPE;
     return new Envelope(
         roles / ROLE_COUNT * workerCount + from,
         roles % ROLE_COUNT * workerCount + channel.self(),
         packet.bytes());
+  }
+
+  /** It is for this worker's shard. */
+  Message.Packet packetOfMarks(int epoch, int count) {
+    return new Message.Packet(
+        FIRST_ENVELOPE, AsyncCodec.encode(new AsyncMessage.Mark(epoch, count)));
   }
 
   void sendToLeader(AsyncControl control) {
@@ -79,11 +112,12 @@ final class AsyncPackets {
   }
 
   void send(int worker, int kind, byte[] bytes) {
-    if (worker != channel.self()) {
-
+    if (worker == channel.self()) {
+      channel.send(worker, new Message.Packet(kind, bytes));
+    } else {
       sentBytes += bytes.length;
+      relay.send(worker, new Message.Packet(kind, bytes));
     }
-    relay.send(worker, new Message.Packet(kind, bytes));
   }
 
   /**
@@ -104,6 +138,15 @@ final class AsyncPackets {
   void addCountersTo(Map<String, Long> totals) {
     totals.put("packets_sent", relay.sentCount());
     totals.put("packet_bytes_sent", sentBytes);
+  }
+
+  /** What is to or from the leader is small, and a whole batch of requests waits for it. */
+  private static boolean isUrgent(int kind) {
+    int roles = kind - FIRST_ENVELOPE;
+    return kind == CONTROL
+        || kind == COMMITTED
+        || roles / ROLE_COUNT == SEQUENCER
+        || roles % ROLE_COUNT == SEQUENCER;
   }
 
   private void sendFromActor(int worker, int kind, byte[] bytes) {

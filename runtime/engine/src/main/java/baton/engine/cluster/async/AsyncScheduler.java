@@ -38,9 +38,24 @@ public final class AsyncScheduler implements Scheduler {
 
   private record Early(int from, Message.Packet packet) {}
 
+  private final class Relayed implements PacketRelay.Receiver {
+    @Override
+    public void receive(int from, Message.Packet packet) {
+      AsyncScheduler.this.receive(from, packet);
+    }
+
+    @Override
+    public void marked(int epoch, int count) {
+      receive(context.channel().self(), packets.packetOfMarks(epoch, count));
+    }
+  }
+
   private final SchedulerContext context;
   private final long maxUncutBytes;
   private final AsyncPackets packets;
+  private final Relayed relayed = new Relayed();
+  private final TurnPacer pacer;
+  private final WakeTimer timer;
   private final Overlay overlay;
   private final PendingIndex pending;
 
@@ -71,7 +86,12 @@ public final class AsyncScheduler implements Scheduler {
   public AsyncScheduler(SchedulerContext context) {
     this.context = context;
     maxUncutBytes = context.settings().snapshots().maxUncutBytes();
-    packets = new AsyncPackets(context.channel());
+    packets =
+        new AsyncPackets(context.channel(), context.settings().tuning().maxWorkersWithoutHubs());
+    pacer =
+        new TurnPacer(
+            1_000L * context.settings().process().frameMicros(), context.clock().monotonicNanos());
+    timer = new WakeTimer(context.jobs());
     overlay = new Overlay(context.ports().disk());
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
@@ -94,10 +114,22 @@ public final class AsyncScheduler implements Scheduler {
     receiveEarly();
   }
 
+  /** What is to or from the leader goes first, and need not wait for a turn. */
   @Override
   public void submit() {
-    runUnlessEnded(this::takeTurn);
-    packets.relay().flush();
+    long beganNanos = context.clock().monotonicNanos();
+    boolean isTurn = beganNanos >= pacer.nextTurnNanos();
+    runUnlessEnded(() -> hurry(isTurn));
+    packets.relay().flushUrgent(beganNanos, pacer.urgentGapNanos());
+    if (isTurn) {
+      runUnlessEnded(this::takeTurn);
+      pacer.took(beganNanos, packets.relay().flush());
+    }
+    long nowNanos = context.clock().monotonicNanos();
+    long dueNanos = actors == null || hasEnded ? AsyncContext.NEVER : actors.wakeAtNanos(nowNanos);
+    boolean isDone = isTurn && packets.relay().isEmpty();
+    timer.wakeBy(Math.max(pacer.nextTurnNanos(), isDone ? dueNanos : nowNanos), nowNanos);
+    context.ports().platform().rest(pacer.restNanos(nowNanos));
   }
 
   @Override
@@ -105,7 +137,7 @@ public final class AsyncScheduler implements Scheduler {
     if (hasEnded) {
       return;
     } else if (packet.kind() == AsyncPackets.BUNDLE) {
-      packets.relay().receive(packet.bytes(), this::receive);
+      packets.relay().receive(from, packet.bytes(), relayed);
       return;
     } else if (replay == null) {
       early.add(new Early(from, packet));
@@ -212,21 +244,38 @@ public final class AsyncScheduler implements Scheduler {
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
   }
 
+  /** Hosts start before a turn, so that they work beside the shard. */
+  private void hurry(boolean isTurn) {
+    advanceUntilQuiet(/* isTurn= */ false);
+    if (isTurn && actors != null) {
+      actors.beginTurn();
+    }
+    startHosts();
+  }
+
   private void takeTurn() {
     if (actors != null) {
       actors.admit();
     }
+    advanceUntilQuiet(/* isTurn= */ true);
+    startHosts();
+  }
+
+  private void advanceUntilQuiet(boolean isTurn) {
     do {
-      advance();
+      advance(isTurn);
     } while (packets.deliverOwn(packet -> receive(context.channel().self(), packet)));
+  }
+
+  private void startHosts() {
     if (actors != null && !hasEnded) {
       actors.startHosts(allowsHeavy);
     }
   }
 
-  private void advance() {
+  private void advance(boolean isTurn) {
     if (actors != null && !hasEnded) {
-      actors.advanceShard();
+      actors.advanceShard(isTurn);
       reportChanges();
     }
     if (ordering != null && !hasEnded) {

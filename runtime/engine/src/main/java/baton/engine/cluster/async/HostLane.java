@@ -7,6 +7,7 @@ import baton.engine.async.host.Contention;
 import baton.engine.async.host.HostDecoder;
 import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Topology;
 import baton.engine.cluster.port.CodecLane;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
@@ -47,7 +48,15 @@ final class HostLane {
   private final BatchHost host;
   private final HostEncoder encoder;
   private final StageTimes times = new StageTimes();
-  private List<Envelope> inbox = new ArrayList<>();
+  private final int sequencer;
+  private final List<Envelope> inbox = new ArrayList<>();
+  private List<Envelope> fromSequencer = new ArrayList<>();
+
+  /** Null, or the word of a manifest. It goes with the next job, since it is seldom worth one. */
+  private Envelope latestCommit;
+
+  private volatile boolean awaitsCommit;
+  private boolean hasTurn = true;
   private long wakeAtNanos = AsyncContext.NEVER;
   private long inboxBytes;
   private int jobCount;
@@ -76,6 +85,7 @@ final class HostLane {
     this.minPipelinedBytes = minPipelinedBytes;
     this.platform = platform;
     this.lane = lane;
+    sequencer = context.topology().sequencer();
     this.results = results;
     decoder = new HostDecoder(context);
     host = new BatchHost(context, address, marker);
@@ -83,18 +93,38 @@ final class HostLane {
   }
 
   void receive(Envelope envelope) {
-    inbox.add(envelope);
-    inboxBytes += envelope.bytes().length;
+    if (envelope.to() == Topology.EVERY_ACTOR) {
+      latestCommit = envelope;
+    } else if (envelope.from() == sequencer) {
+      fromSequencer.add(envelope);
+    } else {
+      inbox.add(envelope);
+      inboxBytes += envelope.bytes().length;
+    }
+  }
+
+  /** Lets one more job take all that has come. Other jobs take only what the sequencer has sent. */
+  void beginTurn() {
+    hasTurn = true;
   }
 
   /** Starts a job if one is due, and returns when to be called again at the latest. */
   long advance(long nowNanos, boolean allowsHeavy) {
-    boolean isDue = !inbox.isEmpty() || (jobCount == 0 && wakeAtNanos <= nowNanos);
+    boolean takesAll = hasTurn && !inbox.isEmpty();
+    boolean isDue =
+        takesAll
+            || !fromSequencer.isEmpty()
+            || (latestCommit != null && awaitsCommit)
+            || (jobCount == 0 && wakeAtNanos <= nowNanos);
     if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
-      List<Envelope> envelopes = inbox;
-      isPipelined = jobCount > 0 || inboxBytes >= minPipelinedBytes;
-      inbox = new ArrayList<>();
-      inboxBytes = 0;
+      List<Envelope> envelopes = takeFromSequencer();
+      if (takesAll) {
+        isPipelined = jobCount > 0 || inboxBytes >= minPipelinedBytes;
+        envelopes.addAll(inbox);
+        inbox.clear();
+        inboxBytes = 0;
+        hasTurn = false;
+      }
       jobCount++;
       if (isPipelined) {
         startInPipeline(envelopes, nowNanos, allowsHeavy);
@@ -121,6 +151,16 @@ final class HostLane {
 
   void close() {
     isClosed = true;
+  }
+
+  private List<Envelope> takeFromSequencer() {
+    List<Envelope> envelopes = fromSequencer;
+    fromSequencer = new ArrayList<>();
+    if (latestCommit != null) {
+      envelopes.add(latestCommit);
+      latestCommit = null;
+    }
+    return envelopes;
   }
 
   private void startOnLane(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
@@ -168,6 +208,7 @@ final class HostLane {
       long nextNanos = nowNanos;
       for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
         BatchHost.Output output = host.advance(nowNanos);
+        awaitsCommit = host.awaitsCommit();
         encoding.accept(inTurn(() -> encode(output)));
         nextNanos = output.wakeAtNanos();
       }

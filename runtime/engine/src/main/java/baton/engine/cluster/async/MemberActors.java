@@ -19,6 +19,7 @@ import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,8 +42,9 @@ final class MemberActors implements HostLane.Results {
   private final HostLane host;
   private final HostLane slowHost;
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
+  private final List<Envelope> fromSequencer = new ArrayList<>();
   private long shardNanos = AsyncContext.NEVER;
-  private long timerNanos = AsyncContext.NEVER;
+  private long hostsNanos = AsyncContext.NEVER;
 
   /** {@code cut} is given this worker's part of each snapshot. */
   MemberActors(
@@ -76,8 +78,12 @@ final class MemberActors implements HostLane.Results {
   }
 
   void receive(Envelope envelope) {
-    if (topology.isShard(envelope.to())) {
-      shardInbox.add(envelope);
+    if (envelope.to() == Topology.EVERY_ACTOR) {
+      fromSequencer.add(envelope);
+      host.receive(envelope);
+      slowHost.receive(envelope);
+    } else if (topology.isShard(envelope.to())) {
+      (envelope.from() == topology.sequencer() ? fromSequencer : shardInbox).add(envelope);
     } else {
       (topology.isSlowHost(envelope.to()) ? slowHost : host).receive(envelope);
     }
@@ -88,8 +94,15 @@ final class MemberActors implements HostLane.Results {
     intake.admit(context.clock().monotonicNanos());
   }
 
-  void advanceShard() {
-    deliverToShard();
+  /** Between turns, it is given only what the sequencer has sent. */
+  void advanceShard(boolean isTurn) {
+    if (isTurn) {
+      deliverToShard();
+    } else if (fromSequencer.isEmpty()) {
+      return;
+    }
+    fromSequencer.forEach(envelope -> shard.receive(envelope, context.clock().monotonicNanos()));
+    fromSequencer.clear();
     Shard.Output output = shard.advance(context.clock().monotonicNanos());
     shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
@@ -106,16 +119,21 @@ final class MemberActors implements HostLane.Results {
     }
   }
 
-  /** Ends a run of events. It comes last, since waking a host's thread is dear. */
+  void beginTurn() {
+    host.beginTurn();
+    slowHost.beginTurn();
+  }
+
   void startHosts(boolean allowsHeavy) {
     long nowNanos = context.clock().monotonicNanos();
     openTimes.count(shard, nowNanos);
-    if (intake.isDue(nowNanos)) {
-      wakeAt(nowNanos, nowNanos);
-    }
-    long hostsNanos =
+    hostsNanos =
         Math.min(host.advance(nowNanos, allowsHeavy), slowHost.advance(nowNanos, allowsHeavy));
-    wakeAt(Math.min(shardNanos, hostsNanos), nowNanos);
+  }
+
+  /** When the next turn is due, if nothing arrives. */
+  long wakeAtNanos(long nowNanos) {
+    return intake.isDue(nowNanos) ? nowNanos : Math.min(shardNanos, hostsNanos);
   }
 
   void allowInlining(boolean isAllowed) {
@@ -175,18 +193,6 @@ final class MemberActors implements HostLane.Results {
 
   private void fetched(ColdReads.Fetch fetch) {
     unlessEnded.accept(() -> shard.fetched(fetch, context.clock().monotonicNanos()));
-  }
-
-  /** The worker flushes after any event, so the timer's own has nothing to do. */
-  private void wakeAt(long nanos, long nowNanos) {
-    if (nanos < timerNanos) {
-      timerNanos = nanos;
-      context
-          .jobs()
-          .after(
-              Math.max(0, nanos - nowNanos),
-              () -> timerNanos = timerNanos == nanos ? AsyncContext.NEVER : timerNanos);
-    }
   }
 
   private HostLane newLane(AsyncContext actors, int address, RehearsalLane lane) {

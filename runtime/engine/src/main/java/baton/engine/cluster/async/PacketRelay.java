@@ -1,25 +1,93 @@
 package baton.engine.cluster.async;
 
-import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.Message;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Sends each neighbour one bundle for a whole run of events, since a frame costs more than a
- * request.
+ * Sends each neighbour one bundle for a whole turn, since a frame costs more than a request. It
+ * also passes on the packets whose {@link PacketRoutes} go through this worker. Each pair of
+ * workers has one route, so its packets stay in order.
  *
- * <p>It also keeps a large cluster's connections near the square root of its size. A packet for a
- * worker in another row and another column goes through one that shares a line with both, in a
- * bundle with all others that go that way. Each pair of workers has one route, so its packets stay
- * in order.
+ * <p>A bundle with an urgent packet need not wait for the end of a turn. It then takes the place of
+ * that turn's bundle, so haste costs few further frames. A packet for all workers crosses each link
+ * once, and marks that meet on a link are added up. The gains are in journal pages 258 and 259.
  */
 final class PacketRelay {
-  /** Is given each packet for this worker, with the worker that first sent it. */
+  /** Is given what is for this worker. */
   interface Receiver {
+    /** {@code from} is the worker that first sent it. */
     void receive(int from, Message.Packet packet);
+
+    /** That many actors have each sent a mark, after all that they sent this worker before it. */
+    void marked(int epoch, int count);
+  }
+
+  /** Marks for all workers, which go the same ways from the next one. */
+  private record MarkGroup(int epoch, boolean isOwn) {}
+
+  /** What waits for one neighbour. */
+  private final class Link {
+    final int neighbour;
+    final Map<MarkGroup, Integer> markCounts = new LinkedHashMap<>();
+
+    // Where a packet for all goes next, if the neighbour is its sender, and if another is.
+    final int[] branchesOfItsOwn;
+    final int[] branchesOfOthers;
+
+    ByteWriter bundle = new ByteWriter();
+    boolean isUrgent;
+    boolean hasHurriedInThisTurn;
+    long mayHurryAtNanos = Long.MIN_VALUE;
+
+    Link(int neighbour) {
+      this.neighbour = neighbour;
+      branchesOfItsOwn = routes.laterBranches(neighbour, self, true);
+      branchesOfOthers = routes.laterBranches(neighbour, self, false);
+    }
+
+    int[] branches(boolean isItsOwn) {
+      return isItsOwn ? branchesOfItsOwn : branchesOfOthers;
+    }
+
+    boolean isEmpty() {
+      return bundle.size() == 0 && markCounts.isEmpty();
+    }
+
+    void add(int from, int to, Message.Packet packet) {
+      bundle
+          .writeSigned(to)
+          .writeUnsigned(from)
+          .writeUnsigned(packet.kind())
+          .writeBytes(packet.bytes());
+      isUrgent |= isUrgentKind.test(packet.kind());
+      if (bundle.size() >= FULL_BUNDLE_BYTES) {
+        send();
+      }
+    }
+
+    /** Marks go last, since each must follow all that its sender sent before it. */
+    void send() {
+      markCounts.forEach(
+          (group, count) ->
+              bundle
+                  .writeSigned(MARKS)
+                  .writeUnsigned(group.epoch)
+                  .writeUnsigned(count)
+                  .writeBoolean(group.isOwn));
+      markCounts.clear();
+      isUrgent = false;
+      sentCount++;
+      sender.accept(bundle.toByteArray(), neighbour);
+      bundle = bundle.array().length > FULL_BUNDLE_BYTES ? new ByteWriter() : bundle.clear();
+    }
   }
 
   /**
@@ -27,64 +95,117 @@ final class PacketRelay {
    */
   private static final int FULL_BUNDLE_BYTES = 256 << 10;
 
-  private final MemberChannel channel;
-  private final int bundleKind;
-  private final Map<Integer, ByteWriter> bundlesByNeighbour = new TreeMap<>();
+  // An entry of a bundle begins with its addressee, or with one of these.
+  private static final int ALL = -1;
+  private static final int MARKS = -2;
+
+  private final int self;
+  private final int workerCount;
+  private final PacketRoutes routes;
+  private final int[] firstBranches;
+  private final IntPredicate isUrgentKind;
+  private final ObjIntConsumer<byte[]> sender;
+  private final Map<Integer, Link> links = new TreeMap<>();
   private long sentCount;
 
-  PacketRelay(MemberChannel channel, int bundleKind) {
-    this.channel = channel;
-    this.bundleKind = bundleKind;
+  /** {@code sender} is given each bundle, and the neighbour that it is for. */
+  PacketRelay(
+      int self,
+      int workerCount,
+      PacketRoutes routes,
+      IntPredicate isUrgentKind,
+      ObjIntConsumer<byte[]> sender) {
+    this.self = self;
+    this.workerCount = workerCount;
+    this.routes = routes;
+    this.isUrgentKind = isUrgentKind;
+    this.sender = sender;
+    firstBranches = routes.firstBranches(self);
   }
 
-  /** A packet for another worker waits for {@link #flush}. */
+  /** It must be for another worker, and waits for a flush, as do those of the next two methods. */
   void send(int worker, Message.Packet packet) {
-    if (worker == channel.self()) {
-      channel.send(worker, packet);
-    } else {
-      bundle(channel.self(), worker, packet);
-    }
+    linkTo(routes.next(self, worker)).add(self, worker, packet);
   }
 
-  void receive(byte[] bundle, Receiver receiver) {
+  void sendToOthers(Message.Packet packet) {
+    spread(firstBranches, self, packet);
+  }
+
+  void sendMarkToOthers(int epoch) {
+    spread(firstBranches, new MarkGroup(epoch, true), 1);
+  }
+
+  void receive(int neighbour, byte[] bundle, Receiver receiver) {
     for (ByteReader in = new ByteReader(bundle); in.hasMore(); ) {
-      int from = in.readBelow(channel.roster().size());
-      int to = in.readBelow(channel.roster().size());
+      int to = Math.toIntExact(in.readSigned());
+      if (to < MARKS || to >= workerCount) {
+        throw new MalformedBytes("a packet is for no worker");
+      } else if (to == MARKS) {
+        int epoch = in.readBelow(Integer.MAX_VALUE);
+        int count = in.readBelow(Integer.MAX_VALUE);
+        spread(linkTo(neighbour).branches(in.readBoolean()), new MarkGroup(epoch, false), count);
+        receiver.marked(epoch, count);
+        continue;
+      }
+      int from = in.readBelow(workerCount);
       Message.Packet packet = new Message.Packet(in.readBelow(Integer.MAX_VALUE), in.readBytes());
-      if (to == channel.self()) {
+      if (to == ALL) {
+        spread(linkTo(neighbour).branches(from == neighbour), from, packet);
+      }
+      if (to == ALL || to == self) {
         receiver.receive(from, packet);
       } else {
-        bundle(from, to, packet);
+        linkTo(routes.next(self, to)).add(from, to, packet);
       }
     }
   }
 
-  void flush() {
-    bundlesByNeighbour.forEach(this::sendBundle);
-    bundlesByNeighbour.values().removeIf(out -> out.array().length > FULL_BUNDLE_BYTES);
+  /** Sends the urgent bundles, but none within that long of the last urgent one on its link. */
+  void flushUrgent(long nowNanos, long gapNanos) {
+    for (Link link : links.values()) {
+      if (link.isUrgent && nowNanos >= link.mayHurryAtNanos) {
+        link.hasHurriedInThisTurn = true;
+        link.mayHurryAtNanos = nowNanos + gapNanos;
+        link.send();
+      }
+    }
+  }
+
+  /** Ends a turn, and returns how many neighbours have been sent anything since the last. */
+  int flush() {
+    int usedCount = 0;
+    for (Link link : links.values()) {
+      usedCount += link.hasHurriedInThisTurn || !link.isEmpty() ? 1 : 0;
+      if (!link.hasHurriedInThisTurn && !link.isEmpty()) {
+        link.send();
+      }
+      link.hasHurriedInThisTurn = false;
+    }
+    return usedCount;
+  }
+
+  boolean isEmpty() {
+    return links.values().stream().allMatch(Link::isEmpty);
   }
 
   long sentCount() {
     return sentCount;
   }
 
-  private void bundle(int from, int to, Message.Packet packet) {
-    int next = channel.tree().firstHop(channel.self(), to);
-    ByteWriter out = bundlesByNeighbour.computeIfAbsent(next, _ -> new ByteWriter());
-    out.writeUnsigned(from)
-        .writeUnsigned(to)
-        .writeUnsigned(packet.kind())
-        .writeBytes(packet.bytes());
-    if (out.size() >= FULL_BUNDLE_BYTES) {
-      sendBundle(next, bundlesByNeighbour.remove(next));
+  private void spread(int[] neighbours, int from, Message.Packet packet) {
+    for (int neighbour : neighbours) {
+      linkTo(neighbour).add(from, ALL, packet);
     }
   }
 
-  private void sendBundle(int neighbour, ByteWriter bundle) {
-    if (bundle.size() > 0) {
-      sentCount++;
-      channel.send(neighbour, new Message.Packet(bundleKind, bundle.toByteArray()));
-      bundle.clear();
+  private void spread(int[] neighbours, MarkGroup group, int count) {
+    for (int neighbour : neighbours) {
+      linkTo(neighbour).markCounts.merge(group, count, Integer::sum);
     }
+  }
+
+  private Link linkTo(int neighbour) {
+    return links.computeIfAbsent(neighbour, Link::new);
   }
 }

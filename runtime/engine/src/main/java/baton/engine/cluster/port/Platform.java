@@ -42,6 +42,9 @@ public interface Platform extends SpareThreads {
   /** Runs the event on the worker's thread after that long, for waits shorter than a tick. */
   void after(long nanos, Runnable event);
 
+  /** Advises the worker's thread to run no event for that long after this run of them. */
+  default void rest(long nanos) {}
+
   /** The most that the heap may grow to. */
   long heapBytes();
 

@@ -29,7 +29,7 @@ public record ProcessSettings(
       new ProcessSettings(
           /* maxEffectsInFlight= */ 256,
           /* busyPollFactor= */ 0,
-          /* frameMicros= */ 300,
+          /* frameMicros= */ 250,
           /* delayMillis= */ 250);
 
   public ProcessSettings {
