@@ -1,5 +1,6 @@
 package baton.benchmarks.actors;
 
+import baton.abi.values.RunnerThread;
 import baton.engine.async.common.AsyncContext;
 import java.lang.management.ManagementFactory;
 import java.util.Queue;
@@ -13,7 +14,7 @@ import java.util.function.LongSupplier;
  * window of open requests bounds the mailbox.
  */
 final class ActorThread {
-  private static final long STACK_BYTES = 64 << 20;
+
   private static final int EVENTS_IN_A_TURN = 256;
 
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -24,7 +25,8 @@ final class ActorThread {
   /** It stops once {@code end} is done, and completes that with any failure. */
   ActorThread(String name, CompletableFuture<Void> end) {
     this.end = end;
-    thread = Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).unstarted(this::run);
+    thread = new RunnerThread(name, this::run);
+    thread.setDaemon(true);
     var _ = end.whenComplete((_, _) -> LockSupport.unpark(thread));
   }
 

@@ -14,6 +14,7 @@ import baton.engine.async.owner.Visits;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Envelope;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
@@ -21,6 +22,7 @@ import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
+import baton.steps.bytes.ByteReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -101,14 +103,10 @@ public final class Shard {
    */
   public void receiveAll(Queue<Envelope> envelopes, long nowNanos) {
     knownBusy.advance(nowNanos);
-    while (!envelopes.isEmpty()) {
-      for (long bytes = 0;
-          bytes < Envelope.FULL_BYTES && envelopes.poll() instanceof Envelope next; ) {
-        sort(next, nowNanos);
-        bytes += next.bytes().length;
-      }
-      emptyInbox(coldReads, nowNanos);
+    while (envelopes.poll() instanceof Envelope envelope) {
+      sort(envelope.from(), new ByteReader(envelope.bytes()), coldReads, nowNanos);
     }
+    emptyInbox(coldReads, nowNanos);
   }
 
   /**
@@ -122,32 +120,40 @@ public final class Shard {
   /** Its messages are not set aside again, and none of them depends on who sent it. */
   public void fetched(ColdReads.Fetch fetch, long nowNanos) {
     coldReads.ended();
-    fetch.messages().forEach(message -> owner.inbox().add(outbox.self(), message));
+    sort(outbox.self(), ByteSlice.of(fetch.messages()).reader(), null, nowNanos);
     emptyInbox(null, nowNanos);
   }
 
-  private void sort(Envelope envelope, long nowNanos) {
-    for (AsyncMessage message : codec.decode(envelope)) {
+  /**
+   * It decodes one group at a time, so that each is handled while it is in the processor's cache.
+   */
+  private void sort(int sender, ByteReader in, ColdReads cold, long nowNanos) {
+    while (in.hasMore()) {
+      int start = in.position();
+      AsyncMessage message = codec.read(in);
       if (message instanceof AsyncMessage.Busy busy) {
         knownBusy.note(busy);
       }
       if (message instanceof AsyncMessage.ToOrigin each) {
         origin.receive(each, nowNanos);
       } else {
-        owner.inbox().add(envelope.from(), message);
+        owner.inbox().add(sender, message, in.position() - start);
+        if (owner.inbox().isFull()) {
+          emptyInbox(cold, nowNanos);
+        }
       }
     }
   }
 
   private void emptyInbox(ColdReads cold, long nowNanos) {
-    while (!owner.inbox().isEmpty()) {
-      for (OwnerInbox.Mail mail : owner.inbox().nextGroup(cold, nowNanos)) {
-        switch (mail.message()) {
-          case AsyncMessage.ToOwner each -> owner.receive(mail.sender(), each, mail.named());
-          case AsyncMessage.ToVisits each -> visits.receive(each, mail.named());
-          default -> throw new IllegalStateException("not for a shard: " + mail.message());
-        }
-      }
+    owner.inbox().deliver(cold, nowNanos, this::handle);
+  }
+
+  private void handle(OwnerInbox.Mail mail) {
+    switch (mail.message()) {
+      case AsyncMessage.ToOwner each -> owner.receive(each, mail);
+      case AsyncMessage.ToVisits each -> visits.receive(each, mail);
+      default -> throw new IllegalStateException("not for a shard: " + mail.message());
     }
   }
 

@@ -3,6 +3,7 @@ package baton.engine.batch;
 import baton.engine.state.Compressor;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.ArrayDeque;
 
 /**
  * Compresses a whole {@link BatchPart} where it is written. Small parts go through the leader and
@@ -13,11 +14,14 @@ public final class PartCompression {
   /** A plain part begins with zero. */
   private static final int COMPRESSED = 1;
 
-  /** Less is not worth setting up a compressor for. */
+  /** Less hardly shrinks. */
   private static final int MIN_BYTES = 512;
 
   /** More goes in an append of its own, which the log's client compresses. */
   private static final int MAX_BYTES = 256 << 10;
+
+  /** Setting one up costs as much as using it. There are as many as threads have used at once. */
+  private static final ArrayDeque<Compressor> IDLE_COMPRESSORS = new ArrayDeque<>();
 
   private PartCompression() {}
 
@@ -26,7 +30,8 @@ public final class PartCompression {
     if (plain.length < MIN_BYTES || plain.length > MAX_BYTES) {
       return plain;
     }
-    try (Compressor compressor = new Compressor()) {
+    Compressor compressor = takeCompressor();
+    try {
       byte[] frame =
           compressor.compress(new ByteWriter(plain.length).writeRaw(plain, 0, plain.length));
       return frame.length >= plain.length
@@ -35,7 +40,17 @@ public final class PartCompression {
               .writeByte(COMPRESSED)
               .writeRaw(frame, 0, frame.length)
               .array();
+    } finally {
+      giveBack(compressor);
     }
+  }
+
+  private static synchronized Compressor takeCompressor() {
+    return IDLE_COMPRESSORS.isEmpty() ? new Compressor() : IDLE_COMPRESSORS.pop();
+  }
+
+  private static synchronized void giveBack(Compressor compressor) {
+    IDLE_COMPRESSORS.push(compressor);
   }
 
   /** The part may be plain already, as may that of {@link #expand}. */

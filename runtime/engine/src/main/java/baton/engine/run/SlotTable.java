@@ -68,6 +68,17 @@ public final class SlotTable<S extends ValueSlot> {
     return entries[hash & (entries.length - 1)];
   }
 
+  /** Returns a slot whose name has that hash, or null. It does not touch the slot. */
+  S anyWith(int hash) {
+    int mask = entries.length - 1;
+    for (int index = hash & mask; entries[index] != 0; index = (index + 1) & mask) {
+      if (hashIn(entries[index]) == hash) {
+        return slots[(int) entries[index] - 1];
+      }
+    }
+    return null;
+  }
+
   /** Removes a slot. The last slot takes its place in the order. Returns null if there was none. */
   public S remove(EntityType type, String key) {
     int index = indexOf(type, key, hashOf(type, key));

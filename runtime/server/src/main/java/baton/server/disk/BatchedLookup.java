@@ -4,6 +4,7 @@ import static baton.server.disk.IndexSlot.NO_ADDRESS;
 
 import baton.server.memory.Prefetch;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Looks up a group of keys in the store, with their memory accesses overlapped. Each look-up misses
@@ -22,6 +23,8 @@ final class BatchedLookup {
   private static final int DISK_NANOS_FOR_A_KEY = 5_000;
 
   private final Segments segments;
+  private final AtomicReferenceArray<IndexTable> tablesByPartition;
+  private final int[] partitions = new int[MAX_KEYS];
   private final IndexTable[] tables = new IndexTable[MAX_KEYS];
   private final int[] tags = new int[MAX_KEYS];
   private final long[] newest = new long[MAX_KEYS];
@@ -44,7 +47,8 @@ final class BatchedLookup {
   @SuppressWarnings("unused")
   private long prefetched;
 
-  BatchedLookup(Segments segments) {
+  BatchedLookup(Segments segments, AtomicReferenceArray<IndexTable> tablesByPartition) {
+    this.tablesByPartition = tablesByPartition;
     this.segments = segments;
   }
 
@@ -54,12 +58,11 @@ final class BatchedLookup {
     Arrays.fill(seenTags, 0);
   }
 
-  /** The table is null if the key's partition is empty. */
-  void add(IndexTable table, int tag) {
+  void add(int partition, int tag) {
     int word = tag >>> 6 & (seenTags.length - 1);
     mayRepeat |= (seenTags[word] >>> tag & 1) << count;
     seenTags[word] |= 1L << tag;
-    tables[count] = table;
+    partitions[count] = partition;
     tags[count++] = tag;
   }
 
@@ -67,6 +70,7 @@ final class BatchedLookup {
     return count;
   }
 
+  /** Call it after a look-up or a prefetch. It is null if the key's partition is empty. */
   IndexTable table(int i) {
     return tables[i];
   }
@@ -109,6 +113,9 @@ final class BatchedLookup {
   }
 
   void prefetchRecent() {
+    for (int i = 0; i < count; i++) {
+      tables[i] = tablesByPartition.get(partitions[i]);
+    }
     for (int i = 0; i < count; i++) {
       recent[i] = tables[i] == null ? IndexTable.NO_SLOTS : tables[i].recentSlots();
       older[i] = tables[i] == null ? null : tables[i].olderSlots();

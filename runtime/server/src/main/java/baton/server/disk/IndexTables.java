@@ -44,8 +44,8 @@ final class IndexTables {
   IndexTables(IndexTable.Shared shared, OutdatedRegions outdated) {
     this.outdated = outdated;
     this.shared = shared;
-    forReaders = ThreadLocal.withInitial(() -> new BatchedLookup(shared.segments()));
-    forWriter = new BatchedLookup(shared.segments());
+    forReaders = ThreadLocal.withInitial(() -> new BatchedLookup(shared.segments(), tables));
+    forWriter = new BatchedLookup(shared.segments(), tables);
   }
 
   KeyTags tags() {
@@ -104,7 +104,7 @@ final class IndexTables {
       try {
         group.clear();
         for (int i = from; i < Math.min(keys.length, from + MAX_KEYS); i++) {
-          group.add(tables.get(keys[i].partition()), tags.of(keys[i]));
+          group.add(keys[i].partition(), tags.of(keys[i]));
         }
         group.findNewest();
         for (int i = 0; i < group.count(); i++) {
@@ -282,7 +282,7 @@ final class IndexTables {
       if (tables.get(partition) == null) {
         create(partition, entry.address());
       }
-      forWriter.add(tables.get(partition), tags.of(entry));
+      forWriter.add(partition, tags.of(entry));
     }
     return forWriter;
   }

@@ -75,6 +75,7 @@ public final class BatchHost {
   private final AsyncOutbox outbox;
   private final SealPace sealPace;
   private final Residents residents;
+  private final HostPrefetcher prefetcher;
   private final Fetcher fetcher;
   private final UnsavedWrites unsaved;
   private final ResidentPolicy policy;
@@ -128,6 +129,7 @@ public final class BatchHost {
     StepExecutor executor = new StepExecutor(context.program(), self);
     executor.noteVisitsIn(marker);
     residents = new Residents(executor, outbox, counters, this::reconsider);
+    prefetcher = residents.newPrefetcher();
     fetcher = new Fetcher(context, residents, outbox, counters);
     unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
@@ -168,6 +170,7 @@ public final class BatchHost {
         default -> throw new IllegalStateException("not for a host: " + message);
       }
     }
+    prefetcher.beforeAdmitting(input.parcels());
     input.parcels().forEach(parcel -> parcel.arrivedNanos = nowNanos);
     input.parcels().forEach(isSlow ? backlog::add : this::admit);
   }
@@ -482,6 +485,9 @@ public final class BatchHost {
             && ready.take(batch, position + i) instanceof Parcel parcel;
         i++) {
       require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
+      if (i % HostPrefetcher.REQUESTS_IN_A_GROUP == 0) {
+        prefetcher.beforeRunning(ready.nextArrivals(HostPrefetcher.REQUESTS_IN_A_GROUP));
+      }
       if (parcel.pins == null && parcel.anchor != null && !parcel.anchor.allows(false)) {
         pinNeeds(parcel);
         reconsider(parcel);

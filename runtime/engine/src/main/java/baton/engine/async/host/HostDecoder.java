@@ -11,7 +11,9 @@ import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
+import baton.steps.bytes.ByteReader;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Unpacks a host's envelopes, down to the entities in the luggage, so that its own thread need not.
@@ -29,16 +31,23 @@ public final class HostDecoder {
   }
 
   /** The host must get the results in the order that the envelopes came. */
-  public BatchHost.Input decode(Envelope envelope) {
+  public BatchHost.Input decode(List<Envelope> envelopes) {
     BatchHost.Input input = new BatchHost.Input(new ArrayList<>(), new ArrayList<>());
-    for (AsyncMessage message : codec.decode(envelope)) {
-      if (message instanceof AsyncMessage.Join join) {
-        input.parcels().add(parcelOf(join));
-      } else {
-        input.messages().add(message);
+    for (Envelope envelope : envelopes) {
+      for (ByteReader in = new ByteReader(envelope.bytes()); in.hasMore(); ) {
+        AsyncMessage message = codec.read(in);
+        if (message instanceof AsyncMessage.Join join) {
+          input.parcels().add(parcelOf(join));
+        } else {
+          input.messages().add(message);
+        }
       }
     }
     return input;
+  }
+
+  public BatchHost.Input decode(Envelope envelope) {
+    return decode(List.of(envelope));
   }
 
   private Parcel parcelOf(AsyncMessage.Join join) {

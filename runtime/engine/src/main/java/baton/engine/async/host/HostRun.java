@@ -428,6 +428,9 @@ final class HostRun {
       record.load(RequestRules.recordOf(call, parcel.join.fingerprint(), parcel.reply, scratch));
     }
     stampAll(batch, record);
+    if (parcel.anchor != null) {
+      HostPrefetcher.noteCompanions(parcel.anchor, touched);
+    }
   }
 
   private void stampAll(HostBatch batch, HostedSlot record) {

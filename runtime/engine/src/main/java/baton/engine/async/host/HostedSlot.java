@@ -3,6 +3,7 @@ package baton.engine.async.host;
 import baton.abi.EntityType;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.WrittenVersion;
+import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 
@@ -27,7 +28,7 @@ final class HostedSlot extends ValueSlot {
   long written;
   long used;
 
-  /** That of its name in a table. Only luggage has it. */
+  /** That of its name in a {@link SlotTable}. The decoder works it out for luggage. */
   int hash;
 
   /** That of a write which its owner does not have yet, or {@link #SAVED}. */

@@ -78,6 +78,10 @@ final class Residence {
   int idleSweeps;
   int countedBytes;
 
+  // For HostPrefetcher: the hashes of the residents that were last used with this anchor.
+  int[] companions;
+  int companionCount;
+
   /** Returns an older, overdue request that keeps this one from that use of the object, or null. */
   Parcel barrierTo(Parcel parcel, boolean writes) {
     for (int i = 0; i < bars.size(); i++) {

@@ -9,6 +9,7 @@ import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.Loan;
+import baton.engine.run.SlotPrefetcher;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import java.util.ArrayList;
@@ -37,6 +38,10 @@ final class Residents {
     this.outbox = outbox;
     this.counters = counters;
     this.woken = woken;
+  }
+
+  HostPrefetcher newPrefetcher() {
+    return new HostPrefetcher(new SlotPrefetcher<>(table));
   }
 
   int count() {
@@ -76,6 +81,7 @@ final class Residents {
   HostedSlot open(EntityType type, String key) {
     HostedSlot slot = table.findOrAdd(type, key, HostedSlot::new);
     if (slot.residence == null) {
+      slot.hash = SlotTable.hashOf(type, key);
       slot.residence = new Residence();
     }
     return slot;

@@ -1,6 +1,9 @@
 package baton.engine.async.host;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 
 /**
  * The requests that are ready to run on one host. A seal asks for as many positions as there are
@@ -50,6 +53,15 @@ final class RunQueue {
   /** Requests that the batch has left are sealed again. */
   void closed(HostBatch batch) {
     positionCount -= batch.size;
+  }
+
+  /** Up to that many of those that will most likely be taken next. */
+  List<Parcel> nextArrivals(int count) {
+    List<Parcel> next = new ArrayList<>(count);
+    for (Iterator<Parcel> each = arrivals.iterator(); next.size() < count && each.hasNext(); ) {
+      next.add(each.next());
+    }
+    return next;
   }
 
   /** Returns null if no request may have that position of the batch. */

@@ -2,6 +2,7 @@ package baton.engine.async.origin;
 
 import baton.abi.EntityType;
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.run.SlotPrefetcher;
 import baton.engine.run.SlotTable;
 import baton.engine.run.ValueSlot;
 import java.util.ArrayDeque;
@@ -51,10 +52,16 @@ final class BusyHints {
   private final long maxBytes;
   private final SlotTable<Hint> hints = new SlotTable<>();
 
+  private final SlotPrefetcher<Hint> prefetcher = new SlotPrefetcher<>(hints);
+
   /** Also those that have been replaced, the oldest first. */
   private final ArrayDeque<Hint> byAge = new ArrayDeque<>();
 
   private long bytes;
+
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
 
   BusyHints(int lifeMillis, long maxBytes) {
     this.maxBytes = maxBytes;
@@ -64,6 +71,24 @@ final class BusyHints {
   /** Returns null if there is none. It may have expired. */
   Hint find(EntityType type, String key) {
     return hints.find(type, key);
+  }
+
+  /** Notes a name for {@link #prefetchExpected}. */
+  void expect(ValueSlot name) {
+    prefetcher.add(SlotTable.hashOf(name.type, name.key));
+  }
+
+  void prefetchExpected() {
+    long sum = 0;
+    for (Hint hint : prefetcher.run()) {
+      sum += hint.uses + hint.busy.host();
+    }
+    prefetched = sum;
+  }
+
+  /** An object that is wanted again so soon is most likely still busy, and where it was. */
+  boolean hasJustExpired(Hint hint, long nowNanos) {
+    return hint.expiresNanos <= nowNanos && nowNanos - hint.expiresNanos < lifeNanos;
   }
 
   /** Returns a hint for that answer, which is remembered only if the answer is lasting. */

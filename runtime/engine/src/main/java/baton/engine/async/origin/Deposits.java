@@ -3,6 +3,7 @@ package baton.engine.async.origin;
 import static baton.engine.async.common.Invariants.require;
 
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Ticket;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.List;
 final class Deposits {
   private final List<AsyncMessage.Deposit> parts = new ArrayList<>();
   private int bytes;
+  private byte[] lastLuggage;
 
   /** Null until the traveller is back. */
   private AsyncMessage.Arrived arrived;
@@ -23,8 +25,15 @@ final class Deposits {
     bytes += part.luggage().length;
   }
 
-  void add(AsyncMessage.Arrived traveller) {
-    arrived = traveller;
+  /** Its luggage is copied, since that is a view of a whole envelope. */
+  void add(AsyncMessage.Arrived last) {
+    Ticket ticket = last.ticket();
+    lastLuggage = ticket.luggage().toArray();
+    arrived =
+        new AsyncMessage.Arrived(
+            ticket.withLuggage(ticket.depositedBytes(), ByteSlice.EMPTY),
+            last.hasEnded(),
+            last.outcome());
   }
 
   /** Returns the arrival with all its luggage, or null while something is on its way. */
@@ -34,12 +43,12 @@ final class Deposits {
     }
     Ticket ticket = arrived.ticket();
     require(bytes == ticket.depositedBytes(), "each deposit arrives once");
-    byte[] luggage = new byte[bytes + ticket.luggage().length];
+    byte[] luggage = new byte[bytes + lastLuggage.length];
     for (AsyncMessage.Deposit part : parts) {
       System.arraycopy(part.luggage(), 0, luggage, part.offset(), part.luggage().length);
     }
-    System.arraycopy(ticket.luggage(), 0, luggage, bytes, ticket.luggage().length);
+    System.arraycopy(lastLuggage, 0, luggage, bytes, lastLuggage.length);
     return new AsyncMessage.Arrived(
-        ticket.withLuggage(0, luggage), arrived.hasEnded(), arrived.outcome());
+        ticket.withLuggage(0, ByteSlice.of(luggage)), arrived.hasEnded(), arrived.outcome());
   }
 }

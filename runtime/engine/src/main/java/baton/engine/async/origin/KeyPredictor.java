@@ -50,6 +50,11 @@ final class KeyPredictor {
   /** Samples are rare while it predicts, so it stops after so many without waiting for the rest. */
   private static final int MAX_MISSES_IN_A_ROW = 3;
 
+  /** Samples come half as often after each so many in a row that it would have predicted. */
+  private static final int HITS_FOR_A_HALVING = 8;
+
+  private static final int MAX_HALVINGS = 5;
+
   private final int samplePeriod;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<KeyPattern, Prediction> found = new LinkedHashMap<>();
@@ -57,8 +62,9 @@ final class KeyPredictor {
   private int sampleCount;
   private int turn;
   private int missesInARow;
+  private int hitsInARow;
 
-  /** It scouts one request in that many, and decides anew after as many samples. */
+  /** At first it scouts one request in that many, and decides anew after as many samples. */
   KeyPredictor(int samplePeriod) {
     this.samplePeriod = samplePeriod;
   }
@@ -75,8 +81,11 @@ final class KeyPredictor {
 
   /** Whether the next request must be scouted, and then given to {@link #learn}. */
   boolean samplesNext() {
-    return ++turn % (predictions.isEmpty() ? Math.min(LEARNING_PERIOD, samplePeriod) : samplePeriod)
-        == 0;
+    int period =
+        predictions.isEmpty()
+            ? Math.min(LEARNING_PERIOD, samplePeriod)
+            : samplePeriod << hitsInARow / HITS_FOR_A_HALVING;
+    return ++turn % period == 0;
   }
 
   /** It is empty while keys cannot be predicted. */
@@ -100,6 +109,10 @@ final class KeyPredictor {
       }
       samples.add(sample);
       missesInARow = predictions.isEmpty() || isPredicted(sample) ? 0 : missesInARow + 1;
+      hitsInARow =
+          predictions.isEmpty() || missesInARow > 0
+              ? 0
+              : Math.min(hitsInARow + 1, MAX_HALVINGS * HITS_FOR_A_HALVING);
     }
     if (++sampleCount == samplePeriod) {
       decide();

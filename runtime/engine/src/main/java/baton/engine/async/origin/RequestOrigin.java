@@ -45,6 +45,8 @@ import java.util.function.Consumer;
  * origin decides so, since only it knows whether the deadline has struck the request meanwhile.
  */
 public final class RequestOrigin {
+  private static final int PLANNED_AT_ONCE = 32;
+
   private final AsyncContext context;
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
@@ -57,6 +59,7 @@ public final class RequestOrigin {
   private final AdmissionWindow window = new AdmissionWindow();
   private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
+  private final List<OpenRequest> unplanned = new ArrayList<>();
   private final ArrayDeque<StandingBatch> unplaced = new ArrayDeque<>();
 
   /** In order of position. */
@@ -151,10 +154,25 @@ public final class RequestOrigin {
       unsealed.add(request);
     } else {
       counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
-      scout.setClocks(monotonicNanos, timeMillis);
-      Itinerary itinerary = request.isPredicted() ? scout.planAhead(request) : null;
-      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, itinerary);
+      nowNanos = monotonicNanos;
+      if (request.isPredicted()) {
+        unplanned.add(request);
+      } else {
+        depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, null);
+      }
+      if (unplanned.size() == PLANNED_AT_ONCE) {
+        departUnplanned();
+      }
     }
+  }
+
+  private void departUnplanned() {
+    scout.setClocks(nowNanos, timeMillis);
+    scout.nameAll(unplanned);
+    for (OpenRequest request : unplanned) {
+      depart(request, Ticket.NO_POSITION, timeMillis, IdRules.NONE, scout.planAhead(request));
+    }
+    unplanned.clear();
   }
 
   public void receive(AsyncMessage.ToOrigin message, long monotonicNanos) {
@@ -203,6 +221,7 @@ public final class RequestOrigin {
   /** Ends a run of events, and returns when it must be called again at the latest. */
   public long advance(long monotonicNanos) {
     nowNanos = monotonicNanos;
+    departUnplanned();
     long deadlineNanos = closeOverdueBatches();
     if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
       markedEpoch = epoch;

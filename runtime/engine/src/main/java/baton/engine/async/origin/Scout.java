@@ -11,6 +11,7 @@ import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
@@ -105,13 +106,25 @@ final class Scout {
     joinUnlessAwaiting(request);
   }
 
+  /** Call it before {@link #planAhead}, with a group, so that the misses on their hints overlap. */
+  void nameAll(List<OpenRequest> predicted) {
+    for (OpenRequest request : predicted) {
+      namePredicted(request);
+      for (ScoutedKey key : request.keys.inOrder()) {
+        if (!key.isPresumedCold) {
+          hints.expect(key);
+        }
+      }
+    }
+    hints.prefetchExpected();
+  }
+
   /**
    * A predicted request sets out with no position, so it will run on a host. This returns its
-   * itinerary. Or else it returns null, and takes meanwhile the objects that the traveller is not
-   * expected to reach.
+   * itinerary, which must be sent before the next call. Or else it returns null, and takes
+   * meanwhile the objects that the traveller is not expected to reach.
    */
   Itinerary planAhead(OpenRequest request) {
-    namePredicted(request);
     if (itineraryOf(request) instanceof Itinerary itinerary) {
       return itinerary;
     }
@@ -159,15 +172,21 @@ final class Scout {
     guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
   }
 
-  /** Returns null if no key is known to be busy, a hint must be renewed, or the way is too long. */
+  /**
+   * Returns null if no key is known to be busy, a hint is long out of date, or the way is too long.
+   */
   private Itinerary itineraryOf(OpenRequest request) {
     List<ScoutedKey> keys = request.keys.inOrder();
     List<Need> errands = new ArrayList<>(keys.size());
     int detourCount = 0;
     for (ScoutedKey key : keys) {
-      if (context.types().isRecord(key.type) || (!key.isPresumedCold && remember(key))) {
+      BusyHints.Hint hint = key.isPresumedCold ? null : hints.find(key.type, key.key);
+      if (hint != null && !hint.isBeingRenewed && hints.hasJustExpired(hint, nowNanos)) {
+        renew(hint);
+      }
+      if (context.types().isRecord(key.type) || remember(key, hint)) {
         continue;
-      } else if (!key.isPresumedCold && hints.find(key.type, key.key) != null) {
+      } else if (hint != null) {
         return null;
       }
       errands.add(new Need(key.type, key.key, key.writes));
@@ -178,8 +197,16 @@ final class Scout {
       return null;
     }
     AsyncMessage.Join join = joinOf(request, anchor, List.of());
-    byte[] bytes = AsyncCodec.writeUpToLuggage(scratch.clear(), join).toByteArray();
-    return new Itinerary(errands, anchor.hint.busy.host(), bytes);
+    ByteSlice bytes = ByteSlice.of(AsyncCodec.writeUpToLuggage(scratch.clear(), join));
+    return new Itinerary(errands, anchor.key.hashCode(), anchor.hint.busy.host(), bytes);
+  }
+
+  private void renew(BusyHints.Hint hint) {
+    hint.isBeingRenewed = true;
+    outbox.sendToOwner(
+        hint.key,
+        new AsyncMessage.Renew(
+            outbox.self(), hint.type, hint.key, hint.uses + 1, hint.writes, hint.needsStale));
   }
 
   private void namePredicted(OpenRequest request) {
@@ -266,8 +293,11 @@ final class Scout {
    * a hint expired, the first asks again for all.
    */
   private boolean remember(ScoutedKey key) {
-    if (hints.find(key.type, key.key) instanceof BusyHints.Hint hint
-        && (nowNanos < hint.expiresNanos || hint.isBeingRenewed)) {
+    return remember(key, hints.find(key.type, key.key));
+  }
+
+  private boolean remember(ScoutedKey key, BusyHints.Hint hint) {
+    if (hint != null && (nowNanos < hint.expiresNanos || hint.isBeingRenewed)) {
       counters.increment(AsyncCounter.HINT_HITS);
       key.hint = hint;
       key.isRemembered = true;

@@ -1,7 +1,9 @@
 package baton.engine.async.owner;
 
+import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.state.HashedKey;
+import baton.steps.bytes.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,18 +17,18 @@ public final class ColdReads {
   private static final int MAX_FETCHES = 4;
   private static final int KEYS_IN_A_FETCH = 128;
 
-  /** Some messages, and the key that each waits for. */
-  public record Fetch(List<HashedKey> keys, List<AsyncMessage> messages) {}
+  /** Some messages, encoded again so that they keep no envelope alive, and the key of each. */
+  public record Fetch(List<HashedKey> keys, ByteWriter messages) {}
 
   private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
   private int runningCount;
 
   void add(HashedKey key, AsyncMessage message) {
     if (waiting.isEmpty() || waiting.getLast().keys().size() == KEYS_IN_A_FETCH) {
-      waiting.add(new Fetch(new ArrayList<>(), new ArrayList<>()));
+      waiting.add(new Fetch(new ArrayList<>(), new ByteWriter()));
     }
     waiting.getLast().keys().add(key);
-    waiting.getLast().messages().add(message);
+    AsyncCodec.write(waiting.getLast().messages(), message);
   }
 
   /** Returns null unless another may begin now. */

@@ -61,9 +61,13 @@ final class Heat {
         && writes <= MAX_SHARED_WRITES / (1 + name.sizeBytes() / BYTES_FOR_A_WRITE);
   }
 
-  /** Brings its slot into the processor's cache. The result is of no other use. */
-  int prefetch(ValueSlot name) {
-    return slots[slotOf(tagOf(name))];
+  int placeOf(ValueSlot name) {
+    return slotOf(tagOf(name));
+  }
+
+  /** Brings that slot into the processor's cache. The result is of no other use. */
+  int prefetch(int slot) {
+    return slots[slot];
   }
 
   private int slotOf(int tag) {
@@ -72,8 +76,7 @@ final class Heat {
 
   private int countOf(ValueSlot name, int field) {
     int tag = tagOf(name);
-    int at = cooled(tag);
-    return slots[at + TAG] == tag ? slots[at + field] : 0;
+    return slots[slotOf(tag) + TAG] == tag ? slots[cooled(tag) + field] : 0;
   }
 
   private int cooled(int tag) {

@@ -21,10 +21,7 @@ public final class Home extends ValueSlot {
 
   final HashedKey storedKey;
 
-  // For the table.
-  final int hash;
   int handle;
-  Home nextInBucket;
 
   long written = Loan.NO_STAMP;
   long used = Loan.NO_STAMP;
@@ -56,12 +53,13 @@ public final class Home extends ValueSlot {
   /** Whether its value belongs after the next snapshot, and so is not in the overlay yet. */
   boolean isHeldBack;
 
-  boolean isQueuedToForget;
+  /** Whether it has been opened or freed since its owner last looked for idle homes. */
+  boolean isRecent;
 
   Home(EntityType type, String key, HashedKey storedKey, int preferredHost) {
     super(type, key);
     this.storedKey = storedKey;
-    hash = (int) storedKey.hash();
+
     this.preferredHost = preferredHost;
   }
 

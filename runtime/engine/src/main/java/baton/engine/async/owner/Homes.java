@@ -14,6 +14,7 @@ import baton.engine.state.HashedKey;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.PendingSummary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +31,11 @@ final class Homes {
   private static final int MAX_KEPT_BYTES = 1 << 10;
   private static final int KEPT_LARGE_VALUES = 64;
 
-  /** Idle homes that are looked at again once the latest of their stamps is settled. */
-  private record Unsettled(List<Home> homes, long used) {}
+  /** The handles of idle homes, which are looked at once the latest of their stamps is settled. */
+  private static final class Idle {
+    final IntArrayList handles = new IntArrayList();
+    long latestStamp = Loan.NO_STAMP;
+  }
 
   private final Overlay overlay;
   private final PendingIndex pending;
@@ -41,10 +45,11 @@ final class Homes {
   private final LargeReads largeReads;
   private final HomeTable table = new HomeTable();
 
-  /** Those that have been opened or freed since the last {@link #forgetSettled}. */
+  /** Those that have been opened or freed since the last {@link #noteIdle}. */
   private final List<Home> recent = new ArrayList<>();
 
-  private final ArrayDeque<Unsettled> toForget = new ArrayDeque<>();
+  private final ArrayDeque<Idle> toForget = new ArrayDeque<>();
+  private Idle newlyIdle = new Idle();
   private final List<Home> heldBack = new ArrayList<>();
   private final List<Home> unread = new ArrayList<>();
   private final List<Home> bulky = new ArrayList<>();
@@ -144,13 +149,11 @@ final class Homes {
     return home;
   }
 
-  /** Brings a lent home into the processor's cache. The result is of no other use. */
-  long prefetch(int handle) {
-    if (table.withHandle(handle) instanceof Home home) {
-      byte[] key = home.storedKey.bytes();
-      return home.sizeBytes() + home.used + key[key.length - 1];
-    }
-    return 0;
+  /** Likewise, but it does not touch the home, which may be out of the processor's cache. */
+  Home untouchedWithHandle(int handle) {
+    Home home = table.withHandle(handle);
+    require(home != null, "only what is lent is named by its handle");
+    return home;
   }
 
   /** Notes a key for {@link #readExpected}. */
@@ -210,45 +213,41 @@ final class Homes {
   }
 
   void mayForget(Home home) {
-    if (!home.isQueuedToForget) {
-      home.isQueuedToForget = true;
+    if (!home.isRecent) {
+      home.isRecent = true;
       recent.add(home);
     }
+  }
+
+  /** Call it while the recent homes are in the processor's cache, but none is in use. */
+  void noteIdle() {
+    for (int i = 0; i < recent.size(); i++) {
+      Home home = recent.get(i);
+      home.isRecent = false;
+      if (home.isFree() && !home.isHeldBack) {
+        require(!home.hasWaiters(), "nobody waits for a free object", home);
+        long stamp = latestStampOf(home);
+        table.markIdle(home.handle, stamp);
+        newlyIdle.handles.add(home.handle);
+        newlyIdle.latestStamp = Math.max(newlyIdle.latestStamp, stamp);
+      }
+    }
+    recent.clear();
   }
 
   /** It also ends a run of changes to the index of timers and effects. */
   void forgetSettled(long settledPosition) {
     pending.flush();
-    while (!toForget.isEmpty() && toForget.getFirst().used < settledPosition) {
-      List<Home> due = toForget.remove().homes;
-      long sum = 0;
-      for (Home home : due) {
-        sum += home.used + table.prefetch(home) + (home.hasCopies() ? 1 : 0);
-      }
-      prefetched = sum;
-      forgetOrQueue(due, settledPosition);
+    noteIdle();
+    if (!newlyIdle.handles.isEmpty()) {
+      toForget.add(newlyIdle);
+      newlyIdle = new Idle();
     }
-    forgetOrQueue(recent, settledPosition);
-    recent.clear();
-  }
-
-  /** An unsettled home goes to the back, or one that is read all the time would hold up all. */
-  private void forgetOrQueue(List<Home> homes, long settledPosition) {
-    List<Home> unsettled = new ArrayList<>();
-    long used = Loan.NO_STAMP;
-    for (Home home : homes) {
-      if (!home.isFree() || home.isHeldBack) {
-        home.isQueuedToForget = false;
-      } else if (isSettled(home, settledPosition)) {
-        require(!home.hasWaiters(), "nobody waits for a free object", home);
-        table.remove(home);
-      } else {
-        unsettled.add(home);
-        used = Math.max(used, home.used);
+    while (!toForget.isEmpty() && toForget.getFirst().latestStamp < settledPosition) {
+      IntArrayList due = toForget.remove().handles;
+      for (int i = 0; i < due.size(); i++) {
+        table.removeIfSettled(due.getInt(i), settledPosition);
       }
-    }
-    if (!unsettled.isEmpty()) {
-      toForget.add(new Unsettled(unsettled, used));
     }
   }
 
@@ -256,19 +255,17 @@ final class Homes {
     return version.epoch() > epoch;
   }
 
-  private static boolean isSettled(Home home, long settledPosition) {
-    return home.used < settledPosition;
+  private static long latestStampOf(Home home) {
+    return home.used;
   }
 
   /** Returns the home of that new one's key, which may have no value yet. */
   Home open(Home named) {
     Home home = table.findOrAdd(named);
-    if (home == named) {
-      if (largeReads.take(home) instanceof byte[] known) {
-        load(home, known);
-      }
-      mayForget(home);
+    if (home == named && largeReads.take(home) instanceof byte[] known) {
+      load(home, known);
     }
+    mayForget(home);
     return home;
   }
 

@@ -80,11 +80,14 @@ public final class ObjectOwner {
     return inbox;
   }
 
-  /** The message and the home are those of one {@link OwnerInbox.Mail}. */
-  public void receive(int from, AsyncMessage.ToOwner message, Home named) {
+  /** Takes a message, and the {@link OwnerInbox.Mail} that it came in. */
+  public void receive(AsyncMessage.ToOwner message, OwnerInbox.Mail mail) {
+    int from = mail.sender;
+    Home named = mail.named;
     switch (message) {
       case AsyncMessage.Returned returned -> returned(from, returned);
       case AsyncMessage.Take take -> take(take, named);
+      case AsyncMessage.Renew renew -> renew(renew, named);
       case AsyncMessage.Ask ask -> ask(from, ask, named);
       case AsyncMessage.Moved(int handle) -> moved(from, homes.withHandle(handle));
       case AsyncMessage.Saved(int handle, WrittenVersion version) -> {
@@ -203,11 +206,17 @@ public final class ObjectOwner {
     AsyncMessage answer =
         home.isFree() && isPortable(home, false)
             ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age(), false))
-            : busy(home, take.age(), take.needsStale() ? maxNeededStaleBytes : MAX_STALE_BYTES);
+            : busy(home, take.age(), take.needsStale());
     outbox.sendToOrigin(take.age(), answer);
   }
 
-  private AsyncMessage.Busy busy(Home home, long age, long maxStaleBytes) {
+  private void renew(AsyncMessage.Renew renew, Home home) {
+    countUses(home, renew.uses(), renew.writes());
+    outbox.send(renew.origin(), busy(home, AsyncMessage.Busy.UNASKED, renew.needsStale()));
+  }
+
+  private AsyncMessage.Busy busy(Home home, long age, boolean needsStale) {
+    long maxStaleBytes = needsStale ? maxNeededStaleBytes : MAX_STALE_BYTES;
     counters.increment(AsyncCounter.BUSY_ANSWERS);
     boolean fits = home.sizeBytes() <= maxStaleBytes && lentBytes.takesRoomForStale(home);
     return new AsyncMessage.Busy(
@@ -256,7 +265,7 @@ public final class ObjectOwner {
     counters.increment(AsyncCounter.REROUTED_JOINS);
     Home home = homeOf(join.needs().getFirst().type(), join.needs().getFirst().key());
     outbox.send(hostOf(home), join.routed());
-    outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED, MAX_STALE_BYTES));
+    outbox.sendToOrigin(join.age(), busy(home, AsyncMessage.Busy.UNASKED, false));
   }
 
   private void ask(int host, AsyncMessage.Ask ask, Home home) {

@@ -6,11 +6,13 @@ import baton.abi.EntityType;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.RequestRules;
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Itinerary;
 import baton.engine.async.wire.Need;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Hands out an owner's messages in groups, with the objects that they are about already read. Most
@@ -19,12 +21,42 @@ import java.util.List;
  * each has only a few messages. The gains are in journal page 217.
  */
 public final class OwnerInbox {
-  /**
-   * A message and its sender.
-   *
-   * @param named the home of the key that it names, or null
-   */
-  public record Mail(int sender, AsyncMessage message, Home named) {}
+
+  /** A message, its sender, and the homes that it needs. */
+  public static final class Mail {
+    final int sender;
+
+    /** The home of the key that it names, or null. */
+    Home named;
+
+    /** The first of a traveller's errands that this shard owns, or null. */
+    LocalErrand errands;
+
+    private final AsyncMessage message;
+
+    private Mail(int sender, AsyncMessage message) {
+      this.sender = sender;
+      this.message = message;
+    }
+
+    public AsyncMessage message() {
+      return message;
+    }
+  }
+
+  /** One link in a message's list of errands. */
+  static final class LocalErrand {
+    final boolean writes;
+    final LocalErrand next;
+    Home home;
+    boolean isOnDisk;
+
+    private LocalErrand(Home home, boolean writes, LocalErrand next) {
+      this.home = home;
+      this.writes = writes;
+      this.next = next;
+    }
+  }
 
   /** About this many values are read from the store at once, since their sizes are unknown. */
   private static final int KEYS_IN_A_GROUP = 32;
@@ -36,10 +68,14 @@ public final class OwnerInbox {
   private final int self;
   private final Homes homes;
   private final Heat heat;
-  private final ArrayDeque<Mail> waiting = new ArrayDeque<>();
 
-  /** The new homes of the group in hand. */
+  // The group that is being gathered: its messages, its new homes and those that come back.
+  private final List<Mail> group = new ArrayList<>();
   private final List<Home> wanted = new ArrayList<>();
+  private final IntArrayList heatPlaces = new IntArrayList();
+  private final Home[] returning = new Home[MESSAGES_IN_A_GROUP];
+  private int returningCount;
+  private long groupBytes;
 
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
@@ -52,112 +88,139 @@ public final class OwnerInbox {
     this.heat = heat;
   }
 
-  /** The caller empties the inbox in the same turn, which bounds it. */
-  public void add(int sender, AsyncMessage message) {
-    waiting.add(new Mail(sender, message, null));
+  /** Adds a message of that size to the group, which must not be full. */
+  public void add(int sender, AsyncMessage message, int bytes) {
+    Mail mail = new Mail(sender, message);
+    group.add(mail);
+    groupBytes += bytes;
+    switch (message) {
+      case AsyncMessage.Returned returned ->
+          returning[returningCount++] = homes.untouchedWithHandle(returned.handle());
+      case AsyncMessage.Start start -> {
+        if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
+          mail.named = want(first.type(), first.key());
+        }
+        addLocalErrands(mail, start.ticket().itinerary());
+      }
+      case AsyncMessage.Visit visit -> {
+        mail.named = visit.key() == null ? null : want(visit.type(), visit.key());
+        addLocalErrands(mail, visit.ticket().itinerary());
+      }
+      case AsyncMessage.Errand errand -> {
+        mail.named = want(errand.first().type(), errand.first().key());
+        addLocalErrands(mail, errand.ticket().itinerary());
+      }
+      case AsyncMessage.Take take -> mail.named = want(take.type(), take.key());
+      case AsyncMessage.Renew renew -> mail.named = want(renew.type(), renew.key());
+      case AsyncMessage.Ask ask -> mail.named = want(ask.type(), ask.key());
+      default -> {}
+    }
   }
 
-  public boolean isEmpty() {
-    return waiting.isEmpty();
+  public boolean isFull() {
+    return wanted.size() >= KEYS_IN_A_GROUP
+        || group.size() == MESSAGES_IN_A_GROUP
+        || groupBytes >= Envelope.FULL_BYTES;
   }
 
   /**
-   * Takes some messages, which must be handled before the next call or {@link ObjectOwner#advance}.
-   * It sets aside those that would wait for the disk. A host's ask is never set aside, since it
-   * must keep its order with that host's returns.
+   * Hands out the group. It sets aside the messages that would wait for the disk. A host's ask is
+   * never set aside, since it must keep its order with that host's returns.
    *
    * @param cold null if none may be set aside
    */
-  public List<Mail> nextGroup(ColdReads cold, long nowNanos) {
+  public void deliver(ColdReads cold, long nowNanos, Consumer<Mail> receiver) {
     heat.advance(nowNanos);
-    homes.dropValues();
-    List<Mail> group = new ArrayList<>(Math.min(MESSAGES_IN_A_GROUP, waiting.size()));
-    List<Home> errands = new ArrayList<>();
-    while (wanted.size() < KEYS_IN_A_GROUP
-        && group.size() < MESSAGES_IN_A_GROUP
-        && waiting.poll() instanceof Mail mail) {
-      group.add(withHome(mail, newHomeFor(mail.message)));
-      addLocalErrands(group.getLast(), errands);
-    }
-    prefetch(group);
-    wanted.clear();
-    for (Home errand : errands) {
-      Home home = homes.open(errand);
-      if (!homes.isOnDisk(home)) {
-        homes.expect(home);
+    prefetch();
+    int readyCount = 0;
+    for (int i = 0; i < group.size(); i++) {
+      Mail mail = group.get(i);
+      if (open(mail, cold != null && !(mail.message instanceof AsyncMessage.Ask))) {
+        group.set(readyCount++, mail);
+      } else {
+        cold.add(mail.named.storedKey, mail.message);
       }
-    }
-    List<Mail> ready = new ArrayList<>(group.size());
-    for (Mail mail : group) {
-      Home home = mail.named == null ? null : homes.open(mail.named);
-      if (home != null) {
-        if (cold != null && !(mail.message instanceof AsyncMessage.Ask) && homes.isOnDisk(home)) {
-          cold.add(home.storedKey, mail.message);
-          continue;
-        }
-        homes.expect(home);
-      }
-      ready.add(withHome(mail, home));
     }
     homes.readExpected();
-    return ready;
+    for (int i = 0; i < readyCount; i++) {
+      receiver.accept(group.get(i));
+    }
+    homes.noteIdle();
+    homes.dropValues();
+    group.clear();
+    groupBytes = 0;
   }
 
-  private static Mail withHome(Mail mail, Home home) {
-    return home == mail.named ? mail : new Mail(mail.sender, mail.message, home);
-  }
-
-  /** Returns null if the message names no key to read. */
-  private Home newHomeFor(AsyncMessage message) {
-    return switch (message) {
-      case AsyncMessage.Take take -> want(take.type(), take.key());
-      case AsyncMessage.Ask ask -> want(ask.type(), ask.key());
-      case AsyncMessage.Errand errand -> want(errand.first().type(), errand.first().key());
-      case AsyncMessage.Visit visit when visit.key() != null -> want(visit.type(), visit.key());
-      case AsyncMessage.Start start
-          when RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first ->
-          want(first.type(), first.key());
-      default -> null;
-    };
+  /** Finds or adds its homes. Returns false if it may wait for the disk, and has to. */
+  private boolean open(Mail mail, boolean mayWait) {
+    Home name = mail.named;
+    if (name != null) {
+      mail.named = homes.open(name);
+      if (mayWait && homes.isOnDisk(mail.named)) {
+        return false;
+      }
+      homes.expect(mail.named);
+    }
+    for (LocalErrand errand = mail.errands; errand != null; errand = errand.next) {
+      if (errand.home == name) {
+        errand.home = mail.named;
+      } else {
+        errand.home = homes.open(errand.home);
+        errand.isOnDisk = homes.isOnDisk(errand.home);
+        if (!errand.isOnDisk) {
+          homes.expect(errand.home);
+        }
+      }
+    }
+    return true;
   }
 
   /** An entity that is named after the request's ID has the owner of that ID's record. */
-  private void addLocalErrands(Mail mail, List<Home> errands) {
-    Itinerary itinerary =
-        switch (mail.message) {
-          case AsyncMessage.Start start -> start.ticket().itinerary();
-          case AsyncMessage.Visit visit -> visit.ticket().itinerary();
-          default -> null;
-        };
-    if (itinerary != null) {
-      for (Need errand : itinerary.errands()) {
-        boolean isNamed = mail.named != null && mail.named.hasName(errand.type(), errand.key());
-        if (!isNamed && context.topology().ownerOf(errand.key()) == self) {
-          errands.add(want(errand.type(), errand.key()));
-        }
+  private void addLocalErrands(Mail mail, Itinerary itinerary) {
+    for (int i = itinerary == null ? -1 : itinerary.errands().size() - 1; i >= 0; i--) {
+      Need errand = itinerary.errands().get(i);
+      if (mail.named != null && mail.named.hasName(errand.type(), errand.key())) {
+        mail.errands = new LocalErrand(mail.named, errand.writes(), mail.errands);
+      } else if (context.topology().ownerOf(errand.key()) == self) {
+        mail.errands =
+            new LocalErrand(want(errand.type(), errand.key()), errand.writes(), mail.errands);
       }
     }
   }
 
   private Home want(EntityType type, String key) {
     require(context.topology().ownerOf(key) == self, "a key is asked of its owner", key);
-    wanted.add(homes.newHome(type, key));
-    return wanted.getLast();
+    Home home = homes.newHome(type, key);
+    wanted.add(home);
+    if (!context.types().isRecord(type)) {
+      heatPlaces.add(heat.placeOf(home));
+    }
+    return home;
   }
 
-  private void prefetch(List<Mail> group) {
+  /** Each loop is short and follows one pointer further, so that many misses are in flight. */
+  private void prefetch() {
     long sum = 0;
-    for (Home home : wanted) {
-      sum += homes.prefetchPlaceOf(home);
+    for (int i = 0; i < returningCount; i++) {
+      sum += returning[i].sizeBytes() + returning[i].used + returning[i].holder;
     }
-    for (Home home : wanted) {
-      sum += context.types().isRecord(home.type) ? 0 : heat.prefetch(home);
+    for (int i = 0; i < heatPlaces.size(); i++) {
+      sum += heat.prefetch(heatPlaces.getInt(i));
     }
-    for (Mail mail : group) {
-      if (mail.message instanceof AsyncMessage.Returned returned) {
-        sum += homes.prefetch(returned.handle());
-      }
+    for (int i = 0; i < returningCount; i++) {
+      sum += returning[i].storedKey.hash();
+    }
+    for (int i = 0; i < wanted.size(); i++) {
+      sum += homes.prefetchPlaceOf(wanted.get(i));
+    }
+    for (int i = 0; i < returningCount; i++) {
+      byte[] key = returning[i].storedKey.bytes();
+      sum += key[key.length - 1];
+      returning[i] = null;
     }
     prefetched = sum;
+    returningCount = 0;
+    heatPlaces.clear();
+    wanted.clear();
   }
 }

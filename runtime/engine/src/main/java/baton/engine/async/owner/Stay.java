@@ -26,6 +26,9 @@ final class Stay {
   final SlotList<Copy> copies = new SlotList<>();
   boolean hasWritten;
 
+  /** Whether it has outlasted a visit, so that the ticket names its shard. */
+  boolean isKept;
+
   Stay(long position, ExecutorPool.Lease lease) {
     this.position = position;
     this.lease = lease;

@@ -11,8 +11,8 @@ import baton.engine.async.common.Stamps;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Itinerary;
-import baton.engine.async.wire.Need;
 import baton.engine.async.wire.Ticket;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.batch.Batch;
@@ -27,7 +27,6 @@ import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiPredicate;
 
 /**
@@ -51,6 +50,7 @@ public final class Visits {
 
   private final AsyncContext context;
   private final Limits budget;
+  private final boolean isUnderBudget;
   private final ObjectOwner owner;
   private final BiPredicate<EntityType, String> isKnownBusy;
   private final AsyncOutbox outbox;
@@ -62,10 +62,15 @@ public final class Visits {
   // The visit in progress.
   private final ByteWriter luggage = new ByteWriter();
   private Ticket ticket;
+
+  /** Null unless the traveller has been here before, or has run in this visit. */
   private Stay stay;
 
   /** The home that the message names, or null. */
   private Home target;
+
+  /** The first of the errands whose homes are here, or null. */
+  private OwnerInbox.LocalErrand localErrands;
 
   /** What is left of the ticket's, or null. */
   private Itinerary itinerary;
@@ -86,12 +91,14 @@ public final class Visits {
     this.outbox = outbox;
     this.counters = counters;
     budget = context.budget();
+    isUnderBudget = !budget.equals(context.first().limits());
     executors = new ExecutorPool(context, outbox.self(), marker);
   }
 
-  /** The message and the home are those of one {@link OwnerInbox.Mail}. */
-  public void receive(AsyncMessage.ToVisits message, Home named) {
-    target = named;
+  /** Takes a message, and the {@link OwnerInbox.Mail} that it came in. */
+  public void receive(AsyncMessage.ToVisits message, OwnerInbox.Mail mail) {
+    target = mail.named;
+    localErrands = mail.errands;
     switch (message) {
       case AsyncMessage.Start start -> start(start);
       case AsyncMessage.Visit visit -> resume(visit);
@@ -128,7 +135,7 @@ public final class Visits {
     Submission submission = start.submission();
     follow(
         runs && !isStopped
-            ? executor().start(scope, stay.parking, facts(), (Submission.Call) submission)
+            ? executor().start(scope, stay().parking, facts(), (Submission.Call) submission)
             : null);
   }
 
@@ -140,7 +147,7 @@ public final class Visits {
     boolean runs =
         !isStopped
             && (visit.key() == null || scope.enter(visit.type(), visit.key(), false) != null);
-    follow(runs ? executor().resume(scope, stay.parking, facts(), visit.continuation()) : null);
+    follow(runs ? executor().resume(scope, stay().parking, facts(), visit.continuation()) : null);
   }
 
   private void begin(Ticket arrived) {
@@ -149,11 +156,15 @@ public final class Visits {
     require(itinerary == null || !ticket.hasPosition(), "only its origin gives up a position");
     isStopped = false;
     isGuessing = ticket.isGuessing();
-    luggage.clear().writeRaw(ticket.luggage(), 0, ticket.luggage().length);
-    stay = staysByAge.get(ticket.age());
+    ticket.luggage().appendTo(luggage.clear());
+    stay = ticket.stays().length == 0 ? null : staysByAge.get(ticket.age());
+  }
+
+  private Stay stay() {
     if (stay == null) {
       stay = new Stay(ticket.position(), executors.acquire());
     }
+    return stay;
   }
 
   /** Sends the traveller on or home. The outcome is null if nothing has run in this visit. */
@@ -165,12 +176,12 @@ public final class Visits {
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
     runLocalErrands();
-    Ticket next = ticket.afterHop(isGuessing, keepOrDropStay(), luggage.toByteArray(), itinerary);
+    Ticket next = ticket.afterHop(isGuessing, keepOrDropStay(), ByteSlice.of(luggage), itinerary);
     boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
     isStopped |=
         luggageBytes() > context.tuning().maxLuggageBytes() || (goesOn && next.hopsLeft() <= 0);
     // Otherwise every request for a hot object would come to its one owner, only to stop there.
-    isStopped |= outcome instanceof Outcome.Call call && isKnownBusy.test(call.type(), call.key());
+    isStopped |= outcome instanceof Outcome.Call call && leadsToBusyObject(call);
     // The reply of a run that cannot stand is of no use.
     Outcome sent = isStopped || !(goesOn || next.mayStand()) ? null : outcome;
     isStopped |= sent != null && !owner.takesRoomForMessage(bytesOf(sent), ticket.position());
@@ -187,6 +198,16 @@ public final class Visits {
       countSent(message);
     }
     stay = null;
+    ticket = null; // It is a view of its whole envelope, and so is the itinerary.
+    itinerary = null;
+  }
+
+  private boolean leadsToBusyObject(Outcome.Call call) {
+    if (itinerary != null && itinerary.hasErrand(call.type(), call.key())) {
+      return false;
+    }
+    return (itinerary != null && itinerary.anchorHash() == call.key().hashCode())
+        || isKnownBusy.test(call.type(), call.key());
   }
 
   private static int bytesOf(Outcome outcome) {
@@ -205,7 +226,8 @@ public final class Visits {
     }
     counters.increment(AsyncCounter.DEPOSITS);
     outbox.sendToOrigin(
-        next.age(), new AsyncMessage.Deposit(next.age(), next.depositedBytes(), next.luggage()));
+        next.age(),
+        new AsyncMessage.Deposit(next.age(), next.depositedBytes(), next.luggage().toArray()));
     return next.afterDeposit();
   }
 
@@ -219,15 +241,13 @@ public final class Visits {
 
   /** One that is on the disk is left for a message of its own, which can wait. */
   private void runLocalErrands() {
-    List<Need> errands = itinerary == null ? List.of() : itinerary.errands();
-    for (int i = 0; itinerary != null && i < errands.size(); i++) {
-      Need errand = errands.get(i);
-      if (homeInReach(errand.type(), errand.key()) instanceof Home home) {
-        if (luggageBytes() > context.tuning().maxLuggageBytes() || !admit(home)) {
-          itinerary = null;
-        } else if (errand.writes()) {
-          owner.countUses(home, 0, 1);
-        }
+    for (var errand = localErrands; errand != null && itinerary != null; errand = errand.next) {
+      if (errand.isOnDisk || errand.home.isLuggageOf(ticket.age())) {
+        continue;
+      } else if (luggageBytes() > context.tuning().maxLuggageBytes() || !admit(errand.home)) {
+        itinerary = null;
+      } else if (errand.writes) {
+        owner.countUses(errand.home, 0, 1);
       }
     }
   }
@@ -252,13 +272,14 @@ public final class Visits {
 
   /** Returns the shards on which the traveller has a stay. Each must be ended. */
   private int[] keepOrDropStay() {
-    if (staysByAge.containsKey(ticket.age())) {
+    if (stay == null || stay.isKept) {
       return ticket.stays();
     } else if (stay.isEmpty()) {
       stay.drop();
       return ticket.stays();
     }
     staysByAge.put(ticket.age(), stay);
+    stay.isKept = true;
     int[] stays = Arrays.copyOf(ticket.stays(), ticket.stays().length + 1);
     stays[stays.length - 1] = outbox.self();
     return stays;
@@ -333,8 +354,10 @@ public final class Visits {
     }
     owner.countUses(home, ticket.hasPosition() ? 0 : 1, ticket.hasPosition() ? 1 : 0);
     AsyncCodec.addLuggage(luggage, owner.lendAsLuggage(home, ticket.age(), isWide()));
-    if (itinerary != null && !context.types().isRecord(home.type)) {
-      itinerary = itinerary.afterTaking(home);
+    if (itinerary != null
+        && !context.types().isRecord(home.type)
+        && !itinerary.removeErrand(home)) {
+      itinerary = null;
     }
     return true;
   }
@@ -379,7 +402,7 @@ public final class Visits {
   }
 
   private StepExecutor executor() {
-    return stay.lease.executor();
+    return stay().lease.executor();
   }
 
   private Facts facts() {
@@ -394,7 +417,7 @@ public final class Visits {
     /** An object that is on the disk counts as remote, so the traveller waits in a message. */
     @Override
     public Stay.Copy enter(EntityType type, String key, boolean creates) {
-      if (stay.copies.find(type, key) instanceof Stay.Copy copy) {
+      if (stay().copies.find(type, key) instanceof Stay.Copy copy) {
         return copy;
       }
       Home home = isStopped ? null : homeInReach(type, key);
@@ -426,7 +449,7 @@ public final class Visits {
 
     @Override
     public boolean isUnderBudget() {
-      return !budget.equals(context.first().limits());
+      return isUnderBudget;
     }
 
     @Override

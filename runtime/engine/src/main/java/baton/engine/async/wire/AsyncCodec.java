@@ -51,6 +51,7 @@ public final class AsyncCodec {
   private static final int ERRAND = 26;
   private static final int HEAVY = 27;
   private static final int DEPOSIT = 28;
+  private static final int RENEW = 29;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -80,8 +81,10 @@ public final class AsyncCodec {
       case AsyncMessage.Visit m -> {
         out.writeByte(VISIT);
         writeTicket(out, m.ticket());
-        writeOptional(out, m.type(), AsyncCodec::writeType);
-        writeOptional(out, m.key(), ByteWriter::writeString);
+        out.writeBoolean(m.key() != null);
+        if (m.key() != null) {
+          out.writeUnsigned(m.type().number()).writeString(m.key());
+        }
         out.writeBytes(m.continuation());
       }
       case AsyncMessage.Errand m -> writeTicket(out.writeByte(ERRAND), m.ticket());
@@ -94,6 +97,14 @@ public final class AsyncCodec {
       case AsyncMessage.Take m ->
           out.writeByte(TAKE)
               .writeUnsigned(m.age())
+              .writeUnsigned(m.type().number())
+              .writeString(m.key())
+              .writeUnsigned(m.uses())
+              .writeUnsigned(m.writes())
+              .writeBoolean(m.needsStale());
+      case AsyncMessage.Renew m ->
+          out.writeByte(RENEW)
+              .writeUnsigned(m.origin())
               .writeUnsigned(m.type().number())
               .writeString(m.key())
               .writeUnsigned(m.uses())
@@ -235,7 +246,7 @@ public final class AsyncCodec {
   }
 
   public List<Loan> luggageOf(Ticket ticket) {
-    return readLuggage(new ByteReader(ticket.luggage()));
+    return readLuggage(ticket.luggage().reader());
   }
 
   public static void addLuggage(ByteWriter luggage, Loan loan) {
@@ -252,8 +263,8 @@ public final class AsyncCodec {
 
   /** Completes the join of the ticket's itinerary with its luggage. */
   static void writeJoinOf(ByteWriter out, Ticket ticket) {
-    out.writeRaw(ticket.itinerary().join(), 0, ticket.itinerary().join().length);
-    out.writeRaw(ticket.luggage(), 0, ticket.luggage().length).writeByte(END_OF_LUGGAGE);
+    ticket.itinerary().join().appendTo(out);
+    ticket.luggage().appendTo(out).writeByte(END_OF_LUGGAGE);
   }
 
   private static void writeLoan(ByteWriter out, Loan loan) {
@@ -262,21 +273,29 @@ public final class AsyncCodec {
     ValueSlot.writeStored(out, loan.stored());
   }
 
-  private AsyncMessage read(ByteReader in) {
+  public AsyncMessage read(ByteReader in) {
     return switch (in.readByte()) {
       case START -> new AsyncMessage.Start(readTicket(in), readSubmission(in), in.readBoolean());
-      case VISIT ->
-          new AsyncMessage.Visit(
-              readTicket(in),
-              in.readBoolean() ? readType(in) : null,
-              in.readBoolean() ? in.readString() : null,
-              in.readBytes());
+      case VISIT -> {
+        Ticket ticket = readTicket(in);
+        yield in.readBoolean()
+            ? new AsyncMessage.Visit(ticket, readType(in), in.readString(), in.readBytes())
+            : new AsyncMessage.Visit(ticket, null, null, in.readBytes());
+      }
       case ERRAND -> new AsyncMessage.Errand(readTicket(in));
       case KEEP -> new AsyncMessage.Keep(in.readUnsigned(), in.readBoolean(), readInt(in));
       case LEAVE -> new AsyncMessage.Leave(in.readUnsigned());
       case TAKE ->
           new AsyncMessage.Take(
               in.readUnsigned(),
+              readType(in),
+              in.readString(),
+              readInt(in),
+              readInt(in),
+              in.readBoolean());
+      case RENEW ->
+          new AsyncMessage.Renew(
+              readInt(in),
               readType(in),
               in.readString(),
               readInt(in),
@@ -397,10 +416,6 @@ public final class AsyncCodec {
     return new Need(readType(in), in.readString(), in.readBoolean());
   }
 
-  private static void writeType(ByteWriter out, EntityType type) {
-    out.writeUnsigned(type.number());
-  }
-
   private EntityType readType(ByteReader in) {
     return types.get(in.readBelow(types.count()));
   }
@@ -421,18 +436,18 @@ public final class AsyncCodec {
     }
     out.writeUnsigned(ticket.age()).writeSigned(ticket.position()).writeSigned(ticket.timeMillis());
     out.writeBoolean(ticket.isRead()).writeBoolean(ticket.isGuessing());
-    out.writeSigned(ticket.hopsLeft())
-        .writeUnsigned(ticket.depositedBytes())
-        .writeBytes(ticket.luggage());
+    out.writeSigned(ticket.hopsLeft()).writeUnsigned(ticket.depositedBytes());
+    ticket.luggage().writeTo(out);
     out.writeBoolean(ticket.itinerary() != null);
-    if (ticket.itinerary() instanceof Itinerary(List<Need> errands, int host, byte[] join)) {
+    if (ticket.itinerary()
+        instanceof Itinerary(List<Need> errands, int anchorHash, int host, ByteSlice join)) {
       writeList(out, errands, AsyncCodec::writeNeed);
-      out.writeUnsigned(host).writeBytes(join);
+      join.writeTo(out.writeInt(anchorHash).writeUnsigned(host));
     }
   }
 
   private Ticket readTicket(ByteReader in) {
-    int[] stays = new int[in.readCount()];
+    int[] stays = in.skipIf(0) ? Ticket.NO_STAYS : new int[in.readCount()];
     for (int i = 0; i < stays.length; i++) {
       stays[i] = readInt(in);
     }
@@ -445,9 +460,10 @@ public final class AsyncCodec {
         (int) in.readSigned(),
         stays,
         readInt(in),
-        in.readBytes(),
+        ByteSlice.readFrom(in),
         in.readBoolean()
-            ? new Itinerary(readList(in, this::readNeed), readInt(in), in.readBytes())
+            ? new Itinerary(
+                readList(in, this::readNeed), in.readInt(), readInt(in), ByteSlice.readFrom(in))
             : null);
   }
 

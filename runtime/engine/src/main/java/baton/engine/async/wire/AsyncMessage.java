@@ -52,6 +52,13 @@ public sealed interface AsyncMessage {
       implements ToOwner {}
 
   /**
+   * An origin's hint has expired, and its requests go on by that meanwhile. The answer is an
+   * unasked {@link Busy}. The other parts are those of a {@link Take}.
+   */
+  record Renew(int origin, EntityType type, String key, int uses, int writes, boolean needsStale)
+      implements ToOwner {}
+
+  /**
    * A host wants an object, or a copy to read. Unless that is on its way already, the answer comes
    * at once: {@link Granted}, {@link Refused} or {@link Delayed}. One of the first two follows the
    * last.

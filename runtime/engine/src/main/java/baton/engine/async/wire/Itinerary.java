@@ -1,7 +1,7 @@
 package baton.engine.async.wire;
 
+import baton.abi.EntityType;
 import baton.engine.run.ValueSlot;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,17 +10,30 @@ import java.util.List;
  * any surprise it drops this, and goes back like any other. The gain is in journal page 218.
  *
  * @param errands the entities that it has yet to take
+ * @param anchorHash that of the busy key before which it stops
  * @param join its {@link AsyncMessage.Join} up to the luggage, which no owner decodes
  */
-public record Itinerary(List<Need> errands, int host, byte[] join) {
-  /** Returns null if that was no errand, since the join may then name it as a need. */
-  public Itinerary afterTaking(ValueSlot taken) {
-    List<Need> rest = new ArrayList<>(errands.size());
-    for (Need errand : errands) {
-      if (!taken.hasName(errand.type(), errand.key())) {
-        rest.add(errand);
+public record Itinerary(List<Need> errands, int anchorHash, int host, ByteSlice join) {
+
+  /** Returns false if that was no errand. The join may then name it as a need, and is of no use. */
+  public boolean removeErrand(ValueSlot taken) {
+    int index = indexOf(taken.type, taken.key);
+    if (index >= 0) {
+      errands.remove(index);
+    }
+    return index >= 0;
+  }
+
+  public boolean hasErrand(EntityType type, String key) {
+    return indexOf(type, key) >= 0;
+  }
+
+  private int indexOf(EntityType type, String key) {
+    for (int i = 0; i < errands.size(); i++) {
+      if (errands.get(i).type().number() == type.number() && errands.get(i).key().equals(key)) {
+        return i;
       }
     }
-    return rest.size() == errands.size() ? null : new Itinerary(rest, host, join);
+    return -1;
   }
 }

@@ -21,17 +21,16 @@ public record Ticket(
     int hopsLeft,
     int[] stays,
     int depositedBytes,
-    byte[] luggage,
+    ByteSlice luggage,
     Itinerary itinerary) {
   public static final long NO_POSITION = -1;
 
-  private static final int[] NO_STAYS = {};
-  private static final byte[] NO_LUGGAGE = {};
+  static final int[] NO_STAYS = {};
 
   public static Ticket first(
       long age, long position, long timeMillis, boolean isRead, int maxHops, Itinerary itinerary) {
     return new Ticket(
-        age, position, timeMillis, isRead, false, maxHops, NO_STAYS, 0, NO_LUGGAGE, itinerary);
+        age, position, timeMillis, isRead, false, maxHops, NO_STAYS, 0, ByteSlice.EMPTY, itinerary);
   }
 
   public boolean hasPosition() {
@@ -43,10 +42,10 @@ public record Ticket(
   }
 
   public Ticket afterDeposit() {
-    return withLuggage(depositedBytes + luggage.length, NO_LUGGAGE);
+    return withLuggage(depositedBytes + luggage.length(), ByteSlice.EMPTY);
   }
 
-  public Ticket withLuggage(int laterDepositedBytes, byte[] laterLuggage) {
+  public Ticket withLuggage(int laterDepositedBytes, ByteSlice laterLuggage) {
     return new Ticket(
         age,
         position,
@@ -61,7 +60,7 @@ public record Ticket(
   }
 
   public Ticket afterHop(
-      boolean guesses, int[] laterStays, byte[] laterLuggage, Itinerary laterItinerary) {
+      boolean guesses, int[] laterStays, ByteSlice laterLuggage, Itinerary laterItinerary) {
     return new Ticket(
         age,
         position,

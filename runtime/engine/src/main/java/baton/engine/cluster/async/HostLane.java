@@ -24,14 +24,18 @@ import java.util.function.Consumer;
 /**
  * Runs a {@link BatchHost} on a lane's thread. The worker's thread gathers its envelopes, and hands
  * them over in jobs. A small job is decoded, run and encoded on the lane, which takes one wake-up.
- * Large ones go through a pipeline of three threads, since the busiest host bounds the whole
- * cluster. The two kinds are never under way together, so each part has one thread at a time.
+ * A busy host's large ones go through a pipeline of three threads, since the busiest host bounds
+ * the whole cluster. The two kinds are never under way together, so each part has one thread at a
+ * time.
  */
 final class HostLane {
   /** A job's results wait for its end, so it runs only a few batches. */
   private static final int MAX_TURNS_IN_A_JOB = 4;
 
   private static final int MAX_PIPELINED_JOBS = 6;
+
+  /** A job of this many times the least size is pipelined even if the lane has been idle. */
+  private static final int BURST_FACTOR = 8;
 
   /** Is told on the worker's thread what a job has produced. */
   interface Results {
@@ -47,6 +51,7 @@ final class HostLane {
   private final HostDecoder decoder;
   private final BatchHost host;
   private final HostEncoder encoder;
+  private final LaneLoad load;
   private final StageTimes times = new StageTimes();
   private final int sequencer;
   private final List<Envelope> inbox = new ArrayList<>();
@@ -87,6 +92,7 @@ final class HostLane {
     this.lane = lane;
     sequencer = context.topology().sequencer();
     this.results = results;
+    load = new LaneLoad(platform.monotonicNanos());
     decoder = new HostDecoder(context);
     host = new BatchHost(context, address, marker);
     encoder = new HostEncoder(context, address);
@@ -119,7 +125,9 @@ final class HostLane {
     if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
       List<Envelope> envelopes = takeFromSequencer();
       if (takesAll) {
-        isPipelined = jobCount > 0 || inboxBytes >= minPipelinedBytes;
+        isPipelined =
+            jobCount > 0
+                || inboxBytes / (load.isBusy(nowNanos) ? 1 : BURST_FACTOR) >= minPipelinedBytes;
         envelopes.addAll(inbox);
         inbox.clear();
         inboxBytes = 0;
@@ -169,7 +177,7 @@ final class HostLane {
         () -> {
           List<Runnable> events = new ArrayList<>();
           Runnable end =
-              run(decode(envelopes), nowNanos, allowsHeavy, job -> events.add(job.run()));
+              run(decoder.decode(envelopes), nowNanos, allowsHeavy, job -> events.add(job.run()));
           events.add(end);
           return () -> events.forEach(Runnable::run);
         });
@@ -180,16 +188,10 @@ final class HostLane {
     platform.convert(
         CodecLane.DECODER,
         () -> {
-          List<BatchHost.Input> inputs = decode(envelopes);
-          platform.rehearse(lane, () -> run(inputs, nowNanos, allowsHeavy, encoding));
+          BatchHost.Input input = decoder.decode(envelopes);
+          platform.rehearse(lane, () -> run(input, nowNanos, allowsHeavy, encoding));
           return () -> {};
         });
-  }
-
-  private List<BatchHost.Input> decode(List<Envelope> envelopes) {
-    List<BatchHost.Input> inputs = new ArrayList<>(envelopes.size());
-    envelopes.forEach(envelope -> inputs.add(decoder.decode(envelope)));
-    return inputs;
   }
 
   /**
@@ -197,14 +199,15 @@ final class HostLane {
    * ends this one, and returns an event that reports any failure.
    */
   private Runnable run(
-      List<BatchHost.Input> inputs, long nowNanos, boolean allowsHeavy, Consumer<Job> encoding) {
+      BatchHost.Input input, long nowNanos, boolean allowsHeavy, Consumer<Job> encoding) {
     if (hasFailed) {
       return () -> {};
     }
     try {
+      long startNanos = platform.monotonicNanos();
       host.allowHeavyRequests(allowsHeavy);
       host.setClock(nowNanos);
-      inputs.forEach(host::receive);
+      host.receive(input);
       long nextNanos = nowNanos;
       for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
         BatchHost.Output output = host.advance(nowNanos);
@@ -212,12 +215,18 @@ final class HostLane {
         encoding.accept(inTurn(() -> encode(output)));
         nextNanos = output.wakeAtNanos();
       }
-      encoding.accept(inTurn(() -> () -> jobCount--));
+      long workedNanos = platform.monotonicNanos() - startNanos;
+      encoding.accept(inTurn(() -> () -> endJob(workedNanos)));
       return () -> {};
     } catch (VisitFailure failure) {
       hasFailed = true;
       return unlessClosed(() -> results.failed(failure));
     }
+  }
+
+  private void endJob(long workedNanos) {
+    jobCount--;
+    load.worked(workedNanos);
   }
 
   /**

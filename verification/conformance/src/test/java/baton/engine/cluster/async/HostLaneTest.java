@@ -94,7 +94,8 @@ class HostLaneTest implements HostLane.Results {
         Proxy.newProxyInstance(
             Platform.class.getClassLoader(),
             new Class<?>[] {Platform.class},
-            (_, _, arguments) -> jobs.add((Job) arguments[1]));
+            (_, method, arguments) ->
+                method.getName().equals("monotonicNanos") ? 0L : jobs.add((Job) arguments[1]));
   }
 
   @Override

@@ -1,0 +1,107 @@
+package baton.engine.async.host;
+
+import baton.engine.async.wire.Need;
+import baton.engine.batch.Submission;
+import baton.engine.run.SlotPrefetcher;
+import baton.engine.run.SlotTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Brings what a host's next requests will use into the processor's cache, a group at a time, so
+ * that the misses overlap. Another thread may have decoded their luggage, and most residents were
+ * last used thousands of requests ago. Its gain is in journal page 251.
+ */
+final class HostPrefetcher {
+  static final int REQUESTS_IN_A_GROUP = 16;
+
+  private static final int MAX_COMPANIONS = 4;
+
+  private final SlotPrefetcher<HostedSlot> residents;
+  private final List<HostedSlot> slots = new ArrayList<>();
+
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
+
+  HostPrefetcher(SlotPrefetcher<HostedSlot> residents) {
+    this.residents = residents;
+  }
+
+  /** The next request for that anchor will most likely use the residents that this one did. */
+  static void noteCompanions(HostedSlot anchor, List<HostedSlot> used) {
+    Residence residence = anchor.residence;
+    if (residence.companions == null) {
+      residence.companions = new int[MAX_COMPANIONS];
+    }
+    int count = 0;
+    for (int i = 0; i < used.size() && count < MAX_COMPANIONS; i++) {
+      if (used.get(i) != anchor && used.get(i).residence != null) {
+        residence.companions[count++] = used.get(i).hash;
+      }
+    }
+    residence.companionCount = count;
+  }
+
+  void beforeAdmitting(List<Parcel> parcels) {
+    for (int i = 0; i < parcels.size(); i++) {
+      List<Need> needs = parcels.get(i).join.needs();
+      if (!needs.isEmpty()) {
+        residents.add(SlotTable.hashOf(needs.getFirst().type(), needs.getFirst().key()));
+      }
+    }
+    long sum = 0;
+    for (HostedSlot slot : residents.run()) {
+      sum += slot.residence.expectedSweeps + slot.residence.recallAge;
+    }
+    prefetched = sum;
+  }
+
+  void beforeRunning(List<Parcel> parcels) {
+    long sum = 0;
+    for (int i = 0; i < parcels.size(); i++) {
+      if (parcels.get(i).anchor instanceof HostedSlot anchor
+          && (slots.isEmpty() || slots.getLast() != anchor)) {
+        slots.add(anchor);
+      }
+    }
+    sum += prefetchResidents();
+    for (int i = 0; i < parcels.size(); i++) {
+      sum += parcels.get(i).luggage.inOrder().size();
+      sum +=
+          parcels.get(i).join.submission() instanceof Submission.Call call ? call.call().length : 0;
+    }
+    for (int i = 0; i < parcels.size(); i++) {
+      List<HostedSlot> luggage = parcels.get(i).luggage.inOrder();
+      for (int k = 0; k < luggage.size(); k++) {
+        slots.add(luggage.get(k));
+      }
+    }
+    for (int i = 0; i < slots.size(); i++) {
+      HostedSlot slot = slots.get(i);
+      sum += (slot.entity == null ? slot.key : slot.entity.key()).length();
+    }
+    slots.clear();
+    prefetched = sum;
+  }
+
+  /** The slots are anchors, to which it adds their companions. */
+  private long prefetchResidents() {
+    long sum = 0;
+    for (int i = 0; i < slots.size(); i++) {
+      sum += slots.get(i).residence.companions instanceof int[] hashes ? hashes[0] : 0;
+    }
+    for (int i = 0; i < slots.size(); i++) {
+      Residence anchor = slots.get(i).residence;
+      for (int k = 0; k < anchor.companionCount; k++) {
+        residents.add(anchor.companions[k]);
+      }
+    }
+    slots.addAll(residents.run());
+    for (int i = 0; i < slots.size(); i++) {
+      Residence residence = slots.get(i).residence;
+      sum += residence.useCount + residence.countedBytes + residence.bars.size();
+    }
+    return sum;
+  }
+}
