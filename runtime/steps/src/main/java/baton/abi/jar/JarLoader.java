@@ -32,20 +32,20 @@ public final class JarLoader extends ResourceLoader {
   private final Map<Object, Object> readLocksByWriteLock = new IdentityHashMap<>();
 
   public JarLoader(byte[] jar) {
-    this(jar, HEAP_PER_BYTE_TO_LOAD);
+    this(jar, Runtime.getRuntime().maxMemory(), HEAP_PER_BYTE_TO_LOAD);
   }
 
   /**
    * @throws IllegalArgumentException if this process's heap is too small to review the jar
    */
   public static void requireRoomToDeploy(byte[] jar) {
-    var _ = new JarLoader(jar, HEAP_PER_BYTE_TO_DEPLOY);
+    var _ = new JarLoader(jar, Runtime.getRuntime().maxMemory(), HEAP_PER_BYTE_TO_DEPLOY);
   }
 
-  private JarLoader(byte[] jar, int heapPerByte) {
+  JarLoader(byte[] jar, long heapBytes, int heapPerByte) {
     super(NAME, JarLoader.class.getClassLoader());
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
-      long share = Runtime.getRuntime().maxMemory() / heapPerByte;
+      long share = heapBytes / heapPerByte;
       int maxBytes = Math.clamp(share, ALWAYS_UNPACKED_BYTES, Integer.MAX_VALUE);
       int bytesLeft = maxBytes;
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {

@@ -14,9 +14,11 @@ class JarLoaderTest {
     SortedMap<String, byte[]> entries = new TreeMap<>();
     entries.put("a", zeros);
     entries.put("b", zeros);
-    assertThat(new JarLoader(Jars.of(entries)).entry("b")).hasSameSizeAs(zeros);
+    assertThat(new JarLoader(Jars.of(entries), 64 << 20, 4).entry("b")).hasSameSizeAs(zeros);
 
     entries.put("c", zeros);
-    assertThatThrownBy(() -> new JarLoader(Jars.of(entries))).hasMessageContaining("over 32 MB");
+    assertThatThrownBy(() -> new JarLoader(Jars.of(entries), 64 << 20, 4))
+        .hasMessageContaining("over 32 MB");
+    assertThat(new JarLoader(Jars.of(entries), 160 << 20, 4).entry("c")).hasSameSizeAs(zeros);
   }
 }

@@ -15,6 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("processes")
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class TutorialTest {
+  /** The compiler prints this only on a machine that is slow enough. */
+  private static final String PROGRESS_LINE = "(?m)^baton: still .*, after \\d+ s\\n";
+
   @Test
   void everyCommandPrintsWhatTheTutorialSays(@TempDir Path folder) throws IOException {
     List<Tutorial.Step> steps = Tutorial.stepsOf(onFreePorts(Tutorial.text()));
@@ -34,7 +37,7 @@ class TutorialTest {
     switch (step) {
       case Tutorial.Source source -> source.writeUnder(Path.of(terminal.run("pwd").text()));
       case Tutorial.Command command ->
-          assertThat(terminal.run(command.line()).text())
+          assertThat(terminal.run(command.line()).text().replaceAll(PROGRESS_LINE, ""))
               .as(command.line())
               .matches(command.outputPattern());
     }
