@@ -4,6 +4,7 @@ import baton.benchmarks.cluster.BatonCommand;
 import baton.command.UsageException;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.waits.PauseStage;
 import baton.engine.waits.StageTimes;
 import baton.engine.waits.WaitStage;
 import baton.simulator.cluster.FleetSimulation;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Spec;
 public final class FleetCommand implements Callable<Integer> {
   private static final int SETUP_CALLS_PER_SECOND = 20_000;
   private static final long FREEZE_AT_MICROS = 300_000;
+  private static final long STEP_MICROS = 50_000;
 
   @Option(names = "--profile", paramLabel = "NAME", description = "As for `baton bench`.")
   Profile profile = Profile.named("checkout");
@@ -67,6 +70,9 @@ public final class FleetCommand implements Callable<Integer> {
       description = "Stops the second worker for so long, in the last run.")
   int freezeMillis;
 
+  @Option(names = "--leave", description = "Has the second worker leave as the last run begins.")
+  boolean leaves;
+
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `baton worker`.")
   Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -83,6 +89,9 @@ public final class FleetCommand implements Callable<Integer> {
     if (IntStream.of(workerCount, rate, postSize, runCount).anyMatch(count -> count < 1)
         || Math.min(roundTripMillis, freezeMillis) < 0) {
       throw new UsageException("Each count must be at least 1, and no time may be negative.");
+    }
+    if (leaves && workerCount == 1) {
+      throw new UsageException("The only worker cannot leave.");
     }
     Settings settings = Settings.DEFAULT;
     for (Map.Entry<String, String> each : overrides.entrySet()) {
@@ -101,6 +110,9 @@ public final class FleetCommand implements Callable<Integer> {
           LongStream.range(run * rate, (run + 1) * rate).mapToObj(workload::request).toList();
       long frozenMicros = run == runCount - 1 ? 1_000L * freezeMillis : 0;
       fleet.freeze(Math.min(1, workerCount - 1), FREEZE_AT_MICROS, frozenMicros);
+      if (leaves && run == runCount - 1) {
+        fleet.leave(1, 0);
+      }
       print(fleet.run(Burst.encode(program, calls), rate, postSize), frozenMicros);
     }
     return 0;
@@ -147,9 +159,24 @@ public final class FleetCommand implements Callable<Integer> {
           "  %.0f%% of the answers kept coming during the freeze%n",
           1e8 * count / frozenMicros / rate);
     }
+    if (run.counters().getOrDefault("caught_up", 0L) > 0) {
+      printPause(run, out);
+    }
     if (printsCounters) {
       run.counters().values().removeIf(rise -> rise == 0);
       out.println("  " + run.counters());
     }
+  }
+
+  private static void printPause(FleetSimulation.Measured run, PrintWriter out) {
+    StringJoiner stages = new StringJoiner(", ", "  the pause in ms: ", "");
+    for (PauseStage stage : PauseStage.values()) {
+      stages.add(stage.label() + " " + run.counters().getOrDefault(stage.counter(), 0L));
+    }
+    int[] counts =
+        new int[1 + (int) (Arrays.stream(run.answeredMicros()).max().orElseThrow() / STEP_MICROS)];
+    Arrays.stream(run.answeredMicros()).forEach(at -> counts[(int) (at / STEP_MICROS)]++);
+    out.printf(
+        "%s%n  answers in each %d ms: %s%n", stages, STEP_MICROS / 1_000, Arrays.toString(counts));
   }
 }

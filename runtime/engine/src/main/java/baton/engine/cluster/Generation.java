@@ -106,6 +106,7 @@ final class Generation implements MemberChannel {
             services.frameSender(),
             roster,
             self,
+            services.membership().silenceLimit(),
             failover);
     scheduler =
         Schedulers.create(
@@ -343,6 +344,7 @@ final class Generation implements MemberChannel {
       services.telemetry().pause().moved();
     }
     committedPosition = position;
+    services.membership().silenceLimit().tick(settings.membership(), clock.now(), position);
   }
 
   private void heardTime(long millis) {

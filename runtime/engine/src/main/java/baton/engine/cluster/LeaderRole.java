@@ -172,12 +172,14 @@ final class LeaderRole {
   }
 
   void snapshotCommitted() {
-    snapshotCoordinator.cutIfDue();
     drainForPlan();
+    snapshotCoordinator.cutIfDue();
   }
 
+  /** Requests go on until just after a quick snapshot, so that they wait only for a small one. */
   private void drainForPlan() {
-    if (reconfigurator.readyPlan().isEmpty()) {
+    if (reconfigurator.readyPlan().isEmpty()
+        || (!snapshotCoordinator.hurry() && !ordering.progress().isAllInSnapshot())) {
       return;
     }
     Roster plan = reconfigurator.readyPlan().get();

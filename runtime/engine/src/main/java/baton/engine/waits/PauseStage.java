@@ -21,6 +21,10 @@ public enum PauseStage {
   /** Until nothing is queued. Answers flow meanwhile. */
   BACKLOG;
 
+  public String counter() {
+    return "pause_millis,stage=" + label();
+  }
+
   public String label() {
     return name().toLowerCase(Locale.ROOT);
   }

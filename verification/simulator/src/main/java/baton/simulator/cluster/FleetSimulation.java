@@ -78,6 +78,12 @@ public final class FleetSimulation {
     loop.after(afterMicros, () -> process.freeze(micros));
   }
 
+  /** Has the worker of that rank hand its partitions over, after that long. */
+  public void leave(int worker, long afterMicros) {
+    SimulatedProcess process = members().get(worker).process().orElseThrow();
+    loop.after(afterMicros, () -> process.post(leaver -> leaver.leave(() -> {})));
+  }
+
   /**
    * Sends the calls in posts of that size, to random workers at random times, until all have
    * replies.

@@ -4,6 +4,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.support.WorkerClock;
+import baton.engine.cluster.wire.SilenceLimit;
 import java.util.Optional;
 
 /**
@@ -37,6 +38,7 @@ public final class MembershipState {
   private final ClusterMember self;
   private final WorkerClock clock;
   private final Dismissals dismissals;
+  private final SilenceLimit silenceLimit = new SilenceLimit();
   private long latestKnown = ControlLogState.NO_GENERATION;
   private long latestUsed = ControlLogState.NO_GENERATION;
   private long admittedAt;
@@ -56,6 +58,10 @@ public final class MembershipState {
 
   public Dismissals dismissals() {
     return dismissals;
+  }
+
+  public SilenceLimit silenceLimit() {
+    return silenceLimit;
   }
 
   public void heardOf(long generation) {

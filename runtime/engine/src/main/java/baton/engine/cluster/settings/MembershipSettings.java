@@ -31,6 +31,12 @@ public record MembershipSettings(
         @Range(min = 200)
         int silenceMillis,
     @Help(
+            "A silent worker is replaced up to this much sooner, but by half at most, while the "
+                + "cluster has been busy for ten seconds and no worker has lately paused for long.")
+        @Agreed
+        @Range(min = 0)
+        int silenceMarginMillis,
+    @Help(
             "A worker far slower than its peers is replaced after this long, or sooner for "
                 + "its thread.")
         @Agreed
@@ -53,6 +59,7 @@ public record MembershipSettings(
           /* relayMillis= */ 20,
           /* maxUnconfirmedBytes= */ 64 << 20,
           /* silenceMillis= */ 800,
+          /* silenceMarginMillis= */ 300,
           /* slownessMillis= */ 10_000,
           /* stuckMillis= */ 60_000,
           /* logTimeoutMillis= */ 6_000);
@@ -67,6 +74,7 @@ public record MembershipSettings(
         relayMillis,
         maxUnconfirmedBytes,
         silenceMillis,
+        silenceMarginMillis,
         slownessMillis,
         stuckMillis,
         logTimeoutMillis);

@@ -19,6 +19,12 @@ public record SnapshotSettings(
         @Agreed
         @Range(min = Settings.TICK_MILLIS)
         int snapshotMillis,
+    @Help(
+            "Several workers take a snapshot up to five times as often, once this many requests for "
+                + "each of them have run since the last. That shortens a failover under load.")
+        @Agreed
+        @Range(min = 1)
+        int snapshotRequests,
     @Range(min = 1 << 8, max = Range.HEAP) long maxUncutBytes,
     @Range(min = 1 << 10, max = 1L << 50) long minBytesBetweenBases,
     @Help("How fast the whole cluster writes a base, so that the log has room for batches.")
@@ -41,6 +47,7 @@ public record SnapshotSettings(
   public static final SnapshotSettings DEFAULT =
       new SnapshotSettings(
           /* snapshotMillis= */ 700,
+          /* snapshotRequests= */ 2_000,
           /* maxUncutBytes= */ 128 << 20,
           /* minBytesBetweenBases= */ 256 << 20,
           /* baseBytesPerSecond= */ 100 << 20,
@@ -52,6 +59,7 @@ public record SnapshotSettings(
     RangeCheck.require(
         SnapshotSettings.class,
         snapshotMillis,
+        snapshotRequests,
         maxUncutBytes,
         minBytesBetweenBases,
         baseBytesPerSecond,

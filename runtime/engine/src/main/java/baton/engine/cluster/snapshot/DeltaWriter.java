@@ -69,6 +69,7 @@ public final class DeltaWriter {
   private long storedNumber;
   private Turn turn;
   private Report unsent;
+  private boolean isHurried;
 
   public DeltaWriter(
       long snapshotPeriodMillis,
@@ -116,8 +117,14 @@ public final class DeltaWriter {
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 
+  /** From now on, each delta is appended as soon as it is packed. */
+  public void hurry() {
+    isHurried = true;
+    tick();
+  }
+
   public void tick() {
-    if (turn != null && clock.realMillis() >= turn.dueMillis()) {
+    if (turn != null && (isHurried || clock.realMillis() >= turn.dueMillis())) {
       append(turn.number(), turn.chunks());
       turn = null;
     }

@@ -25,6 +25,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.wire.Message.HurryDeltas;
 import baton.engine.cluster.wire.Message.SnapshotCommitted;
 import baton.engine.cluster.wire.Message.WriteBase;
 import java.util.ArrayList;
@@ -49,6 +50,11 @@ public final class SnapshotCoordinator {
 
   /** How many times the size of the state a restore may have to read, before a base is due. */
   private static final int MAX_READ_FOR_A_RESTORED_BYTE = 3;
+
+  private static final int MAX_SNAPSHOTS_IN_A_PERIOD = 5;
+
+  /** Early snapshots may write this much for each request that they spare a replay. */
+  private static final int EARLY_BYTES_FOR_A_REQUEST = 1 << 10;
 
   /** A snapshot under way. */
   private static final class Draft {
@@ -83,6 +89,10 @@ public final class SnapshotCoordinator {
   private Snapshot latest;
   private Draft draft;
   private long lastCutMillis;
+  private long lastDeltaBytes;
+
+  /** The first snapshot that is cut after {@link #hurry}, or zero before that call. */
+  private long firstHurriedNumber;
 
   /** Null unless a base is under way. */
   private UnfinishedBase base;
@@ -171,9 +181,37 @@ public final class SnapshotCoordinator {
   }
 
   public void cutIfDue() {
-    if (clock.realMillis() - lastCutMillis >= periodMillis || ordering.progress().needsCut()) {
+    long millis = clock.realMillis() - lastCutMillis;
+    if (millis >= periodMillis
+        || (millis >= periodMillis / MAX_SNAPSHOTS_IN_A_PERIOD && isEarlyCutWorthwhile())
+        || firstHurriedNumber > 0
+        || ordering.progress().needsCut()) {
       cutNow();
     }
+  }
+
+  /**
+   * Takes one snapshot right after another for the rest of the generation, and returns whether one
+   * of those is committed. The next then has little to write.
+   */
+  public boolean hurry() {
+    if (firstHurriedNumber == 0) {
+      firstHurriedNumber = latest.number() + (draft == null ? 1 : 2);
+      channel.send(BroadcastTree.LEADER, new HurryDeltas());
+    }
+    return latest.number() >= firstHurriedNumber;
+  }
+
+  /**
+   * A failover replays what no snapshot holds. But where requests keep changing the same large
+   * objects, each further snapshot would write them all again.
+   */
+  private boolean isEarlyCutWorthwhile() {
+    long count = ordering.progress().ranPosition() - latest.position();
+    int workerCount = channel.roster().size();
+    return workerCount > 1
+        && count / workerCount >= settings.snapshotRequests()
+        && count >= lastDeltaBytes / EARLY_BYTES_FOR_A_REQUEST;
   }
 
   /**
@@ -229,8 +267,9 @@ public final class SnapshotCoordinator {
   public void deltaWritten(List<SnapshotPart> parts, long lastingBytes, KindSet storedKinds) {
     this.lastingBytes = lastingBytes;
     draft.storedKinds = latest.storedKinds().union(storedKinds);
+    lastDeltaBytes = bytesOf(parts);
     draft.bytes =
-        Math.max(bytesOf(parts), settings.minBytesBetweenBases() / MAX_DELTAS_ON_A_SMALL_BASE);
+        Math.max(lastDeltaBytes, settings.minBytesBetweenBases() / MAX_DELTAS_ON_A_SMALL_BASE);
     parts.forEach(part -> streamOffsets.note(part.blobRef()));
     draft.parts = parts;
     advance();

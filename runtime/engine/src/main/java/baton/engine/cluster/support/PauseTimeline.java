@@ -69,7 +69,7 @@ public final class PauseTimeline {
     StringJoiner stages = new StringJoiner(", ", "in ms, ", "");
     millisByStage.forEach(
         (stage, millis) -> {
-          telemetry.count("pause_millis,stage=" + stage.label(), millis);
+          telemetry.count(stage.counter(), millis);
           stages.add(stage.label() + " " + millis);
         });
     telemetry.notice(LifecycleEvent.CAUGHT_UP, stages.toString());

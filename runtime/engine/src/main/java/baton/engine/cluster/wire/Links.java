@@ -31,6 +31,7 @@ public final class Links {
 
   private static final int SLOW_FACTOR = 8;
   private static final int MIN_ROUND_TRIPS = 10;
+  private static final int[] SILENCE_BOUNDS_MILLIS = {100, 200, 300, 400, 500, 600};
 
   /** Is told of a failure, repeatedly for as long as it lasts. */
   public interface Trouble {
@@ -46,6 +47,7 @@ public final class Links {
   private final FrameSender frameSender;
   private final Roster roster;
   private final int self;
+  private final SilenceLimit silenceLimit;
   private final Trouble trouble;
   private final Timeouts timeouts;
   private final LinkState[] byWorker;
@@ -63,6 +65,7 @@ public final class Links {
       FrameSender frameSender,
       Roster roster,
       int self,
+      SilenceLimit silenceLimit,
       Trouble trouble) {
     this.settings = settings;
     this.clock = clock;
@@ -71,6 +74,7 @@ public final class Links {
     this.frameSender = frameSender;
     this.roster = roster;
     this.self = self;
+    this.silenceLimit = silenceLimit;
     this.trouble = trouble;
     timeouts = Timeouts.of(settings, roster.size());
     byWorker = new LinkState[roster.size()];
@@ -168,6 +172,7 @@ public final class Links {
       trouble.suspect(link.worker, LifecycleEvent.SUSPECTED_SILENT);
       return;
     }
+    noteSilence(silentMillis(link.worker));
     link.unansweredSince = NEVER;
     link.lastAnsweredPingAt = Math.max(link.lastAnsweredPingAt, pong.ping().sentAt());
     if (pong.ping().sentAt()
@@ -183,7 +188,7 @@ public final class Links {
     boolean isQuiet = clock.now() - lastMessageAt > timeouts.relayMillis() + TICK_MILLIS / 2;
     for (int i = 0; i < used.size(); i++) {
       LinkState link = used.get(i);
-      if (silentMillis(link.worker) >= timeouts.silenceMillis()) {
+      if (silentMillis(link.worker) >= silenceLimit.millis(settings, timeouts)) {
         trouble.suspect(link.worker, LifecycleEvent.SUSPECTED_SILENT);
       }
       if (clock.now() - link.unconfirmedSince >= settings.stuckMillis()) {
@@ -210,6 +215,16 @@ public final class Links {
     for (LinkState link : used) {
       link.roundTripsMillis = 0;
       link.roundTrips = 0;
+    }
+  }
+
+  /** The counts say how often a shorter limit would have replaced a living worker. */
+  private void noteSilence(long millis) {
+    silenceLimit.answeredAfter(millis);
+    for (int bound : SILENCE_BOUNDS_MILLIS) {
+      if (millis >= bound) {
+        telemetry.count("silences_over,millis=" + bound, 1);
+      }
     }
   }
 

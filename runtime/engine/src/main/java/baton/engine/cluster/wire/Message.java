@@ -110,6 +110,10 @@ public sealed interface Message {
   @Tag(14)
   record Permits(@Tag(1) String effectName, @Tag(2) int count) implements Message {}
 
+  /** A planned change waits for the snapshots from now on, so no delta waits for its turn. */
+  @Tag(15)
+  record HurryDeltas() implements Broadcast {}
+
   enum Task {
     @Tag(1)
     RESTORE,
