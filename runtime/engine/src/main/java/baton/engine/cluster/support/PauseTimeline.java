@@ -18,6 +18,9 @@ public final class PauseTimeline {
   /** Empty unless a change is under way. */
   private final Map<PauseStage, Long> millisByStage = new EnumMap<>(PauseStage.class);
 
+  /** The counters do not wait for the end, since a backlog may last for long. */
+  private final Map<PauseStage, Long> counted = new EnumMap<>(PauseStage.class);
+
   private long markMillis;
 
   PauseTimeline(Platform platform, Telemetry telemetry) {
@@ -54,6 +57,10 @@ public final class PauseTimeline {
     }
     boolean isFirst = !millisByStage.containsKey(PauseStage.FIRST_ANSWER);
     ended(isFirst ? PauseStage.FIRST_ANSWER : PauseStage.BACKLOG);
+    millisByStage.forEach(
+        (stage, millis) ->
+            telemetry.count(stage.counter(), millis - counted.getOrDefault(stage, 0L)));
+    counted.putAll(millisByStage);
     if (!hasBacklog) {
       report();
     }
@@ -62,16 +69,13 @@ public final class PauseTimeline {
   /** Another worker leads the next generation. */
   public void forget() {
     millisByStage.clear();
+    counted.clear();
     moved();
   }
 
   private void report() {
     StringJoiner stages = new StringJoiner(", ", "in ms, ", "");
-    millisByStage.forEach(
-        (stage, millis) -> {
-          telemetry.count(stage.counter(), millis);
-          stages.add(stage.label() + " " + millis);
-        });
+    millisByStage.forEach((stage, millis) -> stages.add(stage.label() + " " + millis));
     telemetry.notice(LifecycleEvent.CAUGHT_UP, stages.toString());
     forget();
   }
