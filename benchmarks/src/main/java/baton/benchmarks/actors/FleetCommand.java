@@ -61,6 +61,12 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--runs", paramLabel = "N", description = "Each is a second's requests.")
   int runCount = 3;
 
+  @Option(
+      names = "--planned",
+      paramLabel = "N",
+      description = "Sets up enough for so many requests, if that is more than are sent.")
+  long plannedCount;
+
   @Option(names = "--round-trip", paramLabel = "MS", description = "Between any two machines.")
   int roundTripMillis = 2;
 
@@ -97,7 +103,9 @@ public final class FleetCommand implements Callable<Integer> {
     for (Map.Entry<String, String> each : overrides.entrySet()) {
       settings = settings.with(each.getKey(), each.getValue());
     }
-    Workload workload = profile.workload(WorkloadSize.of(seed, scale, (long) runCount * rate));
+    Workload workload =
+        profile.workload(
+            WorkloadSize.of(seed, scale, Math.max(plannedCount, (long) runCount * rate)));
     Program program =
         Testkit.compile(ApplicationReader.read(BatonCommand.example(workload.application())));
     FleetSimulation fleet =
