@@ -11,9 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InlinePolicyTest {
-  private static final long MANIFEST_NANOS = InlinePolicy.PERIOD_NANOS / 5;
-
   private final InlinePolicy policy = new InlinePolicy(32 << 10, 0);
+  private long manifestNanos = InlinePolicy.PERIOD_NANOS / 5;
   private long nowNanos;
 
   @Test
@@ -32,6 +31,14 @@ class InlinePolicyTest {
     assertThat(policy.allowsInline()).isTrue();
   }
 
+  @Test
+  void aSlowLogIsNotGivenTheInputBackThatFilledItsManifests() {
+    manifestNanos = InlinePolicy.PERIOD_NANOS;
+
+    assertThat(changesAfter(1, inline(400_000))).isOne();
+    assertThat(changesAfter(50, appended(700_000))).isZero();
+  }
+
   private static Payload inline(int bytes) {
     return new Payload.InlinePayload(new byte[bytes]);
   }
@@ -46,7 +53,7 @@ class InlinePolicyTest {
         new Manifest(List.of(Manifest.Listed.of(batch, 1, List.of(part), 0, 0)), 0, 0, batch);
     int changeCount = 0;
     for (int i = 0; i < manifestCount; i++) {
-      nowNanos += MANIFEST_NANOS;
+      nowNanos += manifestNanos;
       changeCount += policy.committed(manifest, nowNanos) ? 1 : 0;
     }
     return changeCount;

@@ -13,12 +13,14 @@ import baton.engine.cluster.format.Payload;
 public final class InlinePolicy {
   static final long PERIOD_NANOS = 100_000_000;
   static final long EASY_BYTES_PER_SECOND = 11 << 20;
+  private static final int EASY_PERIODS = 3;
 
   /** A manifest with this many of the largest inline batches counts as nearly full. */
   private static final int CROWDING_BATCHES = 9;
 
   private final long crowdedBytes;
   private boolean allowsInline = true;
+  private long easyPeriodCount;
 
   // Of the present period.
   private long startNanos;
@@ -51,9 +53,14 @@ public final class InlinePolicy {
       return false;
     }
     boolean allowed = allowsInline;
+    long bytes = inlineBytes + appendedBytes;
+    // Manifests without input are quicker, so their number alone would promise too much.
     boolean isEasy =
-        1e9 * (inlineBytes + appendedBytes) / (nowNanos - startNanos) < EASY_BYTES_PER_SECOND;
-    allowsInline = inlineBytes <= manifestCount * crowdedBytes && (allowed || isEasy);
+        1e9 * bytes / (nowNanos - startNanos) < EASY_BYTES_PER_SECOND
+            && 3 * bytes <= 2 * manifestCount * crowdedBytes;
+    easyPeriodCount = isEasy ? easyPeriodCount + 1 : 0;
+    allowsInline =
+        allowed ? inlineBytes <= manifestCount * crowdedBytes : easyPeriodCount >= EASY_PERIODS;
     startNanos = nowNanos;
     manifestCount = 0;
     inlineBytes = 0;
