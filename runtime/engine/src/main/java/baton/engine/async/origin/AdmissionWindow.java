@@ -12,7 +12,10 @@ package baton.engine.async.origin;
  */
 final class AdmissionWindow {
   static final long TARGET_NANOS = 200_000_000;
-  static final int MIN_LIMIT = 512;
+  static final int MIN_LIMIT = 32;
+
+  /** Batches of fewer requests are dear, so these may take twice the target time. */
+  static final int BATCHING_LIMIT = 512;
 
   /** After this long, what has been measured counts half. */
   private static final long HALF_LIFE_NANOS = 250_000_000;
@@ -46,6 +49,7 @@ final class AdmissionWindow {
 
   int limit() {
     double timely = TARGET_NANOS * underWaySum / Math.max(1, nanosSum);
-    return (int) Math.clamp(timely, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
+    double wanted = Math.max(timely, Math.min(BATCHING_LIMIT, 2 * timely));
+    return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
   }
 }

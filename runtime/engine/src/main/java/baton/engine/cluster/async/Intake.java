@@ -1,6 +1,7 @@
 package baton.engine.cluster.async;
 
 import baton.engine.async.Shard;
+import baton.engine.async.common.AsyncCounter;
 import baton.engine.batch.ClientRequest;
 import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.Platform;
@@ -29,6 +30,9 @@ final class Intake {
    */
   private static final long ASSURED_NANOS = 100_000_000;
 
+  /** An assured turn takes this many, and more as far as requests have ended since the last. */
+  private static final int MIN_ASSURED_COUNT = 4;
+
   /** If even that is this late, the cluster has stalled, and is not merely overloaded. */
   private static final long PAUSE_NANOS = 400_000_000;
 
@@ -40,6 +44,8 @@ final class Intake {
 
   /** Since when submissions have been admitted without a pause. */
   private long movingSinceNanos;
+
+  private long endedCountAtLastTurn;
 
   Intake(SchedulerContext context, Shard shard) {
     this.shard = shard;
@@ -57,14 +63,13 @@ final class Intake {
   void admit(long nowNanos) {
     if (isDue(nowNanos)) {
       int maxCount = Math.max(1, roomInMemory()); // The heap may just have filled.
-      int timely =
-          Math.min(maxCount, Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE));
-      // An assured turn is kept short, or else such turns would outpace a slow workload.
+      int timely = Math.min(maxCount, timelyCount());
       for (ClientRequest request : admission.take(timely, shard.room() > 0 ? maxCount : timely)) {
         shard.submit(request, nowNanos);
       }
       movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;
       assuredAtNanos = nowNanos + ASSURED_NANOS;
+      endedCountAtLastTurn = endedCount();
     } else if (admission.queuedCount() > 0) {
       admission.heldBack();
     }
@@ -74,6 +79,18 @@ final class Intake {
     if (isMoving(nowNanos)) {
       admission.refuseLongWaits(movingSinceNanos / 1_000_000);
     }
+  }
+
+  /** An assured turn is kept short, or else such turns would outpace a slow workload. */
+  private int timelyCount() {
+    return shard.room() > 0
+        ? Math.clamp(shard.room(), MIN_TAKEN_AT_ONCE, MAX_TAKEN_AT_ONCE)
+        : Math.clamp(
+            (endedCount() - endedCountAtLastTurn) / 2, MIN_ASSURED_COUNT, MIN_TAKEN_AT_ONCE);
+  }
+
+  private long endedCount() {
+    return shard.counters().get(AsyncCounter.TRANSACTIONS);
   }
 
   private boolean isMoving(long nowNanos) {

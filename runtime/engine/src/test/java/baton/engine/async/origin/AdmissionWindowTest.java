@@ -1,5 +1,6 @@
 package baton.engine.async.origin;
 
+import static baton.engine.async.origin.AdmissionWindow.BATCHING_LIMIT;
 import static baton.engine.async.origin.AdmissionWindow.MIN_LIMIT;
 import static baton.engine.async.origin.AdmissionWindow.TARGET_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,11 +23,18 @@ class AdmissionWindowTest {
   @Test
   void itNarrowsWhenRequestsSlowDownAndWidensAgainAfterwards() {
     runForThreeSeconds(4_000, TARGET_NANOS);
-    runForThreeSeconds(4_000, 20 * TARGET_NANOS);
-    assertThat(window.limit()).isEqualTo(MIN_LIMIT);
+    runForThreeSeconds(4_000, 10 * TARGET_NANOS);
+    assertThat(window.limit()).isEqualTo(BATCHING_LIMIT);
 
-    runForThreeSeconds(MIN_LIMIT, TARGET_NANOS / 10);
-    assertThat(window.limit()).isBetween(9 * MIN_LIMIT, 10 * MIN_LIMIT);
+    runForThreeSeconds(BATCHING_LIMIT, TARGET_NANOS / 10);
+    assertThat(window.limit()).isBetween(9 * BATCHING_LIMIT, 10 * BATCHING_LIMIT);
+  }
+
+  @Test
+  void aWorkerThatRunsFewRequestsHasFewUnderWay() {
+    runForThreeSeconds(BATCHING_LIMIT, 40 * TARGET_NANOS);
+
+    assertThat(window.limit()).isEqualTo(MIN_LIMIT);
   }
 
   @Test
