@@ -1,7 +1,6 @@
 package baton.engine.async;
 
 import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.BatchReport;
 import baton.engine.async.origin.RequestOrigin;
@@ -50,7 +49,7 @@ public final class Shard {
 
   private final AsyncCounters counters = new AsyncCounters();
   private final ColdReads coldReads = new ColdReads();
-  private final SharedReads sharedReads = new SharedReads();
+  private final SharedReads sharedReads;
   private final AsyncCodec codec;
   private final AsyncOutbox outbox;
   private final KnownBusy knownBusy;
@@ -66,16 +65,13 @@ public final class Shard {
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
     knownBusy = new KnownBusy(context.tuning().hintMillis());
     origin = new RequestOrigin(context, outbox, marker, counters);
+    sharedReads = new SharedReads(context.tuning().shareMillis(), origin::submit, counters);
     visits = new Visits(context, owner, knownBusy::contains, outbox, marker, counters);
   }
 
   /** The caller bounds how many are open, by {@link #room} and {@link #openCount}. */
   public void submit(ClientRequest request, long nowNanos) {
-    if (sharedReads.add(request) instanceof ClientRequest run) {
-      origin.submit(run, nowNanos);
-    } else {
-      counters.increment(AsyncCounter.SHARED_READS);
-    }
+    sharedReads.submit(request, nowNanos);
   }
 
   /** How many more submissions could run in good time. It may be negative. */
@@ -158,16 +154,11 @@ public final class Shard {
   }
 
   public Output advance(long nowNanos) {
-    sharedReads.closeGroups();
-    long wakeAtNanos = origin.advance(nowNanos);
+    List<RequestAnswer> answers = sharedReads.fanOut(origin.takeAnswers(), nowNanos);
+    long wakeAtNanos = Math.min(sharedReads.advance(nowNanos), origin.advance(nowNanos));
     ObjectOwner.Part part = owner.advance(origin.settledPosition());
     return new Output(
-        outbox.take(),
-        origin.takeReports(),
-        sharedReads.fanOut(origin.takeAnswers()),
-        origin.takeLogs(),
-        part,
-        wakeAtNanos);
+        outbox.take(), origin.takeReports(), answers, origin.takeLogs(), part, wakeAtNanos);
   }
 
   /** The submissions that have run, and wait for their manifests. */
@@ -175,9 +166,9 @@ public final class Shard {
     return origin.heldCount();
   }
 
-  /** The submissions that have no answer yet. */
+  /** The submissions that have no answer yet. Reads that share a run count as one. */
   public int openCount() {
-    return origin.openCount() + sharedReads.followerCount();
+    return origin.openCount();
   }
 
   /** Every position before it is committed or void. */

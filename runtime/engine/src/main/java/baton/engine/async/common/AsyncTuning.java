@@ -12,6 +12,7 @@ import java.util.Map;
  * @param sealMicros an actor seals a batch that is not full no sooner than this after its last
  * @param maxBatchSize the most requests in one batch
  * @param deadlineMicros a standing batch strikes the travellers that are not back after this
+ * @param shareMillis a read waits this long at most for an identical one to end
  * @param maxHops a traveller stops after this many visits, until its workflow is known
  * @param maxLuggageBytes or once it carries this much
  * @param maxDetours a traveller that has stopped picks up this many objects on its way to its host
@@ -45,6 +46,7 @@ public record AsyncTuning(
     @Range(min = 0) int sealMicros,
     @Range(min = 1) int maxBatchSize,
     @Range(min = 1) int deadlineMicros,
+    @Range(min = 1) int shareMillis,
     @Range(min = 1) int maxHops,
     @Range(min = 0) int maxLuggageBytes,
     @Range(min = 0) int maxDetours,
@@ -78,6 +80,7 @@ public record AsyncTuning(
           /* sealMicros= */ 1_000,
           /* maxBatchSize= */ 500,
           /* deadlineMicros= */ 30_000,
+          /* shareMillis= */ 50,
           /* maxHops= */ 64,
           /* maxLuggageBytes= */ 128 << 10,
           /* maxDetours= */ 3,

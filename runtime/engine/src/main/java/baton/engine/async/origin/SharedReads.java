@@ -1,22 +1,41 @@
 package baton.engine.async.origin;
 
+import static baton.engine.async.common.Invariants.require;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncCounter;
+import baton.engine.async.common.AsyncCounters;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Lets identical reads share one run. A read may join another only until that has left its shard,
- * since its position must be asked for after every client that shares it has arrived.
+ * since its position must be asked for after every client that shares it has arrived. Those that
+ * come later share the next run, which begins when that one is answered, or has taken too long. So
+ * the runs of a hot page do not grow with its readers. Its gain is in journal page 263.
  */
 public final class SharedReads {
 
   private static final class Group implements ClientRequest {
+    final ByteBuffer call;
     final List<ClientRequest> members = new ArrayList<>(1);
+
+    /** The reads that wait for the next run, or null. */
+    Group next;
+
+    // Set when it begins.
+    long turn;
+    long patienceEndNanos;
+
+    Group(ByteBuffer call) {
+      this.call = call;
+    }
 
     @Override
     public Submission submission() {
@@ -24,43 +43,54 @@ public final class SharedReads {
     }
   }
 
-  private final Map<ByteBuffer, Group> joinable = new HashMap<>();
-  private int groupCount;
+  private final long patienceNanos;
+  private final ObjLongConsumer<ClientRequest> origin;
+  private final AsyncCounters counters;
+
+  /** The runs that later reads wait for, in the order that they began. */
+  private final LinkedHashMap<ByteBuffer, Group> awaited = new LinkedHashMap<>();
+
+  private long turn;
+  private int runCount;
   private int memberCount;
 
-  /**
-   * Returns what must run for this request, or null if it shares a run that was returned before.
-   */
-  public ClientRequest add(ClientRequest request) {
-    if (!(request.submission() instanceof Submission.Call call && call.isRead())) {
-      return request;
-    }
-    Group group = joinable.computeIfAbsent(ByteBuffer.wrap(call.call()), _ -> new Group());
-    group.members.add(request);
-    memberCount++;
-    if (group.members.size() > 1) {
-      return null;
-    }
-    groupCount++;
-    return group;
+  /** {@code origin} is given what must run, and the time. */
+  public SharedReads(
+      int patienceMillis, ObjLongConsumer<ClientRequest> origin, AsyncCounters counters) {
+    patienceNanos = 1_000_000L * patienceMillis;
+    this.origin = origin;
+    this.counters = counters;
   }
 
-  /** Call it before the shard sends anything. */
-  public void closeGroups() {
-    joinable.clear();
+  public void submit(ClientRequest request, long nowNanos) {
+    if (!(request.submission() instanceof Submission.Call call && call.isRead())) {
+      origin.accept(request, nowNanos);
+      return;
+    }
+    memberCount++;
+    ByteBuffer bytes = ByteBuffer.wrap(call.call());
+    Group running = awaited.get(bytes);
+    Group group =
+        running == null ? new Group(bytes) : hasLeft(running) ? nextAfter(running) : running;
+    counters.incrementIf(!group.members.isEmpty(), AsyncCounter.SHARED_READS);
+    group.members.add(request);
+    if (running == null) {
+      begin(group, nowNanos);
+    }
   }
 
   /** Returns an answer for each client that the given ones stand for. */
-  public List<RequestAnswer> fanOut(List<RequestAnswer> answers) {
-    if (groupCount == 0) {
+  public List<RequestAnswer> fanOut(List<RequestAnswer> answers, long nowNanos) {
+    if (runCount == 0) {
       return answers;
     }
     List<RequestAnswer> all = new ArrayList<>(answers.size());
     for (RequestAnswer answer : answers) {
       if (answer.request() instanceof Group group) {
-        groupCount--;
+        runCount--;
         memberCount -= group.members.size();
         group.members.forEach(member -> all.add(new RequestAnswer(member, answer.reply())));
+        stopAwaiting(group, nowNanos);
       } else {
         all.add(answer);
       }
@@ -68,8 +98,39 @@ public final class SharedReads {
     return all;
   }
 
-  /** The unanswered reads that have no run of their own. */
-  public int followerCount() {
-    return memberCount - groupCount;
+  /** Call it before the shard sends anything. Returns when to call it again at the latest. */
+  public long advance(long nowNanos) {
+    while (!awaited.isEmpty() && awaited.firstEntry().getValue().patienceEndNanos <= nowNanos) {
+      stopAwaiting(awaited.firstEntry().getValue(), nowNanos);
+    }
+    turn++;
+    require(runCount > 0 || memberCount == 0, "a read waits only for a run");
+    return awaited.isEmpty()
+        ? AsyncContext.NEVER
+        : awaited.firstEntry().getValue().patienceEndNanos;
+  }
+
+  private boolean hasLeft(Group running) {
+    return running.turn < turn;
+  }
+
+  private static Group nextAfter(Group running) {
+    running.next = running.next == null ? new Group(running.call) : running.next;
+    return running.next;
+  }
+
+  private void stopAwaiting(Group running, long nowNanos) {
+    if (awaited.remove(running.call, running) && running.next != null) {
+      begin(running.next, nowNanos);
+      running.next = null;
+    }
+  }
+
+  private void begin(Group group, long nowNanos) {
+    runCount++;
+    group.turn = turn;
+    group.patienceEndNanos = nowNanos + patienceNanos;
+    awaited.put(group.call, group);
+    origin.accept(group, nowNanos);
   }
 }
