@@ -36,6 +36,7 @@ public final class RandomAsyncTuning {
     tuning = random.nextBoolean() ? tuning.with("firstLead", 1 << random.nextInt(3)) : tuning;
     tuning = tuning.with("strikesBeforeChasing", 1 + tuning.maxMoves() / 3);
     tuning = tuning.with("shareMillis", tuning.convoyMillis());
+    tuning = tuning.with("minRemoteReads", tuning.convoyLength());
     tuning = tuning.with("patternSamples", 1 + tuning.heatSlotBits() % 3);
     return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);
   }

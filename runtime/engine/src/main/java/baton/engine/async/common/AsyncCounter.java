@@ -81,6 +81,8 @@ public enum AsyncCounter {
   STRUCK_AS_HEAVY,
   /** Writes to an object of which the host had only a copy. */
   COPY_UPGRADES,
+  /** Values that a host showed to a long or wide request elsewhere. */
+  REMOTE_READS,
   UNPACKED_LUGGAGE,
   KEPT_LUGGAGE,
   /** Requests that a host sent on to the host of a busy object. */

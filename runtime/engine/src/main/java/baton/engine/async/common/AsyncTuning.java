@@ -33,6 +33,7 @@ import java.util.Map;
  * @param convoyMillis for at most this long while another has that object
  * @param sharePercent a host keeps this much of an even share of the requests
  * @param partingRequests beyond that, it hands over groups that have this many in a period
+ * @param minRemoteReads a request that reads this many busy objects leaves them where they are
  * @param maxMoves hosts send a request on to each other at most this often
  * @param strikesBeforeChasing a request is chased once this many strikes in a row found one key
  *     each
@@ -66,6 +67,7 @@ public record AsyncTuning(
     @Range(min = 1) int convoyMillis,
     @Range(min = 0) int sharePercent,
     @Range(min = 1) int partingRequests,
+    @Range(min = 1) int minRemoteReads,
     @Range(min = 0) int maxMoves,
     @Range(min = 1) int strikesBeforeChasing,
     @Range(min = 1) int strikesBeforeOverdue,
@@ -100,6 +102,7 @@ public record AsyncTuning(
           /* convoyMillis= */ 150,
           /* sharePercent= */ 100,
           /* partingRequests= */ 24,
+          /* minRemoteReads= */ 16,
           /* maxMoves= */ 4,
           /* strikesBeforeChasing= */ 2,
           /* strikesBeforeOverdue= */ 18,

@@ -51,8 +51,8 @@ public final class BatchHost {
    */
   public record Output(List<HostBatch> closed, List<Envelope> envelopes, long wakeAtNanos) {}
 
-  /** A batch that has its positions, or else the start of an epoch. */
-  private record Turn(HostBatch batch, int epoch) {}
+  /** A batch that has its positions, a position at another host, or else the start of an epoch. */
+  private record Turn(HostBatch batch, AsyncMessage.Show show, int epoch) {}
 
   /** Enough to keep the thread busy while the next batches get their positions. */
   private static final int MAX_UNRUN_BATCHES = 16;
@@ -89,6 +89,7 @@ public final class BatchHost {
   private final Convoys convoys;
   private final Ranks ranks;
   private final Chases chases;
+  private final RemoteReads remoteReads;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -139,6 +140,7 @@ public final class BatchHost {
     convoys = new Convoys(tuning, lookAhead::explore, counters);
     ranks = new Ranks(context, self);
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
+    remoteReads = new RemoteReads(context, executor, residents, outbox, counters);
     timeMillis = context.first().timeMillis();
   }
 
@@ -154,12 +156,17 @@ public final class BatchHost {
           run.offerSample(granted.loan());
           fetcher.granted(granted);
         }
-        case AsyncMessage.Refused refused -> fetcher.refused(refused);
+        case AsyncMessage.Refused refused -> {
+          remoteReads.located(refused);
+          fetcher.refused(refused);
+        }
         case AsyncMessage.Delayed delayed -> fetcher.delayed(delayed);
         case AsyncMessage.Recall recall ->
             residents.recall(recall.type(), recall.key(), recall.age(), ready.addedCount());
         case AsyncMessage.Placed placed -> place(placed);
-        case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, next));
+        case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, null, next));
+        case AsyncMessage.Show show -> turns.add(new Turn(null, show, 0));
+        case AsyncMessage.Shown shown -> remoteReads.shown(shown);
         case AsyncMessage.Committed committed -> {
           sealPace.heard(committed);
           run.settled(committed.settledPosition());
@@ -269,7 +276,7 @@ public final class BatchHost {
   }
 
   private void beginSlowRun(Parcel parcel) {
-    if (parcel.needsPosition) {
+    if (parcel.needsPosition || remoteReads.hasAny(parcel)) {
       seal(new HostBatch(parcel, false), 0);
     } else {
       rehearse(parcel);
@@ -304,6 +311,7 @@ public final class BatchHost {
     if (foundCount == needs.size() && !isSlow) {
       ready.addArrival(parcel);
     } else {
+      remoteReads.admit(parcel);
       pinNeeds(parcel);
       reconsider(parcel);
     }
@@ -373,6 +381,8 @@ public final class BatchHost {
         parcel.state = Parcel.State.WAITING;
         fetcher.fetch(parcel, demand, weight);
       }
+    } else if (remoteReads.awaitsValues(parcel)) {
+      parcel.state = Parcel.State.WAITING;
     } else if (chases.isChasing(parcel) && parcel.barrier() == null) {
       chases.advance(parcel);
       reconsider(parcel);
@@ -391,13 +401,18 @@ public final class BatchHost {
       counters.increment(AsyncCounter.OVERDUE_ATTEMPTS);
       long lead = leadOf(parcel);
       seal(new HostBatch(parcel, lead > 0), lead);
+    } else if (remoteReads.hasAny(parcel)) {
+      seal(new HostBatch(parcel, false), 0);
     } else {
       requeue(parcel);
     }
   }
 
   private Demand demandOf(Parcel parcel, int weight) {
-    if (isSlow || parcel.isOverdue || parcel.join.moves() >= tuning.maxMoves()) {
+    if (isSlow
+        || parcel.isOverdue
+        || parcel.join.moves() >= tuning.maxMoves()
+        || parcel.kept != null) {
       return Demand.INSIST;
     } else if (weight == 0) {
       return Demand.FOLLOW;
@@ -435,9 +450,11 @@ public final class BatchHost {
     counters.increment(AsyncCounter.HOST_BATCHES);
     batch.number = sealCount;
     batch.sealedNanos = nowNanos;
+    List<AsyncMessage.Seal.Reads> reads = remoteReads.sealing(batch.member, sealCount);
     unplaced.put(sealCount, batch);
     outbox.send(
-        context.topology().sequencer(), new AsyncMessage.Seal(sealCount++, batch.size, lead));
+        context.topology().sequencer(),
+        new AsyncMessage.Seal(sealCount++, batch.size, lead, reads));
   }
 
   private void place(AsyncMessage.Placed placed) {
@@ -447,12 +464,16 @@ public final class BatchHost {
     batch.epoch = placed.epoch();
     batch.placedNanos = nowNanos;
     batch.sources = new BatchSources(placed.firstPosition());
-    turns.add(new Turn(batch, placed.epoch()));
+    turns.add(new Turn(batch, null, placed.epoch()));
   }
 
   private void take(Turn turn) {
     HostBatch batch = turn.batch;
-    if (batch == null) {
+    if (turn.show != null) {
+      require(!isSlow, "a slow host's objects may be in the middle of a run");
+      remoteReads.show(turn.show);
+      return;
+    } else if (batch == null) {
       require(
           turn.epoch == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
       epoch = turn.epoch;
@@ -469,7 +490,11 @@ public final class BatchHost {
       if (batch.isReserving) {
         outrankAll(parcel);
       }
-      runAlone(batch, parcel);
+      if (remoteReads.awaitsValues(parcel)) {
+        keep(batch, parcel);
+      } else {
+        runAlone(batch, parcel);
+      }
       return;
     }
     long position = batch.batch.firstPosition();
@@ -519,14 +544,18 @@ public final class BatchHost {
       reviewChase(parcel, verdict);
       run.pinFindings();
       require(parcel.missingCount > 0, "a request that missed an object waits for it", parcel);
-      parcel.kept = batch;
-      keeping.add(parcel);
-      reconsider(parcel);
+      keep(batch, parcel);
     } else {
       letGoOfPosition(parcel);
       conclude(parcel, batch, verdict);
       close(batch);
     }
+  }
+
+  private void keep(HostBatch batch, Parcel parcel) {
+    parcel.kept = batch;
+    keeping.add(parcel);
+    reconsider(parcel);
   }
 
   private static boolean keepsPosition(Parcel parcel) {
@@ -542,6 +571,10 @@ public final class BatchHost {
         parcel.endedLeaseCount++;
         close(parcel.kept);
         letGoOfPosition(parcel);
+        if (remoteReads.hasAny(parcel)) {
+          remoteReads.undo(parcel);
+          reconsider(parcel);
+        }
       } else {
         nextNanos = Math.min(nextNanos, parcel.leaseEndNanos);
       }
@@ -579,6 +612,7 @@ public final class BatchHost {
       return;
     }
     pinNeeds(parcel);
+    remoteReads.undo(parcel);
     if (!takesRoomForFindings(parcel)) {
       forwardToSlowHost(parcel);
       return;
@@ -619,6 +653,9 @@ public final class BatchHost {
     }
     if (verdict == HostRun.Verdict.MISSING) {
       chases.consider(parcel, run);
+      if (chases.isChasing(parcel)) {
+        remoteReads.forget(parcel);
+      }
     } else if (parcel.trail != null) {
       run.forgetGuesses();
     }
@@ -652,6 +689,7 @@ public final class BatchHost {
     if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
       fetcher.unpack(parcel);
       parcel.isOverdue = true;
+      remoteReads.forget(parcel);
       parcel.pins.forEach(ObjectPin::bar);
     }
   }
@@ -667,6 +705,7 @@ public final class BatchHost {
 
   private void forward(Parcel parcel, int host) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
+    remoteReads.undo(parcel);
     // Nothing counts a slow host's backlog. Keys that few runs have found are soon found again.
     long maxNeedCount =
         context.topology().isSlowHost(host)
@@ -680,6 +719,7 @@ public final class BatchHost {
     activeCount--;
     countedPinCount -= parcel.countedPinCount;
     parcel.state = Parcel.State.GONE;
+    remoteReads.forget(parcel);
     chases.end(parcel);
     if (parcel.pins != null) {
       policy.unpinAll(parcel);

@@ -73,7 +73,13 @@ final class Fetcher {
         waitsForAnother = true;
         break;
       }
-      ask(pin.slot, pin.writes, parcel.rank, demand, weight);
+      boolean locates = !pin.writes && parcel.remote != null && parcel.remote.hasRoom();
+      ask(
+          pin.slot,
+          pin.writes,
+          parcel.rank,
+          locates ? Demand.LOCATE : demand,
+          locates ? 0 : weight);
       waitsForAnother |= pin.slot.residence.isDelayed;
     }
     if (waitsForAnother) {

@@ -440,6 +440,8 @@ final class HostRun {
       stamp(slot);
       if (slot.residence != null) {
         useResident(slot, batch);
+      } else if (isCopy(slot) && parcel.isLogged) {
+        batch.keys.add(slot); // It is a remote read.
       }
       if (isWritten(slot)) {
         require(parcel.isLogged, "only a logged call writes", slot);
@@ -488,6 +490,9 @@ final class HostRun {
 
   private HostedSlot reach(EntityType type, String key) {
     HostedSlot slot = parcel.luggage.find(type, key);
+    if (slot == null && parcel.remote != null) {
+      slot = parcel.remote.values.find(type, key);
+    }
     if (slot == null) {
       slot = residents.find(type, key);
     }

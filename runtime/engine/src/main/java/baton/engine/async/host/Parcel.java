@@ -76,6 +76,9 @@ public final class Parcel {
   /** How many of its pins its host has set room aside for. */
   int countedPinCount;
 
+  /** Null unless it may read busy objects where they are. */
+  RemoteReads.Plan remote;
+
   /** Null unless it seems to follow a chain. */
   Chases.Trail trail;
 

@@ -193,6 +193,11 @@ public final class PositionSequencer {
         sealed.from,
         new AsyncMessage.Placed(
             sealed.seal.number(), position, batch.timeMillis(), batch.idRules(), epoch));
+    for (AsyncMessage.Seal.Reads reads : sealed.seal.reads()) {
+      outbox.send(
+          reads.host(),
+          new AsyncMessage.Show(sealed.from, sealed.seal.number(), position, reads.needs()));
+    }
   }
 
   private void moveTo(long position) {

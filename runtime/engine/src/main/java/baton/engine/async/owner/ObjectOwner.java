@@ -271,6 +271,12 @@ public final class ObjectOwner {
   private void ask(int host, AsyncMessage.Ask ask, Home home) {
     if (isOnItsWayTo(host, home, ask.writes())) {
       return;
+    } else if (ask.demand() == Demand.LOCATE
+        && home.holder >= 0
+        && !topology.isSlowHost(home.holder)
+        && isBusy(home)) {
+      refuse(host, home, home.holder);
+      return;
     }
     boolean writes = ask.writes() || !(topology.isSlowHost(host) || isShared(home));
     if (writes && pullsDown(host, ask, home)) {

@@ -52,6 +52,8 @@ public final class AsyncCodec {
   private static final int HEAVY = 27;
   private static final int DEPOSIT = 28;
   private static final int RENEW = 29;
+  private static final int SHOW = 30;
+  private static final int SHOWN = 31;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -202,11 +204,24 @@ public final class AsyncCodec {
               .writeUnsigned(m.age())
               .writeUnsigned(m.type().number())
               .writeString(m.key());
-      case AsyncMessage.Seal m ->
-          out.writeByte(SEAL)
-              .writeUnsigned(m.number())
-              .writeUnsigned(m.count())
-              .writeUnsigned(m.lead());
+      case AsyncMessage.Seal m -> {
+        out.writeByte(SEAL)
+            .writeUnsigned(m.number())
+            .writeUnsigned(m.count())
+            .writeUnsigned(m.lead());
+        writeList(
+            out,
+            m.reads(),
+            (to, reads) ->
+                writeList(to.writeUnsigned(reads.host()), reads.needs(), AsyncCodec::writeNeed));
+      }
+      case AsyncMessage.Show m -> {
+        out.writeByte(SHOW).writeUnsigned(m.reader()).writeUnsigned(m.number());
+        writeList(out.writeUnsigned(m.position()), m.needs(), AsyncCodec::writeNeed);
+      }
+      case AsyncMessage.Shown m ->
+          writeList(
+              out.writeByte(SHOWN).writeUnsigned(m.number()), m.values(), AsyncCodec::writeLoan);
       case AsyncMessage.Placed m ->
           out.writeByte(PLACED)
               .writeUnsigned(m.number())
@@ -352,7 +367,13 @@ public final class AsyncCodec {
       case JOIN -> readJoin(in);
       case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
       case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());
-      case SEAL -> new AsyncMessage.Seal(in.readUnsigned(), readInt(in), in.readUnsigned());
+      case SEAL ->
+          new AsyncMessage.Seal(
+              in.readUnsigned(), readInt(in), in.readUnsigned(), readList(in, this::readReads));
+      case SHOW ->
+          new AsyncMessage.Show(
+              readInt(in), in.readUnsigned(), in.readUnsigned(), readList(in, this::readNeed));
+      case SHOWN -> new AsyncMessage.Shown(in.readUnsigned(), readList(in, this::readLoan));
       case PLACED ->
           new AsyncMessage.Placed(
               in.readUnsigned(),
@@ -410,6 +431,10 @@ public final class AsyncCodec {
 
   private static void writeNeed(ByteWriter out, Need need) {
     out.writeUnsigned(need.type().number()).writeString(need.key()).writeBoolean(need.writes());
+  }
+
+  private AsyncMessage.Seal.Reads readReads(ByteReader in) {
+    return new AsyncMessage.Seal.Reads(readInt(in), readList(in, this::readNeed));
   }
 
   private Need readNeed(ByteReader in) {

@@ -199,7 +199,20 @@ public sealed interface AsyncMessage {
    * @param number tells the sender's batches apart
    * @param lead zero, or how far ahead of all others to reserve the batch's position
    */
-  record Seal(long number, int count, long lead) implements AsyncMessage {}
+  record Seal(long number, int count, long lead, List<Reads> reads) implements AsyncMessage {
+    /** What the batch's one request reads at that host. */
+    public record Reads(int host, List<Need> needs) {}
+
+    public Seal(long number, int count, long lead) {
+      this(number, count, lead, List.of());
+    }
+  }
+
+  /** The reader's batch of that number has that position, and wants these values. */
+  record Show(int reader, long number, long position, List<Need> needs) implements AsyncMessage {}
+
+  /** The answer to a {@link Show}. */
+  record Shown(long number, List<Loan> values) implements AsyncMessage {}
 
   record Placed(long number, long firstPosition, long timeMillis, IdRules idRules, int epoch)
       implements ToOrigin {}

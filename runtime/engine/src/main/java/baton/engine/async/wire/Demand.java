@@ -12,6 +12,8 @@ package baton.engine.async.wire;
 public enum Demand {
   /** No request waits for it yet. It comes after all others, unless it is busy elsewhere. */
   GUESS,
+  /** The request only reads it, and can do that where it is if it is busy. It goes nowhere. */
+  LOCATE,
   /** The request has no busy object on this host, so it goes to any that is elsewhere. */
   FOLLOW,
   /**
@@ -36,7 +38,7 @@ public enum Demand {
       case GUESS, FOLLOW -> objectsHost != host;
       case WEIGH -> objectsHost > host || (objectsHost < host && outweighs(objectsWeight, weight));
       case PULL -> objectsHost > host;
-      case INSIST -> false;
+      case LOCATE, INSIST -> false;
     };
   }
 }
