@@ -94,6 +94,10 @@ public enum AsyncCounter {
   RUNS_AHEAD,
   /** Objects that were fetched for a continuation which waited, so that no run was struck. */
   CHASED_LINKS,
+  /** Asks that waited for no turn, since a whole queue waited for each. */
+  HURRIED_ASKS,
+  /** Times that a batch stayed open for the answer to one. */
+  BATCH_PAUSES,
   GROUPS_HANDED_OVER,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,

@@ -60,6 +60,9 @@ public final class BatchHost {
   /** Each pins its objects while the others run, so a slow host takes on only a few. */
   private static final int MAX_SLOW_AT_ONCE = 4;
 
+  /** A batch pauses for at most this many times the gap between two seals. */
+  private static final int SEAL_GAPS_IN_A_PAUSE = 10;
+
   private static final int MAX_DOUBLINGS = 20;
 
   /** The oldest request of a convoy is made to miss each new key, though its queue moves. */
@@ -89,6 +92,7 @@ public final class BatchHost {
   private final Convoys convoys;
   private final Ranks ranks;
   private final Chases chases;
+  private final SerialFetches serialFetches;
   private final RemoteReads remoteReads;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
@@ -110,6 +114,10 @@ public final class BatchHost {
 
   private final ArrayDeque<Parcel> resumable = new ArrayDeque<>();
   private List<HostBatch> closed = new ArrayList<>();
+
+  /** Null, or a batch that has positions left, and waits for a hurried ask. */
+  private HostBatch paused;
+
   private int activeCount;
   private long countedPinCount;
   private int unrunCount;
@@ -141,6 +149,7 @@ public final class BatchHost {
     ranks = new Ranks(context, self);
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
     remoteReads = new RemoteReads(context, executor, residents, outbox, counters);
+    serialFetches = new SerialFetches(context.topology(), outbox, counters);
     timeMillis = context.first().timeMillis();
   }
 
@@ -193,11 +202,14 @@ public final class BatchHost {
     while (!resumable.isEmpty()) {
       runAlone(resumable.getFirst().kept, resumable.remove());
     }
-    if (turns.poll() instanceof Turn turn) {
+    if (paused != null) {
+      runMembers(paused);
+    } else if (turns.poll() instanceof Turn turn) {
       take(turn);
     }
     long wakeAtNanos = run.awaitsPosition() ? AsyncContext.NEVER : workBetweenRuns();
     wakeAtNanos = Math.min(wakeAtNanos, run.contention().advance(nowNanos));
+    wakeAtNanos = paused == null ? wakeAtNanos : Math.min(wakeAtNanos, paused.patienceEndNanos);
     Output output = new Output(closed, outbox.take(), hasWork() ? nowNanos : wakeAtNanos);
     closed = new ArrayList<>();
     return output;
@@ -380,6 +392,7 @@ public final class BatchHost {
       } else {
         parcel.state = Parcel.State.WAITING;
         fetcher.fetch(parcel, demand, weight);
+        serialFetches.asked(parcel, chases.isChasing(parcel));
       }
     } else if (remoteReads.awaitsValues(parcel)) {
       parcel.state = Parcel.State.WAITING;
@@ -497,17 +510,17 @@ public final class BatchHost {
       }
       return;
     }
-    long position = batch.batch.firstPosition();
-    long addedBytes = 0; // Memory is freed only between batches.
+    batch.patienceEndNanos = nowNanos + 1_000L * SEAL_GAPS_IN_A_PAUSE * tuning.sealMicros();
+    runMembers(batch);
+  }
 
+  /** Where each request needs a fetch of its own, a pause spares it a seal of its own. */
+  private void runMembers(HostBatch batch) {
     lookAhead.setTime(batch.batch.timeMillis());
     decideAll(); // Requests whose objects have just come join this very batch.
     advanceConvoys();
     for (int i = 0;
-        i < batch.size
-            && addedBytes <= context.roomBytes() / 2
-            && hasRoomForReplies()
-            && ready.take(batch, position + i) instanceof Parcel parcel;
+        hasRoomIn(batch) && ready.take(batch, batch.nextPosition()) instanceof Parcel parcel;
         i++) {
       require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
       if (i % HostPrefetcher.REQUESTS_IN_A_GROUP == 0) {
@@ -517,14 +530,36 @@ public final class BatchHost {
         pinNeeds(parcel);
         reconsider(parcel);
       } else if (!convoys.holdsBack(parcel)) {
-        conclude(parcel, batch, run.run(parcel, batch, position + i));
+        conclude(parcel, batch, run.run(parcel, batch, batch.nextPosition()));
         convoys.ran(parcel, run.firstLacked());
-        addedBytes += run.takeAddedBytes();
+        batch.usedCount++;
+        batch.addedBytes += run.takeAddedBytes();
       }
+    }
+    decideAll();
+    paused = mayPause(batch) ? batch : null;
+    if (paused != null) {
+      require(!batch.returnsResidents, "an object's return goes before the next ask for it");
+      counters.increment(AsyncCounter.BATCH_PAUSES);
+      return;
     }
     ready.closed(batch);
     unrunCount--;
     close(batch);
+  }
+
+  private boolean hasRoomIn(HostBatch batch) {
+    return batch.usedCount < batch.size
+        && batch.addedBytes <= context.roomBytes() / 2
+        && hasRoomForReplies();
+  }
+
+  private boolean mayPause(HostBatch batch) {
+    return serialFetches.isUnderWay()
+        && hasRoomIn(batch)
+        && turns.isEmpty()
+        && nowNanos < batch.patienceEndNanos
+        && !batch.returnsResidents;
   }
 
   /**

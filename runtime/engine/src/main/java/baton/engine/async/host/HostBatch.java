@@ -27,6 +27,18 @@ public final class HostBatch {
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
 
+  /** How many of its positions have been used. */
+  int usedCount;
+
+  /** What its runs have decoded and allocated. Memory is freed only between batches. */
+  long addedBytes;
+
+  /** Whether the encoder is to take a resident home. No ask for that may overtake it. */
+  boolean returnsResidents;
+
+  /** Until when it may wait for objects. */
+  long patienceEndNanos;
+
   // Set once it is sealed.
   long number;
   long sealedNanos;
@@ -50,6 +62,10 @@ public final class HostBatch {
     this.member = member;
     isAlone = member != null;
     this.isReserving = isReserving;
+  }
+
+  long nextPosition() {
+    return batch.firstPosition() + usedCount;
   }
 
   /** Its results leave the worker at that time. */

@@ -474,6 +474,7 @@ final class HostRun {
             writeScores[type] + (isWritten(slot) ? 1 : -1), -MAX_WRITE_SCORE, MAX_WRITE_SCORE);
     if (isWritten(slot) && policy.isDoneWith(slot)) {
       residents.sendHomeWith(parcel, slot);
+      batch.returnsResidents = true;
       return;
     } else if (isWritten(slot)) {
       unsaved.writing(slot, batch.epoch, slot.type.hasPending() || mayBeOfAnEarlierEpoch(batch));

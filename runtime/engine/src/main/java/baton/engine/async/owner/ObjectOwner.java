@@ -89,6 +89,7 @@ public final class ObjectOwner {
       case AsyncMessage.Take take -> take(take, named);
       case AsyncMessage.Renew renew -> renew(renew, named);
       case AsyncMessage.Ask ask -> ask(from, ask, named);
+      case AsyncMessage.Hurry() -> outbox.hurry(from);
       case AsyncMessage.Moved(int handle) -> moved(from, homes.withHandle(handle));
       case AsyncMessage.Saved(int handle, WrittenVersion version) -> {
         Home home = homes.withHandle(handle);

@@ -54,6 +54,7 @@ public final class AsyncCodec {
   private static final int RENEW = 29;
   private static final int SHOW = 30;
   private static final int SHOWN = 31;
+  private static final int HURRY = 32;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -141,6 +142,7 @@ public final class AsyncCodec {
           out.writeByte(REASSIGNED).writeUnsigned(m.handle()).writeUnsigned(m.host());
       case AsyncMessage.MarksDue m ->
           out.writeByte(MARKS_DUE).writeUnsigned(m.epoch()).writeUnsigned(m.count());
+      case AsyncMessage.Hurry _ -> out.writeByte(HURRY);
       case AsyncMessage.Moved m -> out.writeByte(MOVED).writeUnsigned(m.handle());
       case AsyncMessage.Saved m -> {
         out.writeByte(SAVED).writeUnsigned(m.handle());
@@ -333,6 +335,7 @@ public final class AsyncCodec {
       case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in), readInt(in));
       case REASSIGNED -> new AsyncMessage.Reassigned(readInt(in), readInt(in));
       case MARKS_DUE -> new AsyncMessage.MarksDue(readInt(in), readInt(in));
+      case HURRY -> new AsyncMessage.Hurry();
       case MOVED -> new AsyncMessage.Moved(readInt(in));
       case SAVED -> new AsyncMessage.Saved(readInt(in), readVersion(in));
       case RETURNED ->

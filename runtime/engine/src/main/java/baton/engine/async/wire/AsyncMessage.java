@@ -76,6 +76,9 @@ public sealed interface AsyncMessage {
       int weight)
       implements ToOwner {}
 
+  /** Many requests wait for the answer to the last {@link Ask}, so that should wait for no turn. */
+  record Hurry() implements ToOwner {}
+
   /** What a host has done with its object or copy since it last said so, and its weight now. */
   record Used(int handle, int uses, int writes, int weight) implements ToOwner {}
 

@@ -17,6 +17,7 @@ public final class AsyncOutbox {
   private final Topology topology;
   private final ByteWriter[] buffers;
   private final IntArrayList addressees = new IntArrayList();
+  private final IntArrayList hurried = new IntArrayList();
   private final List<Envelope> broadcasts = new ArrayList<>();
   private final List<Envelope> full = new ArrayList<>();
 
@@ -64,6 +65,11 @@ public final class AsyncOutbox {
     broadcasts.add(new Envelope(self, Topology.EVERY_ACTOR, AsyncCodec.encode(committed)));
   }
 
+  /** Marks the next envelope for that actor as {@linkplain Envelope#isHurried hurried}. */
+  public void hurry(int to) {
+    hurried.add(to);
+  }
+
   /** Returns all that was sent since the last call. */
   public List<Envelope> take() {
     List<Envelope> envelopes = new ArrayList<>(full.size() + addressees.size());
@@ -71,12 +77,13 @@ public final class AsyncOutbox {
     full.clear();
     for (int i = 0; i < addressees.size(); i++) {
       int to = addressees.getInt(i);
-      envelopes.add(new Envelope(self, to, buffers[to].toByteArray()));
+      envelopes.add(new Envelope(self, to, buffers[to].toByteArray(), hurried.contains(to)));
       if (buffers[to].clear().array().length > MAX_IDLE_BYTES) {
         buffers[to] = null;
       }
     }
     addressees.clear();
+    hurried.clear();
     envelopes.addAll(broadcasts);
     broadcasts.clear();
     return envelopes;

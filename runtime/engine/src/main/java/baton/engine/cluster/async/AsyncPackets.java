@@ -32,6 +32,9 @@ final class AsyncPackets {
 
   private static final int SEQUENCER = ROLE_COUNT - 1;
 
+  /** This is added to the kind of a hurried envelope. */
+  private static final int HURRIED = ROLE_COUNT * ROLE_COUNT;
+
   private final MemberChannel channel;
   private final PacketRelay relay;
   private final int workerCount;
@@ -73,7 +76,11 @@ final class AsyncPackets {
             FIRST_ENVELOPE
                 + envelope.from() / workerCount * ROLE_COUNT
                 + envelope.to() / workerCount;
-        sendFromActor(envelope.to() % workerCount, kind, envelope.bytes());
+        int worker = envelope.to() % workerCount;
+        sendFromActor(worker, kind + (envelope.isHurried() ? HURRIED : 0), envelope.bytes());
+        if (envelope.isHurried() && worker != channel.self()) {
+          relay.flushTowards(worker);
+        }
       }
     }
   }
@@ -82,11 +89,12 @@ final class AsyncPackets {
     if (packet.kind() == COMMITTED) {
       return new Envelope(SEQUENCER * workerCount, Topology.EVERY_ACTOR, packet.bytes());
     }
-    int roles = packet.kind() - FIRST_ENVELOPE;
+    int roles = (packet.kind() - FIRST_ENVELOPE) % HURRIED;
     return new Envelope(
         roles / ROLE_COUNT * workerCount + from,
         roles % ROLE_COUNT * workerCount + channel.self(),
-        packet.bytes());
+        packet.bytes(),
+        packet.kind() >= FIRST_ENVELOPE + HURRIED);
   }
 
   /** It is for this worker's shard. */
@@ -145,6 +153,7 @@ final class AsyncPackets {
     int roles = kind - FIRST_ENVELOPE;
     return kind == CONTROL
         || kind == COMMITTED
+        || roles >= HURRIED
         || roles / ROLE_COUNT == SEQUENCER
         || roles % ROLE_COUNT == SEQUENCER;
   }

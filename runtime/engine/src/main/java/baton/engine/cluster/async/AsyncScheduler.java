@@ -129,7 +129,8 @@ public final class AsyncScheduler implements Scheduler {
     long dueNanos = actors == null || hasEnded ? AsyncContext.NEVER : actors.wakeAtNanos(nowNanos);
     boolean isDone = isTurn && packets.relay().isEmpty();
     timer.wakeBy(Math.max(pacer.nextTurnNanos(), isDone ? dueNanos : nowNanos), nowNanos);
-    context.ports().platform().rest(pacer.restNanos(nowNanos));
+    boolean isInAHurry = actors != null && actors.isInAHurry(nowNanos);
+    context.ports().platform().rest(isInAHurry ? 0 : pacer.restNanos(nowNanos));
   }
 
   @Override

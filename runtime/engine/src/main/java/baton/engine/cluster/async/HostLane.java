@@ -55,7 +55,7 @@ final class HostLane {
   private final StageTimes times = new StageTimes();
   private final int sequencer;
   private final List<Envelope> inbox = new ArrayList<>();
-  private List<Envelope> fromSequencer = new ArrayList<>();
+  private List<Envelope> urgent = new ArrayList<>();
 
   /** Null, or the word of a manifest. It goes with the next job, since it is seldom worth one. */
   private Envelope latestCommit;
@@ -102,14 +102,19 @@ final class HostLane {
     if (envelope.to() == Topology.EVERY_ACTOR) {
       latestCommit = envelope;
     } else if (envelope.from() == sequencer) {
-      fromSequencer.add(envelope);
+      urgent.add(envelope);
+    } else if (envelope.isHurried()) {
+      Overtaking.add(envelope, inbox, urgent);
     } else {
       inbox.add(envelope);
       inboxBytes += envelope.bytes().length;
     }
   }
 
-  /** Lets one more job take all that has come. Other jobs take only what the sequencer has sent. */
+  /**
+   * Lets one more job take all that has come. Other jobs take only what is hurried or from the
+   * sequencer.
+   */
   void beginTurn() {
     hasTurn = true;
   }
@@ -119,11 +124,11 @@ final class HostLane {
     boolean takesAll = hasTurn && !inbox.isEmpty();
     boolean isDue =
         takesAll
-            || !fromSequencer.isEmpty()
+            || !urgent.isEmpty()
             || (latestCommit != null && awaitsCommit)
             || (jobCount == 0 && wakeAtNanos <= nowNanos);
     if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
-      List<Envelope> envelopes = takeFromSequencer();
+      List<Envelope> envelopes = takeUrgent();
       if (takesAll) {
         isPipelined =
             jobCount > 0
@@ -161,9 +166,9 @@ final class HostLane {
     isClosed = true;
   }
 
-  private List<Envelope> takeFromSequencer() {
-    List<Envelope> envelopes = fromSequencer;
-    fromSequencer = new ArrayList<>();
+  private List<Envelope> takeUrgent() {
+    List<Envelope> envelopes = urgent;
+    urgent = new ArrayList<>();
     if (latestCommit != null) {
       envelopes.add(latestCommit);
       latestCommit = null;

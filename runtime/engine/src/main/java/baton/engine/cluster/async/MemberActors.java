@@ -28,6 +28,9 @@ import java.util.function.Consumer;
 /** One worker's shard and hosts, from when its generation begins to serve. */
 final class MemberActors implements HostLane.Results {
 
+  /** A hurried ask is mostly answered, and followed by the next, within this time. */
+  private static final long HURRY_NANOS = 5_000_000;
+
   private final SchedulerContext context;
   private final Platform platform;
   private final AsyncPackets packets;
@@ -42,9 +45,10 @@ final class MemberActors implements HostLane.Results {
   private final HostLane host;
   private final HostLane slowHost;
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
-  private final List<Envelope> fromSequencer = new ArrayList<>();
+  private final List<Envelope> urgent = new ArrayList<>();
   private long shardNanos = AsyncContext.NEVER;
   private long hostsNanos = AsyncContext.NEVER;
+  private long hurriedUntilNanos = Long.MIN_VALUE;
 
   /** {@code cut} is given this worker's part of each snapshot. */
   MemberActors(
@@ -79,11 +83,13 @@ final class MemberActors implements HostLane.Results {
 
   void receive(Envelope envelope) {
     if (envelope.to() == Topology.EVERY_ACTOR) {
-      fromSequencer.add(envelope);
+      urgent.add(envelope);
       host.receive(envelope);
       slowHost.receive(envelope);
+    } else if (topology.isShard(envelope.to()) && envelope.isHurried()) {
+      Overtaking.add(envelope, shardInbox, urgent);
     } else if (topology.isShard(envelope.to())) {
-      (envelope.from() == topology.sequencer() ? fromSequencer : shardInbox).add(envelope);
+      (envelope.from() == topology.sequencer() ? urgent : shardInbox).add(envelope);
     } else {
       (topology.isSlowHost(envelope.to()) ? slowHost : host).receive(envelope);
     }
@@ -94,15 +100,15 @@ final class MemberActors implements HostLane.Results {
     intake.admit(context.clock().monotonicNanos());
   }
 
-  /** Between turns, it is given only what the sequencer has sent. */
+  /** Between turns, it is given only what is hurried or from the sequencer. */
   void advanceShard(boolean isTurn) {
     if (isTurn) {
       deliverToShard();
-    } else if (fromSequencer.isEmpty()) {
+    } else if (urgent.isEmpty()) {
       return;
     }
-    fromSequencer.forEach(envelope -> shard.receive(envelope, context.clock().monotonicNanos()));
-    fromSequencer.clear();
+    urgent.forEach(envelope -> shard.receive(envelope, context.clock().monotonicNanos()));
+    urgent.clear();
     Shard.Output output = shard.advance(context.clock().monotonicNanos());
     shardNanos = output.wakeAtNanos();
     packets.send(output.envelopes());
@@ -136,6 +142,11 @@ final class MemberActors implements HostLane.Results {
     return intake.isDue(nowNanos) ? nowNanos : Math.min(shardNanos, hostsNanos);
   }
 
+  /** Whether a host waits for each event, so that the thread should not rest. */
+  boolean isInAHurry(long nowNanos) {
+    return nowNanos < hurriedUntilNanos;
+  }
+
   void allowInlining(boolean isAllowed) {
     appender.allowInlining(isAllowed);
   }
@@ -165,6 +176,9 @@ final class MemberActors implements HostLane.Results {
 
   @Override
   public void encoded(HostEncoder.Output output) {
+    if (output.envelopes().stream().anyMatch(Envelope::isHurried)) {
+      hurriedUntilNanos = context.clock().monotonicNanos() + HURRY_NANOS;
+    }
     packets.send(output.envelopes());
     output.reports().forEach(appender::add);
   }

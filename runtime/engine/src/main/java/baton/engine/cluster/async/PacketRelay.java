@@ -172,6 +172,14 @@ final class PacketRelay {
     }
   }
 
+  /** Sends at once what waits on the way to that worker. */
+  void flushTowards(int worker) {
+    Link link = linkTo(routes.next(self, worker));
+    if (!link.isEmpty()) {
+      link.send();
+    }
+  }
+
   /** Ends a turn, and returns how many neighbours have been sent anything since the last. */
   int flush() {
     int usedCount = 0;
