@@ -49,6 +49,12 @@ public final class Storm {
     return dial(number).read() + dial(number + 1).turn();
   }
 
+  /** Reads every dial, and is logged. */
+  @Workflow
+  public static String poll(int number, int steps) {
+    return dial(number).read() + " " + dial(number + 1).read() + " " + dial(number + 2).read();
+  }
+
   /** Wants every dial, which hosts then pull from each other. */
   @Workflow
   public static long sweep(int number, int steps) {

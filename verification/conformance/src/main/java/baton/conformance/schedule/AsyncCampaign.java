@@ -28,7 +28,9 @@ public enum AsyncCampaign {
   /** A storm whose slow request ends only at a reserved position. */
   FORECASTS(Scenarios::forecasts),
   /** A storm in which what a reserved position has written becomes the luggage of earlier ones. */
-  TALLIES(Scenarios::tallies);
+  TALLIES(Scenarios::tallies),
+  /** A storm in which requests read busy objects that stay with other hosts. */
+  POLLS(Scenarios::polls);
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
   private final Function<SplittableRandom, Scenario> scenarios;
@@ -60,6 +62,17 @@ public enum AsyncCampaign {
                   .with("strikesBeforeReserving", 0)
                   .with("hotUses", 1 << 20)
                   .with("idleMillis", 1),
+              8_000,
+              trace);
+      case POLLS ->
+          AsyncSeededRun.runTunedStorm(
+              scenario,
+              seed,
+              AsyncTuning.DEFAULT
+                  .with("minRemoteReads", 1)
+                  .with("hotUses", 2)
+                  .with("sharedUses", 1 << 20)
+                  .with("strikesBeforeOverdue", 1 + Math.floorMod(seed, 3)),
               8_000,
               trace);
       default -> AsyncSeededRun.run(scenario, seed, trace);

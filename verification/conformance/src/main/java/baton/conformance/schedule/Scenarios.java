@@ -418,6 +418,20 @@ public final class Scenarios {
     return numbered("tallies", Storms.FORMS, calls);
   }
 
+  /**
+   * A storm in which each dial is written by itself, at kept positions too, and all are read
+   * together.
+   */
+  public static Scenario polls(SplittableRandom random) {
+    List<String> kinds = List.of("turn", "turn", "stamp", "poll", "poll");
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));
+    for (int left = 150; left > 0; left--) {
+      calls.add(Call.of("Storm", kinds.get(random.nextInt(kinds.size())), random.nextInt(3), 1));
+    }
+    return numbered("polls", Storms.FORMS, calls);
+  }
+
   private static Call walk(SplittableRandom random, int from, int knots) {
     return Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
   }

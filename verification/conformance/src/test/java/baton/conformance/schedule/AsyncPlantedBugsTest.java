@@ -49,7 +49,9 @@ class AsyncPlantedBugsTest {
           "FORECASTS",
           20,
           "TALLIES",
-          60);
+          60,
+          "POLLS",
+          100);
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
@@ -105,7 +107,8 @@ class AsyncPlantedBugsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS", "TALLIES"})
+  @EnumSource(
+      names = {"RACES", "READS", "PENDING", "PATTERNS", "STORM", "FORECASTS", "TALLIES", "POLLS"})
   void theSameSeedsPassWithNothingPlanted(AsyncCampaign campaign) throws Exception {
     assertThat(firstFailure(campaign.name())).isNull();
   }

@@ -11,7 +11,8 @@ import java.util.Map;
  *
  * @param sealMicros an actor seals a batch that is not full no sooner than this after its last
  * @param maxBatchSize the most requests in one batch
- * @param deadlineMicros a standing batch strikes the travellers that are not back after this
+ * @param deadlineMicros a standing batch strikes the travellers that are not back after this, or
+ *     later where journeys usually take long
  * @param shareMillis a read waits this long at most for an identical one to end
  * @param maxHops a traveller stops after this many visits, until its workflow is known
  * @param maxLuggageBytes or once it carries this much

@@ -20,11 +20,15 @@ final class JourneyLength {
   /** One that would get no more than this many is ordinary, and gets one. */
   private static final int MAX_ORDINARY_DEADLINES = 2;
 
-  private static final int MEAN_OF_THE_LAST = 16;
+  /** Where all hops are slow, striking the latecomers would only double the work. */
+  private static final int USUAL_TIMES_IN_A_DEADLINE = 3;
+
+  private static final int MEAN_OF_THE_LAST = 256;
 
   private final AsyncTuning tuning;
   private int maxHops;
   private double meanHops;
+  private double meanMicros;
   private int endedCount;
 
   JourneyLength(AsyncTuning tuning) {
@@ -43,15 +47,22 @@ final class JourneyLength {
 
   /** An open position holds up snapshots and effects, so it lasts no longer than a lease. */
   long deadlineMicros() {
+    double byHops = isLong() ? deadlineCount() * tuning.deadlineMicros() : 0;
     double micros =
-        Math.min(deadlineCount() * tuning.deadlineMicros(), 1_000.0 * tuning.leaseMillis());
+        Math.min(
+            Math.max(byHops, USUAL_TIMES_IN_A_DEADLINE * meanMicros),
+            1_000.0 * tuning.leaseMillis());
     return Math.max(tuning.deadlineMicros(), (long) micros);
   }
 
   /** A traveller has come to its end. */
-  void ended(int hops) {
+  void ended(int hops, long nanos) {
     endedCount = Math.min(MEAN_OF_THE_LAST, endedCount + 1);
     meanHops += (hops - meanHops) / endedCount;
+    // One that a frozen worker has held up says little about the next.
+    meanMicros +=
+        (Math.min(nanos / 1_000, USUAL_TIMES_IN_A_DEADLINE * deadlineMicros()) - meanMicros)
+            / endedCount;
   }
 
   /** A traveller has stopped at its limit, and its scout has made all its trials. */

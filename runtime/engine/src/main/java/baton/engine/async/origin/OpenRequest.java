@@ -40,6 +40,8 @@ final class OpenRequest {
   /** How far its traveller may go. */
   int maxHops;
 
+  long departedNanos;
+
   /** Whether that is why it stopped. */
   boolean wasCutShort;
 

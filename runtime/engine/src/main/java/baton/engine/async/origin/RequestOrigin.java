@@ -281,7 +281,8 @@ public final class RequestOrigin {
       OpenRequest request = unsealed.remove();
       boolean isLong = request.score != null && request.score.length.isLong();
       batches
-          .computeIfAbsent(isLong ? request.score.length : null, StandingBatch::new)
+          .computeIfAbsent(
+              isLong ? request.score.length : null, length -> new StandingBatch(length != null))
           .members
           .add(request);
     }
@@ -303,10 +304,11 @@ public final class RequestOrigin {
     StandingBatch standing = unplaced.remove();
     standing.batch = context.batchOf(given);
     standing.epoch = given.epoch();
-    long waitMicros =
-        standing.length == null
-            ? context.tuning().deadlineMicros()
-            : standing.length.deadlineMicros();
+    long waitMicros = context.tuning().deadlineMicros();
+    for (OpenRequest request : standing.members) {
+      waitMicros =
+          Math.max(waitMicros, request.score == null ? 0 : request.score.length.deadlineMicros());
+    }
     standing.deadlineNanos = nowNanos + 1_000 * waitMicros;
     standing.undecidedCount = standing.members.size();
     standing.input = new BatchInput(given.firstPosition(), context.types(), new ByteWriter());
@@ -323,6 +325,7 @@ public final class RequestOrigin {
   private void depart(
       OpenRequest request, long position, long batchMillis, IdRules idRules, Itinerary itinerary) {
     counters.increment(AsyncCounter.DEPARTURES);
+    request.departedNanos = Math.max(nowNanos, request.admittedNanos);
     request.maxHops =
         request.score == null ? context.tuning().maxHops() : request.score.length.maxHops();
     Submission submission = request.submission();
@@ -363,7 +366,8 @@ public final class RequestOrigin {
     Ticket ticket = arrived.ticket();
     boolean isLongRead = false;
     if (arrived.hasEnded() && request.score != null) {
-      request.score.length.ended(request.maxHops - ticket.hopsLeft());
+      request.score.length.ended(
+          request.maxHops - ticket.hopsLeft(), nowNanos - request.departedNanos);
       isLongRead = request.score.length.isLong() && ticket.stays().length <= 1;
     }
     // Without a position, a long traveller would keep all that it reads from others for its whole
@@ -371,7 +375,7 @@ public final class RequestOrigin {
     noteArrival(request, arrived.hasEnded() && (isLongRead || !ticket.isGuessing()));
     request.wasCutShort = !arrived.hasEnded() && ticket.hopsLeft() == 0;
     if (request.batch != null && arrived.hasEnded() && ticket.mayStand()) {
-      if (request.batch.length == null) {
+      if (!request.batch.isLong) {
         stand(request.batch, arrived);
       } else {
         // Whoever saw its writes would have to wait for the batch, and so would a whole host with

@@ -14,8 +14,8 @@ import java.util.List;
 final class StandingBatch {
   final List<OpenRequest> members = new ArrayList<>();
 
-  /** Null unless its travellers are those of one workflow whose journeys are long. */
-  final JourneyLength length;
+  /** Whether its travellers are those of one workflow whose journeys are long. */
+  final boolean isLong;
 
   /** Those of a long batch that will stand when it closes. */
   final List<AsyncMessage.Arrived> ended = new ArrayList<>(0);
@@ -28,7 +28,7 @@ final class StandingBatch {
   BatchInput input;
   BatchSources sources;
 
-  StandingBatch(JourneyLength length) {
-    this.length = length;
+  StandingBatch(boolean isLong) {
+    this.isLong = isLong;
   }
 }
