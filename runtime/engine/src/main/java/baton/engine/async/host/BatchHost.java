@@ -422,11 +422,10 @@ public final class BatchHost {
   }
 
   private Demand demandOf(Parcel parcel, int weight) {
-    if (isSlow
-        || parcel.isOverdue
-        || parcel.join.moves() >= tuning.maxMoves()
-        || parcel.kept != null) {
+    if (isSlow || parcel.isOverdue || parcel.join.moves() >= tuning.maxMoves()) {
       return Demand.INSIST;
+    } else if (parcel.kept != null && remoteReads.hasAny(parcel)) {
+      return Demand.INSIST; // It has its position.
     } else if (weight == 0) {
       return Demand.FOLLOW;
     }
