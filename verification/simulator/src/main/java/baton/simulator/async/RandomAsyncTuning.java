@@ -16,6 +16,7 @@ public final class RandomAsyncTuning {
             .with("convoyMillis", 1 << random.nextInt(7))
             .with("sharePercent", 0)
             .with("partingRequests", 1)
+            .with("gatheringMillis", 2)
             .with("uselessGuesses", 1 << random.nextInt(8))
             .with("convoyLength", 1 + random.nextInt(4))
             .with("maxMoves", random.nextInt(5))
@@ -37,6 +38,7 @@ public final class RandomAsyncTuning {
     tuning = tuning.with("strikesBeforeChasing", 1 + tuning.maxMoves() / 3);
     tuning = tuning.with("shareMillis", tuning.convoyMillis());
     tuning = tuning.with("minRemoteReads", tuning.convoyLength());
+    tuning = tuning.with("gatheringWindows", tuning.heatSlotBits() % 4);
     tuning = tuning.with("patternSamples", 1 + tuning.heatSlotBits() % 3);
     return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);
   }

@@ -30,6 +30,8 @@ public enum AsyncCounter {
   HINT_HITS,
   /** Keys that a scout did not name, since those of their class seldom help. */
   SKIPPED_GUESSES,
+  /** Requests that went straight to the host that others like them were sent on to. */
+  GATHERED_REQUESTS,
   JOINS,
   /** Retries that were answered with the stored reply. */
   DUPLICATE_REQUESTS,

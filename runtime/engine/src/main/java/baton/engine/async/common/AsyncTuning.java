@@ -35,6 +35,9 @@ import java.util.Map;
  * @param sharePercent a host keeps this much of an even share of the requests
  * @param partingRequests beyond that, it hands over groups that have this many in a period
  * @param minRemoteReads a request that reads this many busy objects leaves them where they are
+ * @param gatheringMillis an origin looks where hosts send its requests in windows of this length
+ * @param gatheringWindows and follows suit after this many. The moves of one new hot group end
+ *     sooner
  * @param maxMoves hosts send a request on to each other at most this often
  * @param strikesBeforeChasing a request is chased once this many strikes in a row found one key
  *     each
@@ -70,6 +73,8 @@ public record AsyncTuning(
     @Range(min = 1) int partingRequests,
     @Range(min = 1) int minRemoteReads,
     @Range(min = 0) int maxMoves,
+    @Range(min = 1) int gatheringMillis,
+    @Range(min = 0) int gatheringWindows,
     @Range(min = 1) int strikesBeforeChasing,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
@@ -105,6 +110,8 @@ public record AsyncTuning(
           /* partingRequests= */ 24,
           /* minRemoteReads= */ 16,
           /* maxMoves= */ 4,
+          /* gatheringMillis= */ 128,
+          /* gatheringWindows= */ 3,
           /* strikesBeforeChasing= */ 2,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,

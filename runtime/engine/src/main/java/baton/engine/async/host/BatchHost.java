@@ -171,7 +171,7 @@ public final class BatchHost {
         }
         case AsyncMessage.Delayed delayed -> fetcher.delayed(delayed);
         case AsyncMessage.Recall recall ->
-            residents.recall(recall.type(), recall.key(), recall.age(), ready.addedCount());
+            residents.recall(recall.type(), recall.key(), recall.age(), ready.readyCount());
         case AsyncMessage.Placed placed -> place(placed);
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, null, next));
         case AsyncMessage.Show show -> turns.add(new Turn(null, show, 0));
@@ -263,7 +263,7 @@ public final class BatchHost {
   }
 
   private long advanceConvoys() {
-    return convoys.advance(nowNanos, activeCount, this::requeue, this::unpackAndRetry);
+    return convoys.advance(nowNanos, this::requeue, this::unpackAndRetry);
   }
 
   private boolean hasRoomForReplies() {
@@ -307,18 +307,20 @@ public final class BatchHost {
 
   private void admit(Parcel parcel) {
     List<Need> needs = parcel.join.needs();
-    parcel.anchor = needs.isEmpty() ? null : residentFor(needs.getFirst());
-    int foundCount = parcel.anchor == null ? 0 : 1;
+    HostedSlot anchor = needs.isEmpty() ? null : residentFor(needs.getFirst());
+    int foundCount = anchor == null ? 0 : 1;
     while (foundCount < needs.size() && residentFor(needs.get(foundCount)) != null) {
       foundCount++;
     }
     // Its owner also knows where a recalled object is going.
-    if (!parcel.join.isRouted() && (foundCount == 0 || parcel.anchor.residence.isRecalled())) {
+    if (!parcel.join.isRouted() && (foundCount == 0 || anchor.residence.isRecalled())) {
       outbox.sendToOwner(needs.getFirst().key(), parcel.join);
       return;
     }
     activeCount++;
+    parcel.anchorAt(anchor);
     parcel.arrivedAtSeal = sealCount;
+    policy.keepSomeLuggage(parcel);
     parcel.needsPosition = !isSlow;
     if (foundCount == needs.size() && !isSlow) {
       ready.addArrival(parcel);
@@ -346,6 +348,7 @@ public final class BatchHost {
       for (Need need : parcel.join.needs()) {
         ObjectPin pin =
             ObjectPin.of(parcel, residents.open(need.type(), need.key()), need.writes());
+        pin.slot.residence.wasNamed |= pin.slot.residence.expectedSweeps <= 1;
         parcel.awaitedClasses |= pin.isServed() ? 0 : KeyTypes.bitOf(need.type());
       }
     }
@@ -389,8 +392,12 @@ public final class BatchHost {
           && demand.yieldsTo(outbox.self(), weight, betterHost, parcel.betterWeight)) {
         counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
         forward(parcel, betterHost);
+      } else if (waitsInTheQueue(parcel, demand)) {
+        fetcher.askForAll(parcel, demand, weight);
+        ready.addArrival(parcel);
       } else {
         parcel.state = Parcel.State.WAITING;
+        parcel.hasWaited = true;
         fetcher.fetch(parcel, demand, weight);
         serialFetches.asked(parcel, chases.isChasing(parcel));
       }
@@ -421,12 +428,21 @@ public final class BatchHost {
     }
   }
 
+  /**
+   * What a new request lacks is mostly with one ahead of it. The queue always moves, so it need not
+   * unpack there.
+   */
+  private static boolean waitsInTheQueue(Parcel parcel, Demand demand) {
+    boolean willStay = demand == Demand.WEIGH || (demand == Demand.FOLLOW && parcel.anchor != null);
+    return willStay && !parcel.hasQueued && parcel.remote == null && parcel.attemptCount == 0;
+  }
+
   private Demand demandOf(Parcel parcel, int weight) {
     if (isSlow || parcel.isOverdue || parcel.join.moves() >= tuning.maxMoves()) {
       return Demand.INSIST;
     } else if (parcel.kept != null && remoteReads.hasAny(parcel)) {
       return Demand.INSIST; // It has its position.
-    } else if (weight == 0) {
+    } else if (weight == 0 && parcel.join.moves() == 0) {
       return Demand.FOLLOW;
     }
     return 2 * parcel.join.moves() < tuning.maxMoves() ? Demand.WEIGH : Demand.PULL;
@@ -525,7 +541,7 @@ public final class BatchHost {
       if (i % HostPrefetcher.REQUESTS_IN_A_GROUP == 0) {
         prefetcher.beforeRunning(ready.nextArrivals(HostPrefetcher.REQUESTS_IN_A_GROUP));
       }
-      if (parcel.pins == null && parcel.anchor != null && !parcel.anchor.allows(false)) {
+      if (parcel.isSureToMiss()) {
         pinNeeds(parcel);
         reconsider(parcel);
       } else if (!convoys.holdsBack(parcel)) {
@@ -637,8 +653,7 @@ public final class BatchHost {
               >= Math.min(AsyncContext.MIN_COUNTED_MESSAGE_BYTES, tuning.largeBytes())) {
         replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
       }
-      policy.keepSomeLuggage(parcel);
-      fetcher.keepAskedLuggage(parcel, unsaved);
+      policy.keepAskedLuggage(parcel);
       leave(parcel);
       if (isSlow) {
         queued.forEach(this::letOthersIn);
@@ -751,6 +766,9 @@ public final class BatchHost {
 
   private void leave(Parcel parcel) {
     activeCount--;
+    if (parcel.anchor != null) {
+      parcel.anchor.residence.anchoredCount--;
+    }
     countedPinCount -= parcel.countedPinCount;
     parcel.state = Parcel.State.GONE;
     remoteReads.forget(parcel);

@@ -61,7 +61,7 @@ final class Convoys {
 
   /** Is told once of each convoy that halts. */
   interface Explorer {
-    void explore(List<Parcel> struck, HostedSlot anchor, HostedSlot lacked, int queueLength);
+    void explore(List<Parcel> struck, HostedSlot anchor, HostedSlot lacked);
   }
 
   // The holder is mostly only slow, and unpacking a whole queue would slow it further. So a few
@@ -127,16 +127,14 @@ final class Convoys {
   /**
    * Call it once the struck requests have asked for what they lack. Returns when to call it again.
    *
-   * @param activeCount of all requests at this host
    * @param timedOut must unpack the request, which may be held back again
    */
-  long advance(
-      long nowNanos, int activeCount, Consumer<Parcel> released, Consumer<Parcel> timedOut) {
+  long advance(long nowNanos, Consumer<Parcel> released, Consumer<Parcel> timedOut) {
     long wakeAtNanos = AsyncContext.NEVER;
     for (Convoy convoy : halted) {
       if (convoy.endNanos == AsyncContext.NEVER) {
         convoy.endNanos = nowNanos + patienceNanos;
-        lookAhead.explore(convoy.struck, convoy.anchor, convoy.lacked, activeCount);
+        lookAhead.explore(convoy.struck, convoy.anchor, convoy.lacked);
         convoy.struck.clear();
       } else if (!convoy.wasDelayed) {
         convoy.endNanos = nowNanos + patienceNanos; // An owner answers without waiting for anybody.

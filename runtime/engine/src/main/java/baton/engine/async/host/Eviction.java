@@ -3,9 +3,10 @@ package baton.engine.async.host;
 import java.util.Arrays;
 
 /**
- * A heuristic: keeps one room of a host's memory free for fetching, by giving back the residents
- * that were used least recently. A sample says how old those are, so nothing is sorted or linked.
- * Its gain is in journal page 244.
+ * A heuristic: keeps one room of a host's memory free for fetching, by giving back residents that
+ * are not among the latest used. A sample says how recent those are. It takes the others in turn
+ * and not the oldest, or a cycle over a little more than fits would always miss. Its gain is in
+ * journal page 244.
  */
 final class Eviction {
   private static final int SAMPLE_COUNT = 64;
@@ -13,8 +14,8 @@ final class Eviction {
   /** It frees this fraction of the memory at a time. */
   private static final int SLACK_FRACTION = 32;
 
-  /** It first takes from this fraction of the residents, and then from twice as many each time. */
-  private static final int FIRST_FRACTION = 4;
+  /** It spares this fraction of the residents if it can. */
+  private static final int SPARED_FRACTION = 4;
 
   private final long roomBytes;
   private final Residents residents;
@@ -39,9 +40,9 @@ final class Eviction {
       long[] samples = new long[SAMPLE_COUNT];
       Arrays.setAll(samples, i -> recencyOf(residents.get(i * residents.count() / SAMPLE_COUNT)));
       Arrays.sort(samples);
-      for (int count = SAMPLE_COUNT / FIRST_FRACTION; count < SAMPLE_COUNT; count *= 2) {
-        evictDownTo(maxBytes - slackBytes, samples[count - 1]);
-      }
+      evictDownTo(
+          maxBytes - slackBytes, samples[SAMPLE_COUNT - SAMPLE_COUNT / SPARED_FRACTION] - 1);
+      evictDownTo(maxBytes - slackBytes, residents.useClock() - 1);
       evictDownTo(maxBytes - slackBytes, Long.MAX_VALUE);
       bytesAfterEviction = residents.bytes();
       huge = null;

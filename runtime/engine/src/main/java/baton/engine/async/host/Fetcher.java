@@ -11,7 +11,6 @@ import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.TreeSet;
 
 /**
@@ -62,6 +61,15 @@ final class Fetcher {
 
   /** Asks for all that the request lacks. It is woken once it has that, or has other news. */
   void fetch(Parcel parcel, Demand demand, int weight) {
+    if (askForAll(parcel, demand, weight)) {
+      unpack(parcel);
+    }
+  }
+
+  /**
+   * Likewise, but the request keeps its luggage. Returns whether it must wait for another request.
+   */
+  boolean askForAll(Parcel parcel, Demand demand, int weight) {
     boolean waitsForAnother = false;
     for (int i = 0; i < parcel.pins.size(); i++) {
       ObjectPin pin = parcel.pins.get(i);
@@ -82,9 +90,7 @@ final class Fetcher {
           locates ? 0 : weight);
       waitsForAnother |= pin.slot.residence.isDelayed;
     }
-    if (waitsForAnother) {
-      unpack(parcel);
-    }
+    return waitsForAnother;
   }
 
   /**
@@ -93,7 +99,7 @@ final class Fetcher {
   boolean guess(EntityType type, String key) {
 
     HostedSlot slot = residents.findEvenIfMissing(type, key);
-    boolean asks = slot == null && residents.bytes() < maxBytes - context.roomBytes() / 2;
+    boolean asks = slot == null && hasAmpleRoom();
     if (asks) {
       counters.increment(AsyncCounter.KEYS_READ_AHEAD);
       slot = residents.open(type, key);
@@ -125,25 +131,6 @@ final class Fetcher {
       }
     }
     parcel.forgetLuggage();
-  }
-
-  /**
-   * Keeps what a finished request has brought and this host has asked for meanwhile, which spares
-   * it the way through its owner.
-   */
-  void keepAskedLuggage(Parcel parcel, UnsavedWrites unsaved) {
-    List<HostedSlot> luggage = parcel.luggage.inOrder();
-    for (int i = 0; i < luggage.size(); i++) {
-      HostedSlot brought = luggage.get(i);
-      if (brought.residence == null
-          && !context.types().isRecord(brought.type)
-          && residents.hasAskedFor(brought)) {
-        counters.increment(AsyncCounter.KEPT_LUGGAGE);
-        outbox.sendToOwner(brought.key, new AsyncMessage.Moved(brought.handle));
-        unsaved.save(brought);
-        residents.takeOver(brought);
-      }
-    }
   }
 
   void granted(AsyncMessage.Granted granted) {
@@ -216,6 +203,10 @@ final class Fetcher {
     return slot.hasValue()
         ? Math.max(slot.memoryBytes(), knownBytes)
         : Math.max(usualBytes[slot.type.number()], knownBytes + knownBytes / 8);
+  }
+
+  boolean hasAmpleRoom() {
+    return residents.bytes() < maxBytes - context.roomBytes() / 2;
   }
 
   private boolean hasRoomFor(HostedSlot slot) {

@@ -67,7 +67,13 @@ public final class HostEncoder {
       outbox.sendToOrigin(
           age,
           new AsyncMessage.Result(
-              age, firstPosition, parcel.reply, parcel.log, parcel.usefulClasses));
+              age,
+              firstPosition,
+              parcel.reply,
+              parcel.log,
+              parcel.usefulClasses,
+              outbox.self(),
+              parcel.join.moves()));
     }
     return input.close(batch.sources);
   }

@@ -250,7 +250,7 @@ final class HostRun {
       if (slot.residence != null) {
         ObjectPin.of(parcel, slot, mayWrite && slot.isChanged()).sureInRun = runCount;
         if (slot.residence.isBusy && (parcel.anchor == null || !parcel.anchor.allows(false))) {
-          parcel.anchor = slot;
+          parcel.anchorAt(slot);
         }
       }
     }
@@ -489,6 +489,17 @@ final class HostRun {
     return batch.isAlone;
   }
 
+  /**
+   * A first run guesses no further than a key that others wait for, since they have done so
+   * already.
+   */
+  private boolean followsAnotherTo(EntityType type, String key) {
+    return !isSlow
+        && parcel.lastRun == 0
+        && residents.findEvenIfMissing(type, key) instanceof HostedSlot wanted
+        && !wanted.residence.pins.isEmpty();
+  }
+
   private HostedSlot reach(EntityType type, String key) {
     HostedSlot slot = parcel.luggage.find(type, key);
     if (slot == null && parcel.remote != null) {
@@ -533,7 +544,11 @@ final class HostRun {
         return null;
       }
       HostedSlot slot = hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key);
-      if (slot == null) {
+      if (slot == null && !hasMissed && followsAnotherTo(type, key)) {
+        hasMissed = true;
+        lacked.add(new Need(type, key, creates || writeScores[type.number()] > 0));
+        return null;
+      } else if (slot == null) {
         hasMissed = true;
         return standIns.standIn(type, key, creates, touched.size(), executor);
       }

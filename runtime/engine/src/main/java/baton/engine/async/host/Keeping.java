@@ -16,6 +16,8 @@ final class Keeping {
    */
   private static final int RETURNS_FOR_A_MISS = 20;
 
+  private static final int WAITS_FOR_A_MISS = 4;
+
   /** Fewer misses in a period may be chance. */
   private static final int MIN_MISSES = 8;
 
@@ -28,17 +30,26 @@ final class Keeping {
   private final long[] doneCounts;
   private final long[] missCounts;
 
+  private boolean keepsAny;
+
   Keeping(int typeCount) {
     doneCounts = new long[typeCount];
     missCounts = new long[typeCount];
   }
 
-  /** The request that brought or fetched the object has ended. Returns whether to keep it. */
+  boolean keepsAny() {
+    return keepsAny;
+  }
+
   boolean keeps(ValueSlot slot) {
-    int type = slot.type.number();
+    return isWorthKeeping(slot.type.number());
+  }
+
+  /** The object has come for one request, and is now kept or goes home. */
+  void decided(ValueSlot slot) {
     int hash = hashOf(slot);
     gone[hash & (REMEMBERED_COUNT - 1)] = hash;
-    return missCounts[type] >= MIN_MISSES + doneCounts[type]++ / RETURNS_FOR_A_MISS;
+    doneCounts[slot.type.number()]++;
   }
 
   void missed(ValueSlot slot) {
@@ -48,16 +59,30 @@ final class Keeping {
     }
   }
 
+  /** A request has waited for it while it was the luggage of another on this host. */
+  void awaited(ValueSlot slot) {
+    if (hashOf(slot) % WAITS_FOR_A_MISS == 0) {
+      spared(slot);
+    }
+  }
+
   /** It would have been missed, had it not been kept. */
   void spared(ValueSlot slot) {
     missCounts[slot.type.number()]++;
+    keepsAny |= keeps(slot);
   }
 
   void endPeriod() {
+    keepsAny = false;
     for (int type = 0; type < doneCounts.length; type++) {
       doneCounts[type] /= 2;
       missCounts[type] /= 2;
+      keepsAny |= isWorthKeeping(type);
     }
+  }
+
+  private boolean isWorthKeeping(int type) {
+    return missCounts[type] >= MIN_MISSES + doneCounts[type] / RETURNS_FOR_A_MISS;
   }
 
   private static int hashOf(ValueSlot slot) {

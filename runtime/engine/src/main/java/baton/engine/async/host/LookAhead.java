@@ -25,6 +25,11 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   /** It gives up after this many runs without a new key. */
   private static final int MAX_FRUITLESS_RUNS = 512;
 
+  // Looks that find nothing may take about a hundredth of the thread, which it can save up for a
+  // while.
+  private static final int FRUITLESS_RUNS_IN_A_MILLI = 4;
+  private static final int MAX_SAVED_MILLIS = 1_000;
+
   private static final int NONE = -1;
 
   private final AsyncContext context;
@@ -34,6 +39,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   private final Fetcher fetcher;
   private final AsyncCounters counters;
   private long timeMillis;
+  private long pausedUntilMillis;
   private Parcel parcel;
 
   /** A run ends at an object of this class even if that is here, so that it spends nothing else. */
@@ -60,15 +66,14 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   }
 
   /** It goes as far as the queue may reach, and further the busier the object has been. */
-  void explore(List<Parcel> struck, HostedSlot counter, HostedSlot lacked, int queueLength) {
+  void explore(List<Parcel> struck, HostedSlot counter, HostedSlot lacked) {
     Residence anchor = counter.residence;
     lastType = lacked.type.number() == counter.type.number() ? NONE : lacked.type.number();
-    if (anchor.lookAheadPauses > 0) {
-      anchor.lookAheadPauses--;
+    if (timeMillis < pausedUntilMillis) {
       return;
     }
 
-    long runCount = Math.min(MAX_RUNS, queueLength + 2 * anchor.recentUses());
+    long runCount = Math.min(MAX_RUNS, 2 * (anchor.anchoredCount + anchor.recentUses()));
     long turnsLeft = MAX_BUDGETS * budget.loopTurns();
     long bytesLeft = context.roomBytes() / 2;
     int run = 0;
@@ -97,8 +102,12 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     executor.undo().revert(0, executor.undo().mark());
     executor.undo().clear();
     parcel = null;
-    anchor.fruitlessLooks = fruitlessCount == run ? 2 * anchor.fruitlessLooks + 1 : 0;
-    anchor.lookAheadPauses = anchor.fruitlessLooks / 4;
+    anchor.fruitlessLooks = fruitlessCount == run ? anchor.fruitlessLooks + 1 : 0;
+    if (fruitlessCount == run) {
+      pausedUntilMillis =
+          Math.max(pausedUntilMillis, timeMillis - MAX_SAVED_MILLIS)
+              + run / FRUITLESS_RUNS_IN_A_MILLI;
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.RequestLog;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A request at a host, with its luggage. */
@@ -53,6 +54,10 @@ public final class Parcel {
   // The numbers of the first seals after it came, and after it last became ready to run.
   long arrivedAtSeal;
   long readyAtSeal;
+
+  // Whether it has ever been in the run queue, and has ever waited outside it.
+  boolean hasQueued;
+  boolean hasWaited;
 
   /** The number of its last run. */
   long lastRun;
@@ -112,6 +117,37 @@ public final class Parcel {
     usualRank = Ranks.ofAge(join.age());
     rank = usualRank;
     broughtCount = join.luggage().size();
+  }
+
+  /** The slot may be null. */
+  void anchorAt(HostedSlot slot) {
+    if (anchor != null) {
+      anchor.residence.anchoredCount--;
+    }
+    anchor = slot;
+    if (slot != null) {
+      slot.residence.anchoredCount++;
+    }
+  }
+
+  /** Whether its anchor has left, or what it asked for on arrival has not come. */
+  boolean isSureToMiss() {
+    return pins == null
+        ? anchor != null && !anchor.allows(false)
+        : lastRun == 0 && missingCount > 0 && !hasWaited;
+  }
+
+  void forgetKeptLuggage() {
+    List<HostedSlot> brought = List.copyOf(luggage.inOrder());
+    List<Loan> loans = new ArrayList<>(brought.size());
+    luggage.clear();
+    for (int i = 0; i < brought.size(); i++) {
+      if (brought.get(i).access == HostedSlot.Access.LUGGAGE) {
+        luggage.add(brought.get(i));
+        loans.add(join.luggage().get(i));
+      }
+    }
+    join = onward(join.moves(), loans, join.needs());
   }
 
   /** The values must not stay with it, where nothing counts them. */

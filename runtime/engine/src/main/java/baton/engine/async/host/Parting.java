@@ -17,10 +17,9 @@ import java.util.List;
  * <p>Positions count the whole cluster's requests, so a host knows its share without any report.
  */
 final class Parting {
-  /** A node of a union-find forest, for one resident in one period. */
-  static final class Member {
-    private final HostedSlot slot;
-    private Member parent = this;
+  /** A node of a union-find forest, for some residents in one period. */
+  static final class Group {
+    private Group parent = this;
 
     // Of the whole group, at its root.
     private long requestCount;
@@ -28,17 +27,13 @@ final class Parting {
     private boolean isPinned;
     private int nextHost = STAYS;
 
-    private Member(HostedSlot slot) {
-      this.slot = slot;
-    }
-
-    private Member root() {
-      Member member = this;
-      while (member.parent != member) {
-        member.parent = member.parent.parent;
-        member = member.parent;
+    private Group root() {
+      Group group = this;
+      while (group.parent != group) {
+        group.parent = group.parent.parent;
+        group = group.parent;
       }
-      return member;
+      return group;
     }
   }
 
@@ -52,11 +47,12 @@ final class Parting {
   private final Residents residents;
   private final AsyncOutbox outbox;
   private final AsyncCounters counters;
-  private final List<Member> members = new ArrayList<>();
+  private final List<HostedSlot> members = new ArrayList<>();
+  private final List<Group> groups = new ArrayList<>();
 
   // The request that last used a busy object, and its group.
   private long lastPosition = -1;
-  private Member lastGroup;
+  private Group lastGroup;
 
   private long firstPosition;
   private long requestCount;
@@ -73,20 +69,29 @@ final class Parting {
 
   /** The request at that position has used the busy resident. */
   void used(HostedSlot slot, long position) {
-    if (slot.residence.member == null) {
+    if (slot.residence.group == null) {
       firstPosition = members.isEmpty() ? position : firstPosition;
-      slot.residence.member = new Member(slot);
-      members.add(slot.residence.member);
+      members.add(slot);
+      if (position != lastPosition) {
+        groups.add(new Group());
+      }
+      slot.residence.group = position == lastPosition ? lastGroup : groups.getLast();
     }
-    Member group = slot.residence.member.root();
+    Group group = slot.residence.group.root();
+    if (group != slot.residence.group) {
+      slot.residence.group = group;
+    }
     if (position != lastPosition) {
       lastPosition = position;
       lastGroup = group;
       group.requestCount++;
       requestCount++;
     } else if (group != lastGroup) {
-      group.parent = lastGroup;
-      lastGroup.requestCount += group.requestCount;
+      Group larger = group.requestCount > lastGroup.requestCount ? group : lastGroup;
+      larger.requestCount = group.requestCount + lastGroup.requestCount;
+      group.parent = larger;
+      lastGroup.parent = larger;
+      lastGroup = larger;
     }
   }
 
@@ -96,30 +101,30 @@ final class Parting {
     if (topology.hostCount() > 1 && 100 * requestCount > CROWDED_PERCENT * shareCount) {
       choose(requestCount - shareCount);
     }
-    for (Member member : members) {
-      HostedSlot slot = member.slot;
-      slot.residence.member = null;
-      if (member.root().nextHost != STAYS && slot.allows(true)) {
-        outbox.sendToOwner(
-            slot.key, new AsyncMessage.Reassigned(slot.handle, member.root().nextHost));
+    for (HostedSlot slot : members) {
+      int nextHost = slot.residence.group.root().nextHost;
+      slot.residence.group = null;
+      if (nextHost != STAYS && slot.allows(true)) {
+        outbox.sendToOwner(slot.key, new AsyncMessage.Reassigned(slot.handle, nextHost));
         residents.giveBack(slot);
       }
     }
     members.clear();
+    groups.clear();
     requestCount = 0;
   }
 
   private void choose(long excessCount) {
-    Member busiest = null;
-    for (Member member : members) {
-      Member group = member.root();
-      group.bytes += member.slot.sizeBytes();
-      group.isPinned |= !member.slot.residence.pins.isEmpty();
+    Group busiest = null;
+    for (HostedSlot slot : members) {
+      Group group = slot.residence.group.root();
+      group.bytes += slot.sizeBytes();
+      group.isPinned |= !slot.residence.pins.isEmpty();
       busiest = busiest == null || group.requestCount > busiest.requestCount ? group : busiest;
     }
     long countLeft = excessCount;
     long bytesLeft = MAX_MOVED_BYTES;
-    for (Member group : members) {
+    for (Group group : groups) {
       boolean mayGo = group.parent == group && group != busiest && !group.isPinned;
       if (mayGo
           && group.requestCount >= minRequestCount

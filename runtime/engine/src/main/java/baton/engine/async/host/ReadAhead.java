@@ -13,11 +13,19 @@ import java.util.function.Consumer;
 final class ReadAhead {
   private static final int MAX_AHEAD = 4_096;
 
-  /** A new scan's queue grows while it waits, so it gets this far ahead in few round trips. */
+  /**
+   * Keys that are used once often come in runs of about this many, beyond which guesses are wasted.
+   */
+  private static final int SHORT_RUN = 16;
+
+  /**
+   * The queue for new hot keys grows while it waits, so their scan gets this far ahead in few round
+   * trips.
+   */
   private static final int QUICK_START = 128;
 
   private static final int MAX_STEP = 8;
-  private static final int SECOND_CHANCE_FRACTION = 16;
+
   private static final int MAX_DIGITS = 15;
   private static final int MAX_SCANS = 1 << 14;
 
@@ -66,12 +74,20 @@ final class ReadAhead {
     Scan scan = scans.get(series);
     if (scan == null && scans.size() < MAX_SCANS) {
       scans.put(series, new Scan(number));
+      if (isHot) {
+        next.accept(series.prefix + (number + 1));
+      }
     } else if (scan != null && step(scan, number)) {
       // It stays about two periods ahead, so that an owner may stall for that long.
       long steps = Math.max(scan.stepCount, scan.earlierStepCount);
-      long upTo = number + Math.clamp(2 * steps, Math.min(steps * steps, QUICK_START), MAX_AHEAD);
-      // A key that was out, or has been recalled, gets a second chance shortly before its turn.
-      next.accept(series.prefix + (number + 1 + (upTo - number) / SECOND_CHANCE_FRACTION));
+      long upTo =
+          number
+              + Math.min(
+                  MAX_AHEAD,
+                  isHot
+                      ? Math.max(2 * steps, Math.min(steps * steps, QUICK_START))
+                      : Math.min(2 * steps, steps * steps / SHORT_RUN));
+
       for (scan.namedUpTo = Math.max(scan.namedUpTo, number); scan.namedUpTo < upTo; ) {
         next.accept(series.prefix + ++scan.namedUpTo);
       }

@@ -66,11 +66,16 @@ final class Residence {
   Convoys.Convoy convoy;
 
   /** Null unless it has been used while busy in this period. */
-  Parting.Member member;
+  Parting.Group group;
 
-  // Looking ahead backs off while it finds nothing.
+  /** The requests here that came for it, and have not ended. */
+  int anchoredCount;
+
+  /** How many looks ahead from it have found nothing, in a row. */
   int fruitlessLooks;
-  int lookAheadPauses;
+
+  /** Whether a scout has named it, so that it came for no counter. */
+  boolean wasNamed;
 
   /** For so many more sweeps it stays even if it is idle, since it has been named or read ahead. */
   int expectedSweeps;

@@ -5,6 +5,7 @@ import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.run.ValueSlot;
 import java.util.List;
 import java.util.function.Predicate;
@@ -83,7 +84,7 @@ final class ResidentPolicy {
     if (residence.isBusy && slot.allows(true)) {
       parting.used(slot, position);
     }
-    boolean isFirstUse = residence.useCount == 1 && residence.wasFetched;
+    boolean isFirstUse = residence.useCount == 1 && residence.wasFetched && !residence.wasNamed;
     if ((isFirstUse || turnsHot) && slot.sizeBytes() < context.tuning().largeBytes()) {
       readAhead.note(slot.type, slot.key, turnsHot, key -> fetcher.guess(slot.type, key));
     } else if (residence.useCount == 2 && residence.isKept) {
@@ -114,24 +115,51 @@ final class ResidentPolicy {
   }
 
   /**
-   * Keeps those of a finished request's objects that it is likely to miss soon. The rest go home.
+   * Unpacks what a request has just brought and others are likely to need, so that they find it
+   * here.
    */
   void keepSomeLuggage(Parcel parcel) {
+    if (!keeping.keepsAny()) {
+      return;
+    }
+    List<HostedSlot> luggage = parcel.luggage.inOrder();
+    boolean hasKept = false;
+    for (int i = 0; i < luggage.size(); i++) {
+      HostedSlot slot = luggage.get(i);
+      if (!context.types().isRecord(slot.type) && keeping.keeps(slot) && fetcher.hasAmpleRoom()) {
+        counters.increment(AsyncCounter.KEPT_LUGGAGE);
+        outbox.sendToOwner(slot.key, new AsyncMessage.Moved(slot.handle));
+        Residence residence = residents.adopt(slot).residence;
+        residence.isKept = true;
+        residence.expectedSweeps = Math.max(residence.expectedSweeps, 1);
+        parcel.awaitedClasses |= KeyTypes.bitOf(slot.type);
+        keeping.decided(slot);
+        hasKept = true;
+      }
+    }
+    if (hasKept) {
+      parcel.forgetKeptLuggage();
+    }
+  }
+
+  /**
+   * Keeps what a finished request has brought and this host has asked for meanwhile, which spares
+   * it the way through its owner.
+   */
+  void keepAskedLuggage(Parcel parcel) {
     List<HostedSlot> luggage = parcel.luggage.inOrder();
     for (int i = 0; i < luggage.size(); i++) {
       HostedSlot slot = luggage.get(i);
-      if (slot.lastRun != 0
-          && slot.residence == null
-          && !context.types().isRecord(slot.type)
-          && keeping.keeps(slot)
-          && residents.findEvenIfMissing(slot.type, slot.key) == null) {
+      if (slot.residence != null || context.types().isRecord(slot.type)) {
+        continue;
+      }
+      keeping.decided(slot);
+      if (residents.hasAskedFor(slot)) {
         counters.increment(AsyncCounter.KEPT_LUGGAGE);
         outbox.sendToOwner(slot.key, new AsyncMessage.Moved(slot.handle));
+        unsaved.save(slot);
         residents.adopt(slot);
-        slot.residence.isKept = true;
-        if (slot.unsavedEpoch != HostedSlot.SAVED) {
-          unsaved.add(slot, slot.type.hasPending());
-        }
+        keeping.awaited(slot);
       }
     }
   }
@@ -202,8 +230,7 @@ final class ResidentPolicy {
     residence.usesBeforeSweep = residence.useCount - residence.useCountAtSweep;
     residence.useCountAtSweep = residence.useCount;
     tellOwner(slot);
-    residence.lookAheadPauses /= 2;
-    residence.fruitlessLooks /= 2;
+
     residence.expectedSweeps = Math.max(0, residence.expectedSweeps - 1);
     int patience = 1 + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
     if (residence.idleSweeps >= patience
@@ -252,6 +279,7 @@ final class ResidentPolicy {
         || residence.expectedSweeps > 0) {
       return true;
     }
+    keeping.decided(slot);
     residence.isKept = keeping.keeps(slot);
     return residence.isKept;
   }

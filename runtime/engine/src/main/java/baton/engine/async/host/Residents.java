@@ -109,32 +109,32 @@ final class Residents {
     return slot;
   }
 
-  /** Takes a finished request's luggage, of which the table must know nothing. */
-  void adopt(HostedSlot slot) {
-    slot.access = HostedSlot.Access.EXCLUSIVE;
-    slot.residence = new Residence();
-    slot.residence.useCount = 1;
-    touch(slot);
-    recount(table.add(slot));
+  /**
+   * Makes luggage a resident, and returns the slot that then has it. It must have no unsaved write.
+   */
+  HostedSlot adopt(HostedSlot luggage) {
+    if (table.find(luggage.type, luggage.key, luggage.hash) != null) {
+      luggage.access = HostedSlot.Access.NONE;
+      return arrive(
+          new Loan(
+              luggage.type,
+              luggage.key,
+              luggage.handle,
+              luggage.written,
+              luggage.used,
+              executor.encode(luggage)),
+          HostedSlot.Access.EXCLUSIVE);
+    }
+    luggage.access = HostedSlot.Access.EXCLUSIVE;
+    luggage.residence = new Residence();
+    touch(luggage);
+    recount(table.add(luggage, luggage.hash));
+    return luggage;
   }
 
   boolean hasAskedFor(HostedSlot luggage) {
     return table.find(luggage.type, luggage.key, luggage.hash) instanceof HostedSlot slot
         && slot.residence.reservedBytes > 0;
-  }
-
-  /** Moves the value of a finished request's luggage into the table. It must have been saved. */
-  void takeOver(HostedSlot luggage) {
-    luggage.access = HostedSlot.Access.NONE;
-    arrive(
-        new Loan(
-            luggage.type,
-            luggage.key,
-            luggage.handle,
-            luggage.written,
-            luggage.used,
-            executor.encode(luggage)),
-        HostedSlot.Access.EXCLUSIVE);
   }
 
   /** Makes it the luggage of a request that has finished, so that the encoder takes it home. */

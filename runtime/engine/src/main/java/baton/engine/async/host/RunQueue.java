@@ -19,23 +19,30 @@ final class RunQueue {
   private int positionCount;
 
   private long addedCount;
+  private long readyCount;
 
   void addArrival(Parcel parcel) {
     parcel.readyAtSeal = parcel.arrivedAtSeal;
     arrivals.add(parcel);
-    addedCount++;
+    count(parcel);
   }
 
   /** {@code nextSeal} is the number that the host's next seal will have. */
   void addRetry(Parcel parcel, long nextSeal) {
     parcel.readyAtSeal = nextSeal;
     retries.add(parcel);
-    addedCount++;
+    count(parcel);
   }
 
-  /** Of all requests so far. */
-  long addedCount() {
-    return addedCount;
+  private void count(Parcel parcel) {
+    parcel.hasQueued = true;
+    addedCount++;
+    readyCount = parcel.missingCount == 0 ? addedCount : readyCount;
+  }
+
+  /** Of all requests so far, up to the last one that had all its objects. */
+  long readyCount() {
+    return readyCount;
   }
 
   long takenCount() {

@@ -32,6 +32,20 @@ final class HostChoice {
     return anchor != null;
   }
 
+  /**
+   * Whether the object is probably on that host by the request's turn, so that the host need not
+   * look for it before.
+   */
+  static boolean isExpectedAt(int host, ScoutedKey key, boolean isGathered) {
+    AsyncMessage.Busy busy = key.hint.busy;
+    return busy.isHeld() ? busy.host() == host : isGathered && !busy.isShared();
+  }
+
+  /** Whether there is an anchor, and it will stay on the host that has it. */
+  static boolean hasHost(ScoutedKey anchor) {
+    return anchor != null && anchor.hint.busy.isLasting() && anchor.hint.busy.isHeld();
+  }
+
   /** The readers of a seldom written object use copies, so that they spread over all hosts. */
   private static boolean attracts(ScoutedKey key) {
     return key.hint != null && (key.writes || !key.hint.busy.isShared());

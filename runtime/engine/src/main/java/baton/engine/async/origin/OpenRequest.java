@@ -31,6 +31,9 @@ final class OpenRequest {
   /** Empty if its keys must be found by trials. */
   List<KeyPredictor.Prediction> predictions = List.of();
 
+  /** Whether it was sent where its workflow gathers, which counts as a move. */
+  boolean isGathered;
+
   /** Whether its traveller has come back. */
   boolean hasArrived;
 

@@ -194,7 +194,7 @@ public final class RequestOrigin {
         if (!request.hasArrived) {
           noteArrival(request, /* isWorthAPosition= */ false);
         }
-        scout.ran(request, result.usefulClasses());
+        scout.ran(request, result);
         answer(request, result.batchPosition(), result.reply(), result.log());
       }
       case AsyncMessage.Heavy(long age) -> {

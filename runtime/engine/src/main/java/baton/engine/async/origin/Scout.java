@@ -166,10 +166,15 @@ final class Scout {
   }
 
   /** The request has run on a host. */
-  void ran(OpenRequest request, long usefulClasses) {
+  void ran(OpenRequest request, AsyncMessage.Result result) {
+    if (request.score != null && !context.topology().isSlowHost(result.host())) {
+      request.score.gathering.ran(
+          result.host(), result.moves() > (request.isGathered ? 1 : 0), timeMillis);
+    }
     keysLeft += request.countedKeyCount;
     counters.incrementIf(request.isPredicted(), AsyncCounter.PREDICTED_REQUESTS);
-    guesses.note(request.guesses, request.guessedClasses, request.usefulClasses | usefulClasses);
+    guesses.note(
+        request.guesses, request.guessedClasses, request.usefulClasses | result.usefulClasses());
   }
 
   /**
@@ -196,9 +201,10 @@ final class Scout {
     if (anchor == null || detourCount > context.tuning().maxDetours()) {
       return null;
     }
-    AsyncMessage.Join join = joinOf(request, anchor, List.of());
+    int host = chooseHost(request, anchor);
+    AsyncMessage.Join join = joinOf(request, anchor, host, List.of());
     ByteSlice bytes = ByteSlice.of(AsyncCodec.writeUpToLuggage(scratch.clear(), join));
-    return new Itinerary(errands, anchor.key.hashCode(), anchor.hint.busy.host(), bytes);
+    return new Itinerary(errands, anchor.key.hashCode(), host, bytes);
   }
 
   private void renew(BusyHints.Hint hint) {
@@ -343,9 +349,8 @@ final class Scout {
       request.score.length.cutShort(isWide(request, keys));
     }
     counters.increment(AsyncCounter.JOINS);
-    outbox.send(
-        anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host(),
-        joinOf(request, anchor, luggage));
+    int host = chooseHost(request, anchor);
+    outbox.send(host, joinOf(request, anchor, host, luggage));
   }
 
   /** Whether its trials found keys faster than the round trips of a traveller would have. */
@@ -354,15 +359,31 @@ final class Scout {
         > 2L * request.fruitfulTrialCount;
   }
 
+  /** The anchor may be null. */
+  private int chooseHost(OpenRequest request, ScoutedKey anchor) {
+    request.isGathered =
+        !HostChoice.hasHost(anchor)
+            && request.score != null
+            && request.score.gathering.host() != Gathering.NOWHERE;
+    if (request.isGathered) {
+      counters.increment(AsyncCounter.GATHERED_REQUESTS);
+      return request.score.gathering.host();
+    }
+    return anchor == null ? context.topology().homeHostOf(outbox.self()) : anchor.hint.busy.host();
+  }
+
   /** Ends the scouting. The anchor may be null. */
-  private AsyncMessage.Join joinOf(OpenRequest request, ScoutedKey anchor, List<Loan> luggage) {
+  private AsyncMessage.Join joinOf(
+      OpenRequest request, ScoutedKey anchor, int host, List<Loan> luggage) {
     List<ScoutedKey> keys = request.keys.inOrder();
     List<Need> needs = new ArrayList<>(keys.size());
     for (ScoutedKey key : keys) {
       if (key.hint != null && !key.isLuggage()) {
         key.hint.uses++;
         key.hint.writes += key.writes ? 1 : 0;
-        needs.add(key == anchor ? 0 : needs.size(), new Need(key.type, key.key, key.writes));
+        if (key == anchor || !HostChoice.isExpectedAt(host, key, request.isGathered)) {
+          needs.add(key == anchor ? 0 : needs.size(), new Need(key.type, key.key, key.writes));
+        }
       }
     }
     request.keys = null;
@@ -371,9 +392,15 @@ final class Scout {
     }
     request.usefulClasses |=
         HostChoice.isNeededToChoose(anchor, keys) ? KeyTypes.bitOf(anchor.type) : 0;
-    boolean isRouted = anchor == null || !anchor.isRemembered;
+    boolean isRouted = anchor == null || !anchor.isRemembered || request.isGathered;
     return new AsyncMessage.Join(
-        request.age, request.submission(), request.fingerprint, isRouted, 0, luggage, needs);
+        request.age,
+        request.submission(),
+        request.fingerprint,
+        isRouted,
+        request.isGathered ? 1 : 0,
+        luggage,
+        needs);
   }
 
   private void noteLoan(ScoutedKey key, Loan loan) {

@@ -15,10 +15,12 @@ final class StandingPolicy {
     private static final int MAX = 16;
 
     final JourneyLength length;
+    final Gathering gathering;
     private int value = MAX / 2;
 
-    private Score(JourneyLength length) {
-      this.length = length;
+    private Score(AsyncTuning tuning) {
+      length = new JourneyLength(tuning);
+      gathering = new Gathering(tuning.gatheringMillis(), tuning.gatheringWindows());
     }
 
     boolean deservesPosition() {
@@ -38,6 +40,6 @@ final class StandingPolicy {
   }
 
   Score scoreOf(String workflow) {
-    return scores.computeIfAbsent(workflow, _ -> new Score(new JourneyLength(tuning)));
+    return scores.computeIfAbsent(workflow, _ -> new Score(tuning));
   }
 }

@@ -187,7 +187,7 @@ public final class AsyncCodec {
         out.writeByte(RESULT).writeUnsigned(m.age()).writeUnsigned(m.batchPosition());
         writeOptional(out, m.reply(), RequestRecord::writeReply);
         m.log().writeTo(out);
-        out.writeSigned(m.usefulClasses());
+        out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
       }
       case AsyncMessage.Join m -> {
         writeUpToLuggage(out, m);
@@ -366,7 +366,9 @@ public final class AsyncCodec {
               in.readUnsigned(),
               in.readBoolean() ? RequestRecord.readReply(in) : null,
               RequestLog.readFrom(in),
-              in.readSigned());
+              in.readSigned(),
+              readInt(in),
+              readInt(in));
       case JOIN -> readJoin(in);
       case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
       case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());

@@ -147,9 +147,16 @@ public sealed interface AsyncMessage {
    * @param reply null if it cannot run on this cluster
    * @param usefulClasses those of the objects that it used, and that were there only since its
    *     scout had found them
+   * @param moves those of its {@link Join} when it came to that host
    */
   record Result(
-      long age, long batchPosition, SubmissionReply reply, RequestLog log, long usefulClasses)
+      long age,
+      long batchPosition,
+      SubmissionReply reply,
+      RequestLog log,
+      long usefulClasses,
+      int host,
+      int moves)
       implements ToOrigin {}
 
   /** The request has gone to a slow host, whose result may overtake this. */

@@ -17,7 +17,8 @@ public enum Demand {
   /** The request has no busy object on this host, so it goes to any that is elsewhere. */
   FOLLOW,
   /**
-   * The request has a busy object here, so it goes only to a higher host or a much heavier object.
+   * The request has a busy object here, or was sent here. It goes only to a higher host or a much
+   * heavier object.
    */
   WEIGH,
 

@@ -14,7 +14,7 @@ class ConvoysTest {
   private final HostedSlot page = resident("page");
   private final Convoys convoys =
       new Convoys(
-          AsyncTuning.DEFAULT.with("convoyLength", 2), (_, _, _, _) -> {}, new AsyncCounters());
+          AsyncTuning.DEFAULT.with("convoyLength", 2), (_, _, _) -> {}, new AsyncCounters());
 
   @Test
   void onlyMissesInARowHoldOthersBack() {
@@ -51,14 +51,14 @@ class ConvoysTest {
     convoys.holdsBack(behind);
     page.residence.reservedBytes = 1;
 
-    convoys.advance(0, 3, released::add, timedOut::add);
-    convoys.advance(10 * patienceNanos, 3, released::add, timedOut::add);
+    convoys.advance(0, released::add, timedOut::add);
+    convoys.advance(10 * patienceNanos, released::add, timedOut::add);
     page.residence.isDelayed = true;
-    long wakeAtNanos = convoys.advance(11 * patienceNanos, 3, released::add, timedOut::add);
+    long wakeAtNanos = convoys.advance(11 * patienceNanos, released::add, timedOut::add);
     assertThat(timedOut).isEmpty();
     assertThat(wakeAtNanos).isEqualTo(12 * patienceNanos);
 
-    convoys.advance(wakeAtNanos, 3, released::add, timedOut::add);
+    convoys.advance(wakeAtNanos, released::add, timedOut::add);
     assertThat(timedOut).containsExactly(behind);
     assertThat(released).isEmpty();
   }
