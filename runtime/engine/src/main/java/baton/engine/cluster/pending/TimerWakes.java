@@ -1,6 +1,7 @@
 package baton.engine.cluster.pending;
 
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
@@ -38,6 +39,15 @@ final class TimerWakes {
   /** A class may have this many times as many wakes under way as there is room left for. */
   private static final int SHARE_OF_ROOM_LEFT = 3;
 
+  /**
+   * A class may have this many under way, and more only as its wakes end. Each that runs away is
+   * first tried on the threads that all requests share, so thousands would stall everybody.
+   */
+  static final int FIRST_WINDOW = 128;
+
+  private static final int WINDOW_FOR_AN_ENDED_WAKE = 8;
+  private static final long HALF_LIFE_MILLIS = 1_000;
+
   /** As {@link InternalCallSubmitter#submit}. */
   interface CallSink {
     void submit(InternalCall call, long nowMillis, Consumer<SubmissionReply> callback);
@@ -63,6 +73,9 @@ final class TimerWakes {
         new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.retryAt));
     int submittedCount;
 
+    /** The wakes that have ended lately. It halves with each half-life. */
+    int endedCount;
+
     /** By partition, the lowest rank that it had no room for. Null until that first happens. */
     long[] passedOver;
 
@@ -75,6 +88,7 @@ final class TimerWakes {
   private final CallSink submitter;
   private final int[] owned;
   private final int maxSubmitted;
+  private final Periodic halving;
 
   /**
    * By partition: every entry of a lower rank has an attempt, or is left to its lane or a sweep.
@@ -101,6 +115,7 @@ final class TimerWakes {
     this.submitter = submitter;
     this.owned = owned;
     this.maxSubmitted = maxSubmitted;
+    halving = new Periodic(clock);
   }
 
   void timerSet(StateKey name, long dueMillis) {
@@ -112,6 +127,9 @@ final class TimerWakes {
     if (clock.now() >= sweepAt) {
       sweepAt = WorkerClock.NEVER;
       Arrays.fill(cursors, 0);
+    }
+    if (halving.isDue(HALF_LIFE_MILLIS)) {
+      lanes.values().forEach(lane -> lane.endedCount /= 2);
     }
     lanes.forEach(
         (typeName, lane) -> {
@@ -203,9 +221,12 @@ final class TimerWakes {
 
   /** Each wake that it submits also takes one from the room that is left. */
   private int roomFor(Lane lane) {
-    return Math.ceilDiv(
-        SHARE_OF_ROOM_LEFT * (maxSubmitted - submittedCount) - lane.submittedCount,
-        SHARE_OF_ROOM_LEFT + 1);
+    int share =
+        Math.ceilDiv(
+            SHARE_OF_ROOM_LEFT * (maxSubmitted - submittedCount) - lane.submittedCount,
+            SHARE_OF_ROOM_LEFT + 1);
+    int window = FIRST_WINDOW + WINDOW_FOR_AN_ENDED_WAKE * lane.endedCount;
+    return Math.min(share, window - lane.submittedCount);
   }
 
   private Lane laneOf(StateKey name) {
@@ -236,7 +257,9 @@ final class TimerWakes {
   private void answered(Attempt attempt, SubmissionReply reply) {
     attempt.isSubmitted = false;
     submittedCount--;
-    laneOf(attempt.name).submittedCount--;
+    Lane lane = laneOf(attempt.name);
+    lane.submittedCount--;
+    lane.endedCount++;
     if (reply != null && reply.isGap()) {
       telemetry.count("wakes_not_due", 1);
       forget(attempt);

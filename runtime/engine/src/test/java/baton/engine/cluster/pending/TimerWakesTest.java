@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,14 +42,7 @@ class TimerWakesTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 100})
   void aClassWhoseWakesDoNotEndKeepsNoOtherOutAndLosesNone(int room) {
-    wakes =
-        new TimerWakes(
-            new WorkerClock(clock),
-            new Telemetry(clock, Long.MAX_VALUE),
-            index,
-            this::submit,
-            IntStream.range(0, PARTITIONS).toArray(),
-            room);
+    start(room);
     for (int i = 0; i < 400; i++) {
       set("Slow", random.nextInt(100));
     }
@@ -67,6 +61,34 @@ class TimerWakesTest {
       commit(_ -> random.nextBoolean());
     }
     assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void aClassHasManyWakesUnderWayOnlyOnceSomeHaveEnded() {
+    start(10_000);
+    for (int i = 0; i < 1_000; i++) {
+      set("Hold", 1);
+    }
+
+    wakes.tick(1);
+    wakes.tick(2);
+    assertThat(submitted).hasSize(TimerWakes.FIRST_WINDOW);
+
+    commit(_ -> true);
+    wakes.tick(3);
+    commit(_ -> true);
+    assertThat(timers).isEmpty();
+  }
+
+  private void start(int room) {
+    wakes =
+        new TimerWakes(
+            new WorkerClock(clock),
+            new Telemetry(clock, Long.MAX_VALUE),
+            index,
+            this::submit,
+            IntStream.range(0, PARTITIONS).toArray(),
+            room);
   }
 
   private void submit(InternalCall call, long nowMillis, Consumer<SubmissionReply> callback) {
