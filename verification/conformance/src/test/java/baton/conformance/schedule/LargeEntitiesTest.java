@@ -3,6 +3,7 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Simulators.AsyncOnly;
 import baton.engine.batch.Batch;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.settings.SnapshotSettings;
@@ -141,6 +142,21 @@ class LargeEntitiesTest {
 
     assertThat(rehearsalsOf(Call.of("Shelf", "loans", 2))).isZero();
     assertThat(rehearsalsOf(Call.of("Shelf", "loans", 50))).isOne();
+  }
+
+  @Test
+  @AsyncOnly
+  void oneThatIsReadSomeDozenTimesIsNotCopiedToEachReadersHost() {
+    start(4);
+    run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
+
+    for (int n = 0; n < 60; n++) {
+      Call call = Call.of("Shelf", "sizeOf", "s0");
+      cluster.submit(n % 4, serial.submissionOf(new Scenario.Request("r" + n, call)));
+    }
+    run(Call.of("Shelf", "sizeOf", "s0"));
+
+    assertThat(cluster.total("read_copies")).isZero();
   }
 
   @Test

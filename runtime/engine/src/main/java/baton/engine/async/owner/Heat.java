@@ -18,6 +18,8 @@ final class Heat {
   /** Copying this much takes about as long as those round trips. */
   private static final int BYTES_FOR_A_WRITE = 64 << 10;
 
+  private static final int BYTES_OF_A_CHEAP_COPY = 16 << 10;
+
   // A slot is four numbers.
   private static final int TAG = 0;
   private static final int PERIOD = 1;
@@ -53,6 +55,11 @@ final class Heat {
 
   int usesOf(ValueSlot name) {
     return countOf(name, USES);
+  }
+
+  /** Each host must decode its copy and find room for it, so a large object needs more uses. */
+  boolean isWorthCopying(ValueSlot name, int sharedUses) {
+    return usesOf(name) >= (long) sharedUses * (1 + name.sizeBytes() / BYTES_OF_A_CHEAP_COPY);
   }
 
   boolean isSeldomWritten(ValueSlot name, int usesForAWrite) {

@@ -237,7 +237,7 @@ public final class ObjectOwner {
 
   /** Any other object goes to its readers whole, since a copy would be in the next writer's way. */
   private boolean isShared(Home home) {
-    return (heat.usesOf(home) >= tuning.sharedUses() || home.hasCopies())
+    return (heat.isWorthCopying(home, tuning.sharedUses()) || home.hasCopies())
         && heat.isSeldomWritten(home, tuning.usesForAWrite());
   }
 
