@@ -41,7 +41,10 @@ def main(flags):
             for node in random.sample(cluster.nodes, len(cluster.nodes)):
                 time.sleep(random.uniform(0, flags.stagger))
                 cluster.start([node])
-            cluster.await_workers(TIMEOUT_SECONDS)
+            launched = time.monotonic()
+            if flags.fresh or trial == 0:
+                cluster.workers[0].found_cluster()
+            cluster.await_workers(TIMEOUT_SECONDS - (time.monotonic() - launched))
             seconds = time.monotonic() - started
             if flags.app == KESTREL:
                 check_history(cluster, calls, replies)
