@@ -79,7 +79,7 @@ public final class ActorsCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "Each has a thread.")
   int shardCount = 2;
 
-  @Option(names = "--hosts", paramLabel = "N", description = "Each has three threads.")
+  @Option(names = "--hosts", paramLabel = "N", description = "Each has two threads.")
   int hostCount = 1;
 
   @Option(names = "--log-millis", paramLabel = "MS", description = "How long a manifest takes.")

@@ -29,8 +29,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * One generation, with a thread for each shard, host, decoder and encoder, and one for the
- * sequencer. The log is only a wait, and snapshots go to a hash map on a thread of its own.
+ * One generation, with a thread for each shard, host and encoder, and one for the sequencer. The
+ * log is only a wait, and snapshots go to a hash map on a thread of its own.
  */
 final class ThreadedActors implements AutoCloseable {
   private static final long SNAPSHOT_NANOS = 700_000_000;
@@ -146,19 +146,13 @@ final class ThreadedActors implements AutoCloseable {
 
   private void addHost(int address, String kind) {
     ActorThread thread = newThread(kind + address);
-    ActorThread decoding = newThread("decoder " + address);
+
     ActorThread encoding = newThread("encoder " + address);
     BatchHost host = new BatchHost(context, address, CrashMarker.NONE);
     HostDecoder decoder = new HostDecoder(context);
     HostEncoder encoder = new HostEncoder(context, address);
     counted.add(new Counted(thread, host.counters()));
-    mailboxes.add(
-        envelope ->
-            decoding.post(
-                () -> {
-                  BatchHost.Input input = decoder.decode(envelope);
-                  thread.post(() -> host.receive(input));
-                }));
+    mailboxes.add(envelope -> thread.post(() -> host.receive(decoder.decode(envelope))));
     thread.advanceBy(
         () -> {
           BatchHost.Output output = host.advance(System.nanoTime());

@@ -9,7 +9,6 @@ import baton.steps.Host;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
-import baton.steps.UnreadableState;
 import baton.steps.bytes.ByteReader;
 import baton.steps.program.Program;
 import java.util.List;
@@ -45,6 +44,13 @@ public final class StepExecutor {
       return false;
     }
 
+    /**
+     * If so, {@link #returnedTo} and {@link #isOutgrown} are not called, which saves a dozen calls.
+     */
+    default boolean ignoresGrowth() {
+      return false;
+    }
+
     /** See {@link Host#allowsHeavy}. */
     default boolean allowsHeavy() {
       return true;
@@ -62,6 +68,7 @@ public final class StepExecutor {
   private final Undo undo;
   private final Runner.Parking emptyParking;
   private Scope<ValueSlot> scope;
+  private boolean ignoresGrowth;
   private ValueSlot current;
   private int fromMark;
   private CrashMarker marker = CrashMarker.NONE;
@@ -128,18 +135,6 @@ public final class StepExecutor {
    */
   public byte[] encode(ValueSlot slot) {
     return slot.encode(runner);
-  }
-
-  /**
-   * Decodes the slot outside any run, so that another thread need not. A state that cannot be read
-   * is left as it is, for the run that enters it to abort on.
-   */
-  public void decodeAhead(ValueSlot slot) {
-    try {
-      decodedBytes += slot.decode(runner);
-    } catch (UnreadableState _) {
-      // The slot still has its stored form.
-    }
   }
 
   /** See {@link Runner#sizeBoundOf}. */
@@ -222,6 +217,7 @@ public final class StepExecutor {
   @SuppressWarnings("unchecked")
   private void enter(Scope<?> within) {
     scope = (Scope<ValueSlot>) within;
+    ignoresGrowth = within.ignoresGrowth();
   }
 
   private Outcome ended(Outcome outcome) {
@@ -297,7 +293,7 @@ public final class StepExecutor {
 
     @Override
     public boolean isOutgrown() {
-      return scope != null && scope.isOutgrown();
+      return !ignoresGrowth && scope != null && scope.isOutgrown();
     }
 
     @Override
@@ -317,7 +313,7 @@ public final class StepExecutor {
     @Override
     public void reenter(Cell cell) {
       switchTo((ValueSlot) cell);
-      if (cell != null) {
+      if (cell != null && !ignoresGrowth) {
         scope.returnedTo((ValueSlot) cell);
       }
     }

@@ -78,7 +78,7 @@ final class JvmPlatform implements Platform {
     }
     lanes.get(RehearsalLane.PLAIN).execute(hostTimes::attach);
     for (CodecLane lane : CodecLane.values()) {
-      codecLanes.put(lane, newLane(lane.name().toLowerCase(Locale.ROOT)));
+      codecLanes.put(lane, newLane("encoder"));
     }
   }
 

@@ -343,6 +343,7 @@ public final class BatchHost {
 
   private void pinNeeds(Parcel parcel) {
     if (parcel.pins == null) {
+      parcel.openLuggage(context.types());
       parcel.pins = new ArrayList<>();
       parcel.join.luggage().forEach(run::offerSample);
       for (Need need : parcel.join.needs()) {
@@ -541,6 +542,7 @@ public final class BatchHost {
       if (i % HostPrefetcher.REQUESTS_IN_A_GROUP == 0) {
         prefetcher.beforeRunning(ready.nextArrivals(HostPrefetcher.REQUESTS_IN_A_GROUP));
       }
+      parcel.openLuggage(context.types());
       if (parcel.isSureToMiss()) {
         pinNeeds(parcel);
         reconsider(parcel);

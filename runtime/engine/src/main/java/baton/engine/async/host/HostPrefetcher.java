@@ -1,6 +1,8 @@
 package baton.engine.async.host;
 
+import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.Need;
+import baton.engine.async.wire.PackedLoans;
 import baton.engine.batch.Submission;
 import baton.engine.run.SlotPrefetcher;
 import baton.engine.run.SlotTable;
@@ -9,8 +11,8 @@ import java.util.List;
 
 /**
  * Brings what a host's next requests will use into the processor's cache, a group at a time, so
- * that the misses overlap. Another thread may have decoded their luggage, and most residents were
- * last used thousands of requests ago. Its gain is in journal page 251.
+ * that the misses overlap. They have waited for their positions, and most residents were last used
+ * thousands of requests ago. Its gain is in journal page 251.
  */
 final class HostPrefetcher {
   static final int REQUESTS_IN_A_GROUP = 16;
@@ -19,6 +21,7 @@ final class HostPrefetcher {
 
   private final SlotPrefetcher<HostedSlot> residents;
   private final List<HostedSlot> slots = new ArrayList<>();
+  private final List<byte[]> arrays = new ArrayList<>();
 
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
@@ -66,23 +69,39 @@ final class HostPrefetcher {
       }
     }
     sum += prefetchResidents();
-    for (int i = 0; i < parcels.size(); i++) {
-      sum += parcels.get(i).luggage.inOrder().size();
-      sum +=
-          parcels.get(i).join.submission() instanceof Submission.Call call ? call.call().length : 0;
-    }
-    for (int i = 0; i < parcels.size(); i++) {
-      List<HostedSlot> luggage = parcels.get(i).luggage.inOrder();
-      for (int k = 0; k < luggage.size(); k++) {
-        slots.add(luggage.get(k));
-      }
-    }
+    sum += prefetchRequests(parcels);
     for (int i = 0; i < slots.size(); i++) {
       HostedSlot slot = slots.get(i);
       sum += (slot.entity == null ? slot.key : slot.entity.key()).length();
     }
     slots.clear();
     prefetched = sum;
+  }
+
+  private long prefetchRequests(List<Parcel> parcels) {
+    long sum = 0;
+    for (int i = 0; i < parcels.size(); i++) {
+      sum += parcels.get(i).rank + parcels.get(i).attemptCount + parcels.get(i).join.age();
+    }
+    for (int i = 0; i < parcels.size(); i++) {
+      AsyncMessage.Join join = parcels.get(i).join;
+      if (join.submission() instanceof Submission.Call call) {
+        arrays.add(call.call());
+      }
+      if (join.luggage() instanceof PackedLoans packed && packed.bytes() instanceof byte[] bytes) {
+        arrays.add(bytes);
+      }
+    }
+    for (int i = 0; i < arrays.size(); i++) {
+      sum += arrays.get(i).length;
+    }
+    for (int i = 0; i < arrays.size(); i++) {
+      byte[] bytes = arrays.get(i);
+      int last = bytes.length - 1;
+      sum += last < 0 ? 0 : bytes[last / 3] + bytes[last - last / 3] + bytes[last];
+    }
+    arrays.clear();
+    return sum;
   }
 
   /** The slots are anchors, to which it adds their companions. */

@@ -587,6 +587,11 @@ final class HostRun {
     }
 
     @Override
+    public boolean ignoresGrowth() {
+      return growth == null;
+    }
+
+    @Override
     public boolean isOutgrown() {
       boolean isOutgrown = growth != null && growth.isOverLimit();
       isOversized |= isOutgrown;

@@ -28,7 +28,7 @@ final class HostedSlot extends ValueSlot {
   long written;
   long used;
 
-  /** That of its name in a {@link SlotTable}. The decoder works it out for luggage. */
+  /** That of its name in a {@link SlotTable}. A record in luggage has none. */
   int hash;
 
   /** That of a write which its owner does not have yet, or {@link #SAVED}. */

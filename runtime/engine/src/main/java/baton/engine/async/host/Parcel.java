@@ -1,11 +1,15 @@
 package baton.engine.async.host;
 
+import static baton.engine.async.common.Invariants.require;
+
 import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.Demand;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.run.SlotTable;
 import baton.steps.RequestLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +32,9 @@ public final class Parcel {
   }
 
   AsyncMessage.Join join;
-  final SlotList<HostedSlot> luggage = new SlotList<>();
+
+  /** Null until {@link #openLuggage}, which comes before its first run or pin. */
+  SlotList<HostedSlot> luggage;
 
   /** Null for a read. */
   final Need firstKey;
@@ -43,7 +49,7 @@ public final class Parcel {
   long rank;
 
   /** How many objects it came with. */
-  final int broughtCount;
+  int broughtCount;
 
   long arrivedNanos;
   State state = State.QUEUED;
@@ -116,7 +122,22 @@ public final class Parcel {
     this.firstKey = firstKey;
     usualRank = Ranks.ofAge(join.age());
     rank = usualRank;
+  }
+
+  /** Gives each object that it has brought a slot, unless that has been done. */
+  void openLuggage(KeyTypes types) {
+    if (luggage != null) {
+      return;
+    }
+    luggage = new SlotList<>();
     broughtCount = join.luggage().size();
+    for (int i = 0; i < broughtCount; i++) {
+      Loan loan = join.luggage().get(i);
+      require(loan.handle() != Loan.PEEKED, "luggage has been lent", loan);
+      HostedSlot slot = luggage.add(new HostedSlot(loan.type(), loan.key()));
+      slot.fill(loan, HostedSlot.Access.LUGGAGE);
+      slot.hash = types.isRecord(slot.type) ? 0 : SlotTable.hashOf(slot.type, slot.key);
+    }
   }
 
   /** The slot may be null. */

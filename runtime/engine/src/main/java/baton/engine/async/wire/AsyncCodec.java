@@ -63,10 +63,6 @@ public final class AsyncCodec {
   private static final int LOOKUP = 1;
   private static final int INSPECT = 2;
 
-  // Owners add to luggage without counting it, so it has marks in place of a count.
-  private static final int END_OF_LUGGAGE = 0;
-  private static final int MORE_LUGGAGE = 1;
-
   private final KeyTypes types;
 
   public AsyncCodec(KeyTypes types) {
@@ -190,11 +186,9 @@ public final class AsyncCodec {
         out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
       }
       case AsyncMessage.Join m -> {
-        writeUpToLuggage(out, m);
-        for (Loan loan : m.luggage()) {
-          addLuggage(out, loan);
-        }
-        out.writeByte(END_OF_LUGGAGE);
+        ByteWriter luggage = new ByteWriter();
+        m.luggage().forEach(loan -> addLuggage(luggage, loan));
+        ByteSlice.of(luggage).writeTo(writeUpToLuggage(out, m));
       }
       case AsyncMessage.Granted m -> {
         out.writeByte(GRANTED);
@@ -267,7 +261,7 @@ public final class AsyncCodec {
   }
 
   public static void addLuggage(ByteWriter luggage, Loan loan) {
-    writeLoan(luggage.writeByte(MORE_LUGGAGE), loan);
+    writeLoan(luggage, loan);
   }
 
   /** For an {@link Itinerary}. */
@@ -281,7 +275,7 @@ public final class AsyncCodec {
   /** Completes the join of the ticket's itinerary with its luggage. */
   static void writeJoinOf(ByteWriter out, Ticket ticket) {
     ticket.itinerary().join().appendTo(out);
-    ticket.luggage().appendTo(out).writeByte(END_OF_LUGGAGE);
+    ticket.luggage().writeTo(out);
   }
 
   private static void writeLoan(ByteWriter out, Loan loan) {
@@ -409,16 +403,13 @@ public final class AsyncCodec {
     boolean isRouted = in.readBoolean();
     int moves = readInt(in);
     List<Need> needs = readList(in, this::readNeed);
-    List<Loan> luggage = readLuggage(in);
-    if (!in.skipIf(END_OF_LUGGAGE)) {
-      throw new MalformedBytes("luggage has no end");
-    }
+    List<Loan> luggage = new PackedLoans(this, in.readBytes());
     return new AsyncMessage.Join(age, submission, fingerprint, isRouted, moves, luggage, needs);
   }
 
-  private List<Loan> readLuggage(ByteReader in) {
+  List<Loan> readLuggage(ByteReader in) {
     List<Loan> luggage = new ArrayList<>();
-    while (in.skipIf(MORE_LUGGAGE)) {
+    while (in.hasMore()) {
       luggage.add(readLoan(in));
     }
     return luggage;

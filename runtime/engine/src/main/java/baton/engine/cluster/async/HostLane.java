@@ -17,14 +17,15 @@ import baton.engine.run.VisitFailure;
 import baton.engine.waits.StageTimes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Runs a {@link BatchHost} on a lane's thread. The worker's thread gathers its envelopes, and hands
  * them over in jobs. A small job is decoded, run and encoded on the lane, which takes one wake-up.
- * A busy host's large ones go through a pipeline of three threads, since the busiest host bounds
+ * Two other threads take turns at encoding a busy host's large ones, since the busiest host bounds
  * the whole cluster. The two kinds are never under way together, so each part has one thread at a
  * time.
  */
@@ -50,7 +51,7 @@ final class HostLane {
   private final Results results;
   private final HostDecoder decoder;
   private final BatchHost host;
-  private final HostEncoder encoder;
+  private final Map<CodecLane, HostEncoder> encoders = new EnumMap<>(CodecLane.class);
   private final LaneLoad load;
   private final StageTimes times = new StageTimes();
   private final int sequencer;
@@ -77,6 +78,7 @@ final class HostLane {
 
   // Only the lane's thread uses these.
   private long eventCount;
+  private CodecLane nextEncoder = CodecLane.FIRST;
   private boolean hasFailed;
 
   HostLane(
@@ -95,7 +97,9 @@ final class HostLane {
     load = new LaneLoad(platform.monotonicNanos());
     decoder = new HostDecoder(context);
     host = new BatchHost(context, address, marker);
-    encoder = new HostEncoder(context, address);
+    for (CodecLane each : CodecLane.values()) {
+      encoders.put(each, new HostEncoder(context, address));
+    }
   }
 
   void receive(Envelope envelope) {
@@ -140,7 +144,8 @@ final class HostLane {
       }
       jobCount++;
       if (isPipelined) {
-        startInPipeline(envelopes, nowNanos, allowsHeavy);
+        platform.rehearse(
+            lane, () -> run(envelopes, nowNanos, allowsHeavy, true, platform::convert));
       } else {
         startOnLane(envelopes, nowNanos, allowsHeavy);
       }
@@ -182,29 +187,22 @@ final class HostLane {
         () -> {
           List<Runnable> events = new ArrayList<>();
           Runnable end =
-              run(decoder.decode(envelopes), nowNanos, allowsHeavy, job -> events.add(job.run()));
+              run(envelopes, nowNanos, allowsHeavy, false, (_, job) -> events.add(job.run()));
           events.add(end);
           return () -> events.forEach(Runnable::run);
         });
   }
 
-  private void startInPipeline(List<Envelope> envelopes, long nowNanos, boolean allowsHeavy) {
-    Consumer<Job> encoding = job -> platform.convert(CodecLane.ENCODER, job);
-    platform.convert(
-        CodecLane.DECODER,
-        () -> {
-          BatchHost.Input input = decoder.decode(envelopes);
-          platform.rehearse(lane, () -> run(input, nowNanos, allowsHeavy, encoding));
-          return () -> {};
-        });
-  }
-
   /**
-   * Runs on the lane's thread. It gives {@code encoding} jobs to run in order, the last of which
-   * ends this one, and returns an event that reports any failure.
+   * Runs on the lane's thread. It gives {@code encoding} jobs to run, the last of which ends this
+   * one, and returns an event that reports any failure.
    */
   private Runnable run(
-      BatchHost.Input input, long nowNanos, boolean allowsHeavy, Consumer<Job> encoding) {
+      List<Envelope> envelopes,
+      long nowNanos,
+      boolean allowsHeavy,
+      boolean isRelieved,
+      BiConsumer<CodecLane, Job> encoding) {
     if (hasFailed) {
       return () -> {};
     }
@@ -212,16 +210,21 @@ final class HostLane {
       long startNanos = platform.monotonicNanos();
       host.allowHeavyRequests(allowsHeavy);
       host.setClock(nowNanos);
-      host.receive(input);
+      host.receive(decoder.decode(envelopes));
+      envelopes.clear();
       long nextNanos = nowNanos;
       for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
         BatchHost.Output output = host.advance(nowNanos);
         awaitsCommit = host.awaitsCommit();
-        encoding.accept(inTurn(() -> encode(output)));
+        HostEncoder encoder = encoders.get(nextEncoder);
+        encoding.accept(nextEncoder, inTurn(() -> encode(encoder, output)));
+        if (isRelieved && !output.closed().isEmpty()) {
+          nextEncoder = nextEncoder == CodecLane.FIRST ? CodecLane.SECOND : CodecLane.FIRST;
+        }
         nextNanos = output.wakeAtNanos();
       }
       long workedNanos = platform.monotonicNanos() - startNanos;
-      encoding.accept(inTurn(() -> () -> endJob(workedNanos)));
+      encoding.accept(nextEncoder, inTurn(() -> () -> endJob(workedNanos)));
       return () -> {};
     } catch (VisitFailure failure) {
       hasFailed = true;
@@ -251,7 +254,7 @@ final class HostLane {
     };
   }
 
-  private Runnable encode(BatchHost.Output output) {
+  private Runnable encode(HostEncoder encoder, BatchHost.Output output) {
     HostEncoder.Output encoded = encoder.encode(output);
     long nextNanos = output.wakeAtNanos();
     return unlessClosed(

@@ -1,7 +1,7 @@
 package baton.engine.cluster.port;
 
-/** The threads that unpack and pack a busy host's messages, so that its own only runs requests. */
+/** The threads that take turns at encoding a busy host's batches, so that its own need not. */
 public enum CodecLane {
-  DECODER,
-  ENCODER
+  FIRST,
+  SECOND
 }

@@ -16,8 +16,7 @@ import baton.steps.Range;
  * @param maxUnsnapshotted no batch opens while this many submissions are in no committed snapshot.
  * @param maxInlineBytes a batch of at most this size is logged in its manifest, with one append
  *     instead of two.
- * @param minPipelinedBytes when this much comes for a host at once, other threads decode and encode
- *     it.
+ * @param minPipelinedBytes when this much comes for a busy host at once, other threads encode it.
  * @param hedgeMillis a sub-batch that the log has not taken after this long, and far longer than
  *     usual, is sent twice.
  * @param asyncScheduler whether to use the scheduler without rounds, with which one slow worker

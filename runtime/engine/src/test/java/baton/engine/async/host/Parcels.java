@@ -1,6 +1,7 @@
 package baton.engine.async.host;
 
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.KeyTypes;
 import baton.engine.batch.Submission;
 import java.util.List;
 
@@ -9,8 +10,12 @@ final class Parcels {
 
   /** It has no luggage and no needs. */
   static Parcel ofAge(long age) {
-    return new Parcel(
-        new AsyncMessage.Join(age, new Submission.Lookup("id"), 0, true, 0, List.of(), List.of()),
-        null);
+    Parcel parcel =
+        new Parcel(
+            new AsyncMessage.Join(
+                age, new Submission.Lookup("id"), 0, true, 0, List.of(), List.of()),
+            null);
+    parcel.openLuggage(new KeyTypes(List.of()));
+    return parcel;
   }
 }
