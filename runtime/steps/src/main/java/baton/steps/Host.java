@@ -56,6 +56,14 @@ public interface Host {
   }
 
   /**
+   * Whether a call to that entity would be sent on. If not, its {@link Outcome.Call} has an empty
+   * message, and the transaction cannot be resumed.
+   */
+  default boolean sendsCallTo(EntityType type, String key) {
+    return true;
+  }
+
+  /**
    * The visit's transaction is about to take so much memory that it could fill the heap. If the
    * host says no, the run ends as over a limit, and the host must not use its outcome.
    */

@@ -28,6 +28,7 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
+import baton.engine.cluster.wire.PacketFrames;
 import baton.engine.cluster.wire.WireFrame;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.calls.Catalogue;
@@ -141,7 +142,7 @@ public final class Worker {
   public void receive(String fromAddress, byte[] frame) {
     WireFrame decoded;
     try {
-      decoded = WireFrame.CODEC.decode(frame);
+      decoded = PacketFrames.decode(frame);
     } catch (MalformedBytes e) {
       telemetry.notice(LifecycleEvent.BAD_FRAME, "from " + fromAddress + ": " + e.getMessage());
       return;

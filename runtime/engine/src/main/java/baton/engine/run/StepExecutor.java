@@ -51,6 +51,11 @@ public final class StepExecutor {
       return false;
     }
 
+    /** See {@link Host#sendsCallTo}. */
+    default boolean sendsCallTo(EntityType type, String key) {
+      return true;
+    }
+
     /** See {@link Host#allowsHeavy}. */
     default boolean allowsHeavy() {
       return true;
@@ -294,6 +299,11 @@ public final class StepExecutor {
     @Override
     public boolean isOutgrown() {
       return !ignoresGrowth && scope != null && scope.isOutgrown();
+    }
+
+    @Override
+    public boolean sendsCallTo(EntityType type, String key) {
+      return scope.sendsCallTo(type, key);
     }
 
     @Override

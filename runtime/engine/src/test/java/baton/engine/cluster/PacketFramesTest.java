@@ -1,10 +1,13 @@
 package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.PacketFrames;
 import baton.engine.cluster.wire.WireFrame;
+import baton.steps.bytes.MalformedBytes;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,10 @@ class PacketFramesTest {
               1 + size, 7, 1L << size % 63, random.nextLong(), new Message.Packet(size, payload));
 
       assertThat(PacketFrames.encode(frame)).isEqualTo(WireFrame.CODEC.encode(frame));
+      assertThat(
+              PacketFrames.encode(
+                  (WireFrame.Numbered) PacketFrames.decode(WireFrame.CODEC.encode(frame))))
+          .isEqualTo(PacketFrames.encode(frame));
     }
   }
 
@@ -30,5 +37,17 @@ class PacketFramesTest {
     assertThat(WireFrame.CODEC.decode(PacketFrames.encode(frame)))
         .usingRecursiveComparison()
         .isEqualTo(frame);
+  }
+
+  @Test
+  void aFrameThatIsCutShortIsRefused() {
+    byte[] whole =
+        PacketFrames.encode(
+            new WireFrame.Numbered(1, 2, 3, 4, new Message.Packet(5, new byte[200])));
+
+    for (int length = 0; length < whole.length; length++) {
+      byte[] part = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> PacketFrames.decode(part)).isInstanceOf(MalformedBytes.class);
+    }
   }
 }

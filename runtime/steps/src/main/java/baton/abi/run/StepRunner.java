@@ -153,6 +153,9 @@ final class StepRunner implements Runner {
    * has been transferred, which checked it.
    */
   private Outcome depart(ParkedFrames parking) {
+    if (!execution.host.sendsCallTo(execution.targetType, execution.targetKey)) {
+      return new Outcome.Call(execution.targetType, execution.targetKey, new byte[0]);
+    }
     try {
       return messages.call(rest, parking);
     } catch (Unencodable problem) {

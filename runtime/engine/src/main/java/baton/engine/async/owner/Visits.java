@@ -180,8 +180,7 @@ public final class Visits {
     boolean goesOn = outcome instanceof Outcome.Call || outcome instanceof Outcome.Return;
     isStopped |=
         luggageBytes() > context.tuning().maxLuggageBytes() || (goesOn && next.hopsLeft() <= 0);
-    // Otherwise every request for a hot object would come to its one owner, only to stop there.
-    isStopped |= outcome instanceof Outcome.Call call && leadsToBusyObject(call);
+
     // The reply of a run that cannot stand is of no use.
     Outcome sent = isStopped || !(goesOn || next.mayStand()) ? null : outcome;
     isStopped |= sent != null && !owner.takesRoomForMessage(bytesOf(sent), ticket.position());
@@ -202,12 +201,12 @@ public final class Visits {
     itinerary = null;
   }
 
-  private boolean leadsToBusyObject(Outcome.Call call) {
-    if (itinerary != null && itinerary.hasErrand(call.type(), call.key())) {
+  private boolean seemsBusy(EntityType type, String key) {
+    if (itinerary != null && itinerary.hasErrand(type, key)) {
       return false;
     }
-    return (itinerary != null && itinerary.anchorHash() == call.key().hashCode())
-        || isKnownBusy.test(call.type(), call.key());
+    return (itinerary != null && itinerary.anchorHash() == key.hashCode())
+        || isKnownBusy.test(type, key);
   }
 
   private static int bytesOf(Outcome outcome) {
@@ -445,6 +444,18 @@ public final class Visits {
       } else {
         giveUpStanding();
       }
+    }
+
+    /** Otherwise every request for a hot object would come to its one owner, only to stop there. */
+    @Override
+    public boolean sendsCallTo(EntityType type, String key) {
+      isStopped = isStopped || seemsBusy(type, key);
+      return !isStopped;
+    }
+
+    @Override
+    public boolean ignoresGrowth() {
+      return true;
     }
 
     @Override

@@ -70,6 +70,10 @@ public final class AdmissionQueue {
   private int queuedCount;
   private int countedCount;
   private int heldCount;
+
+  /** Of the groups that are held, those of one submission. */
+  private int singleCount;
+
   private long heldBytes;
   private long replyBytes;
   private AdmissionSettings settings;
@@ -183,6 +187,7 @@ public final class AdmissionQueue {
     SubmissionGroup group =
         new SubmissionGroup(client, submissions, readWith, callback, isAwaited, clock.realMillis());
     groups.add(group);
+    singleCount += group.size() == 1 ? 1 : 0;
     heldCount += submissions.size();
     heldBytes += group.bytes();
     enqueue(group);
@@ -272,8 +277,9 @@ public final class AdmissionQueue {
    * was cut in two would wait behind all others a second time.
    */
   public List<ClientRequest> take(int wantedCount, int maxCount) {
-    if (queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
-        > wantedCount) {
+    if (singleCount > 0
+        && queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
+            > wantedCount) {
       putSingleCallsFirst(wantedCount / 4);
     }
     long nowMillis = clock.realMillis();
@@ -539,6 +545,7 @@ public final class AdmissionQueue {
     replyBytes += reply == null ? 0 : reply.body().length;
     if (group.resolve(queued, reply)) {
       groups.remove(group);
+      singleCount -= group.size() == 1 ? 1 : 0;
       heldBytes -= group.bytes();
       replyBytes -= group.replyBytes();
       noteWait(WaitStage.POST, group, clock.realMillis(), group.size());

@@ -7,15 +7,21 @@ import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.wire.WireFrame.Numbered;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.MalformedBytes;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
- * Writes the one frame that is hot, a numbered {@link Message.Packet}, without reflection. {@link
- * WireFrame#CODEC} reads it like any other, so the numbers here are the tags of those records.
+ * Writes and reads the one frame that is hot, a numbered {@link Message.Packet}, without
+ * reflection. {@link WireFrame#CODEC} has the same bytes for it, so the numbers here are the tags
+ * of those records.
  */
 public final class PacketFrames {
+  private static final int WIRE_TYPE_BITS = 3;
+
   private PacketFrames() {}
 
   public static byte[] encode(Numbered frame) {
@@ -47,6 +53,39 @@ public final class PacketFrames {
       throw new IllegalStateException("a frame outgrew its measured size", impossible);
     }
     return bytes;
+  }
+
+  /** Throws {@link MalformedBytes} if the bytes are damaged. */
+  public static WireFrame decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (in.skipIf(ClusterVersion.FIRST) && beginsLastField(in, 1)) {
+      long generation = readNumber(in, 1);
+      long from = readNumber(in, 2);
+      long number = readNumber(in, 3);
+      long sentAtMillis = readNumber(in, 4);
+      if (beginsLastField(in, 5) && beginsLastField(in, 1)) {
+        long kind = readNumber(in, 1);
+        if (from == (int) from && kind == (int) kind && beginsLastField(in, 2)) {
+          byte[] payload = Arrays.copyOfRange(bytes, in.position(), bytes.length);
+          return new Numbered(
+              generation,
+              (int) from,
+              number,
+              sentAtMillis,
+              new Message.Packet((int) kind, payload));
+        }
+      }
+    }
+    return WireFrame.CODEC.decode(bytes);
+  }
+
+  private static boolean beginsLastField(ByteReader in, int number) {
+    return in.skipIf(number << WIRE_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED)
+        && in.readUnsigned() == in.remaining();
+  }
+
+  private static long readNumber(ByteReader in, int number) {
+    return in.skipIf(number << WIRE_TYPE_BITS | WireFormat.WIRETYPE_VARINT) ? in.readSigned() : 0;
   }
 
   /** Every number up to 15 takes one byte. */
