@@ -20,7 +20,12 @@ public final class PartCompression {
   /** More goes in an append of its own, which the log's client compresses. */
   private static final int MAX_BYTES = 256 << 10;
 
-  /** Setting one up costs as much as using it. There are as many as threads have used at once. */
+  /**
+   * The usual table is out of the cache at each use. This one halves the time, for 1% more bytes.
+   */
+  private static final int TABLE_BITS = 10;
+
+  /** Setting one up is dear. There are as many as threads have used at once. */
   private static final ArrayDeque<Compressor> IDLE_COMPRESSORS = new ArrayDeque<>();
 
   private PartCompression() {}
@@ -46,7 +51,7 @@ public final class PartCompression {
   }
 
   private static synchronized Compressor takeCompressor() {
-    return IDLE_COMPRESSORS.isEmpty() ? new Compressor() : IDLE_COMPRESSORS.pop();
+    return IDLE_COMPRESSORS.isEmpty() ? new Compressor(TABLE_BITS) : IDLE_COMPRESSORS.pop();
   }
 
   private static synchronized void giveBack(Compressor compressor) {

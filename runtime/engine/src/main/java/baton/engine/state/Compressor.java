@@ -17,12 +17,22 @@ import java.util.List;
 public final class Compressor implements AutoCloseable {
   private static final int LEVEL = 1;
 
+  private final int tableBits;
   private ZstdCompressCtx compressing;
   private ZstdDecompressCtx decompressing;
 
+  public Compressor() {
+    this(0);
+  }
+
+  /** It finds repeats in a table of two to that power of entries. Zero leaves that to Zstandard. */
+  public Compressor(int tableBits) {
+    this.tableBits = tableBits;
+  }
+
   public byte[] compress(ByteWriter changes) {
     if (compressing == null) {
-      compressing = new ZstdCompressCtx().setLevel(LEVEL);
+      compressing = new ZstdCompressCtx().setLevel(LEVEL).setHashLog(tableBits);
     }
     int size = changes.size();
     ByteWriter out = new ByteWriter(Integer.BYTES + (int) Zstd.compressBound(size)).writeInt(size);

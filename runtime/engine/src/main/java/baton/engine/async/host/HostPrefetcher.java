@@ -121,6 +121,7 @@ final class HostPrefetcher {
       Residence residence = slots.get(i).residence;
       sum += residence.useCount + residence.countedBytes + residence.bars.size();
     }
+
     return sum;
   }
 }

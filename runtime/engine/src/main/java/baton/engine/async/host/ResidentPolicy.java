@@ -122,6 +122,7 @@ final class ResidentPolicy {
     if (!keeping.keepsAny()) {
       return;
     }
+    parcel.openLuggage(context.types());
     List<HostedSlot> luggage = parcel.luggage.inOrder();
     boolean hasKept = false;
     for (int i = 0; i < luggage.size(); i++) {

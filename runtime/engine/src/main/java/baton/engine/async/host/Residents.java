@@ -28,6 +28,10 @@ final class Residents {
   private final Consumer<Parcel> woken;
   private final SlotTable<HostedSlot> table = new SlotTable<>();
   private final List<HostedSlot> recalled = new ArrayList<>();
+
+  /** By the low bits of their hashes, the objects that are asked for. It spares most look-ups. */
+  private final int[] askedCounts = new int[256];
+
   private long bytes;
   private long useClock;
 
@@ -133,7 +137,8 @@ final class Residents {
   }
 
   boolean hasAskedFor(HostedSlot luggage) {
-    return table.find(luggage.type, luggage.key, luggage.hash) instanceof HostedSlot slot
+    return askedCounts[luggage.hash & (askedCounts.length - 1)] > 0
+        && table.find(luggage.type, luggage.key, luggage.hash) instanceof HostedSlot slot
         && slot.residence.reservedBytes > 0;
   }
 
@@ -147,6 +152,8 @@ final class Residents {
   }
 
   void reserve(HostedSlot slot, int reservedBytes) {
+    askedCounts[slot.hash & (askedCounts.length - 1)] +=
+        Integer.signum(reservedBytes) - Integer.signum(slot.residence.reservedBytes);
     bytes += reservedBytes - slot.residence.reservedBytes;
     slot.residence.reservedBytes = reservedBytes;
   }
