@@ -178,7 +178,7 @@ final class Generation implements MemberChannel {
   }
 
   boolean isServing() {
-    return memberRole.isServing() && !failover.isTroubled();
+    return !closed && memberRole.isServing() && !failover.isTroubled();
   }
 
   void tick() {

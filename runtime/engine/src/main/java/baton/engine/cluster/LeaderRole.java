@@ -172,6 +172,7 @@ final class LeaderRole {
   }
 
   void snapshotCommitted() {
+    reconfigurator.announce(snapshotCoordinator.latest());
     drainForPlan();
     snapshotCoordinator.cutIfDue();
   }

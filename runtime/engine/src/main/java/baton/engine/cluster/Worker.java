@@ -61,6 +61,7 @@ public final class Worker {
   private final VersionRaiser versionRaiser;
   private final StatusBuilder statusBuilder;
   private final RoleStateMachine roles;
+  private final FailoverDrill drill;
   private final Periodic leaveReminder;
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
 
@@ -109,6 +110,7 @@ public final class Worker {
             programListener);
     statusBuilder = new StatusBuilder(clock, telemetry, admission, localStore);
     roles = new RoleStateMachine(services, deployer, statusBuilder::ended);
+    drill = new FailoverDrill(services);
     leaveReminder = new Periodic(clock);
   }
 
@@ -125,6 +127,7 @@ public final class Worker {
     versionRaiser.tick(
         roles.generation().filter(Generation::isServing).map(Generation::roster),
         settings.current().membership());
+    roles.generation().filter(Generation::isServing).ifPresent(drill::tick);
     advanceLeaving();
   }
 

@@ -157,6 +157,11 @@ public final class Reconfigurator {
     forgetSilentJoins();
     measureLoad(openedCount);
     replan(latest);
+    announce(latest);
+  }
+
+  /** Call it also for each snapshot up to the switch, since a joiner hears of them only so. */
+  public void announce(Snapshot latest) {
     gains.forEach(
         (member, catchUp) ->
             frameSender.send(

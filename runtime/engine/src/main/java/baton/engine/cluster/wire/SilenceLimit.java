@@ -45,13 +45,17 @@ public final class SilenceLimit {
     }
   }
 
+  public boolean hasLongBeenBusy() {
+    return busyMillis >= BUSY_BEFORE_TRUST_MILLIS;
+  }
+
   void answeredAfter(long silentMillis) {
     longestMillis = Math.max(longestMillis, silentMillis);
   }
 
   long millis(MembershipSettings settings, Timeouts timeouts) {
     long fullMillis = timeouts.silenceMillis();
-    return busyMillis < BUSY_BEFORE_TRUST_MILLIS
+    return !hasLongBeenBusy()
         ? fullMillis
         : Math.clamp(
             2 * Math.max(longestMillis, longestOfLastPeriodMillis),
