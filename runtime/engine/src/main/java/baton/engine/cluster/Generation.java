@@ -226,7 +226,7 @@ final class Generation implements MemberChannel {
         monitor.told(healthUpdate.health());
         clusterClock.heard(healthUpdate.from(), healthUpdate.wallMillis());
       }
-      case WireFrame.StandbyDelta copy -> services.localStore().hold(hold(copy));
+      case WireFrame.StandbyDelta copy -> services.localStore().hold(heldFormOf(copy));
       case WireFrame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
       case WireFrame.Leave(_, int from) ->
           asLeader(
@@ -398,7 +398,7 @@ final class Generation implements MemberChannel {
     return Math.min(Math.max(shared, own), clock.now() - enteredAt);
   }
 
-  private static HeldDelta hold(WireFrame.StandbyDelta copy) {
+  static HeldDelta heldFormOf(WireFrame.StandbyDelta copy) {
     return new HeldDelta(copy.generation(), copy.number(), copy.partitions(), copy.chunks());
   }
 

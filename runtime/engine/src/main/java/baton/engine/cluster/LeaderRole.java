@@ -158,6 +158,9 @@ final class LeaderRole {
       quarantine.tick(clock.now() - goingSince);
       reconfigurator.tick(
           snapshotCoordinator.latest(), ordering.progress().ranPosition() - firstPosition);
+      reconfigurator
+          .takeChangedGains()
+          .ifPresent(gains -> channel.send(BroadcastTree.LEADER, gains));
       drainForPlan();
     } else {
       reconfigurator.planWhileRestoring().ifPresent(this::handOver);
@@ -172,7 +175,7 @@ final class LeaderRole {
   }
 
   void snapshotCommitted() {
-    reconfigurator.announce(snapshotCoordinator.latest());
+    reconfigurator.tellJoiners(snapshotCoordinator.latest());
     drainForPlan();
     snapshotCoordinator.cutIfDue();
   }

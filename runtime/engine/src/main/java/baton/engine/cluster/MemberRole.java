@@ -201,6 +201,7 @@ final class MemberRole {
         services.localStore().follow(snapshot);
         progressed();
       }
+      case Message.Gains planned -> deltaWriter.copyTo(planned.gains());
       case Message.HurryDeltas() -> deltaWriter.hurry();
       case Message.WriteBase base -> baseWriter.write(base.number(), base.partitions());
       case Message.Packet _,

@@ -96,6 +96,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       case WireFrame.Ping ping
           when ping.generation() >= 0 && leaderElect == null && !isEarly(ping) ->
           services.frameSender().send(from, new WireFrame.NotAMember(ping.generation(), ping.to()));
+      case WireFrame.StandbyDelta copy when mayWarmUpIn(copy.generation()) ->
+          services.localStore().hold(Generation.heldFormOf(copy));
       case WireFrame.InGeneration _ -> {}
       case WireFrame.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
       case WireFrame.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
@@ -244,6 +246,10 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     }
   }
 
+  private boolean mayWarmUpIn(long itsGeneration) {
+    return joiner != null && membership.hasAcceptedLog() && membership.isNew(itsGeneration);
+  }
+
   private void warm(String leaderAddress, WireFrame.WarmUp warm) {
     if (isIn(warm.generation())) {
       BitSet others = (BitSet) warm.partitions().clone();
@@ -252,9 +258,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       if (!warm.partitions().isEmpty()) {
         services.localStore().hurryOthers();
       }
-    } else if (joiner != null
-        && membership.hasAcceptedLog()
-        && membership.isNew(warm.generation())) {
+    } else if (mayWarmUpIn(warm.generation())) {
       membership.heardOf(warm.generation());
       services.localStore().want(new BitSet(), warm.partitions());
       services.localStore().followIn(warm.generation(), warm.snapshot());

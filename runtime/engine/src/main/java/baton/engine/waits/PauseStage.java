@@ -4,7 +4,9 @@ import java.util.Locale;
 
 /** The stages of a change of generation, in order, as its new leader sees them. */
 public enum PauseStage {
-  /** From when the settled position last rose until a failure is suspected. */
+  /**
+   * From when the settled position last rose, or a peer fell silent, until a failure is suspected.
+   */
   DETECTION,
   /** In its place for a planned change: the last snapshot of the old generation. */
   SNAPSHOT,

@@ -21,6 +21,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.steps.bytes.ByteWriter;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -88,6 +89,48 @@ class ControlLogTest {
 
     assertThat(ControlLogState.read(log).snapshot()).contains(next);
     assertThat(ControlLogState.read(log).batches()).containsExactly(batch(5, 9));
+  }
+
+  @Test
+  void aReadSinceASnapshotTouchesNothingBeforeItsCut() {
+    long earlier = link(founded, manifest(0, 3));
+    long mark = link(earlier, manifest(3, 5));
+    Snapshot next = snapshotAt(5, mark);
+    link(link(link(mark, manifest(5, 9)), Samples.roster(generation, 2), next), manifest(9, 12));
+    log.streams.get(Streams.CONTROL).get((int) earlier)[9] ^= 1;
+
+    assertThat(ControlLogState.readSince(log, next).batches())
+        .containsExactly(batch(5, 9), batch(9, 12));
+  }
+
+  @Test
+  void aLogThatLacksTheSnapshotIsReadWhole() {
+    long mark = link(founded, manifest(0, 5));
+
+    for (long offset : new long[] {mark, mark + 100}) {
+      assertThat(ControlLogState.readSince(log, snapshotAt(5, offset)).batches())
+          .containsExactly(batch(0, 5));
+    }
+  }
+
+  private Snapshot snapshotAt(long position, long offset) {
+    Snapshot first = Snapshot.first(9, generation);
+    return new Snapshot(
+        9,
+        9,
+        1,
+        generation,
+        position,
+        0,
+        0,
+        0,
+        List.of(),
+        Collections.nCopies(Streams.COUNT, offset),
+        first.base(),
+        first.spare(),
+        0,
+        first.storedKinds(),
+        List.of());
   }
 
   @Test

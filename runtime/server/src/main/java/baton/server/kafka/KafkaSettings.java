@@ -21,7 +21,10 @@ public record KafkaSettings(
     String topic,
     Properties overrides,
     AtomicReference<Set<String>> liveBrokers) {
-  static final int FETCH_BYTES = 256 << 10;
+  /**
+   * A full manifest must leave room for the start of the next, or {@link BaseOffsets} doubts it.
+   */
+  static final int FETCH_BYTES = 512 << 10;
 
   public KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
     this(bootstrapServers, topic, overrides, new AtomicReference<>(Set.of()));

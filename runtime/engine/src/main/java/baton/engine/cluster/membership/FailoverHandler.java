@@ -194,7 +194,7 @@ public final class FailoverHandler implements Links.Trouble {
   public void takeOver(Roster handedPlan) {
     if (!claimed) {
       plan = handedPlan;
-      telemetry.pause().beginAfter(PauseStage.SNAPSHOT);
+      telemetry.pause().beginAfter(PauseStage.SNAPSHOT, 0);
       troubledSince = Math.min(troubledSince, clock.now());
       claim();
     }
@@ -356,7 +356,7 @@ public final class FailoverHandler implements Links.Trouble {
 
   private void alarm() {
     if (!isTroubled()) {
-      telemetry.pause().beginAfter(PauseStage.DETECTION);
+      telemetry.pause().beginAfter(PauseStage.DETECTION, links.longestSilenceMillis());
     }
     troubledSince = Math.min(troubledSince, clock.now());
     if (canvassedAt == NEVER

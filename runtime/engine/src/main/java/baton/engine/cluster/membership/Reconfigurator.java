@@ -14,6 +14,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
+import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.WireFrame;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -72,6 +73,7 @@ public final class Reconfigurator {
   private DeployedCode nextCode;
   private Roster plan;
   private int planNumber;
+  private List<Message.Gain> takenGains = List.of();
 
   public Reconfigurator(
       ClusterMember self,
@@ -157,17 +159,30 @@ public final class Reconfigurator {
     forgetSilentJoins();
     measureLoad(openedCount);
     replan(latest);
-    announce(latest);
+    gains.keySet().forEach(member -> askToWarmUp(member, latest));
   }
 
-  /** Call it also for each snapshot up to the switch, since a joiner hears of them only so. */
-  public void announce(Snapshot latest) {
-    gains.forEach(
-        (member, catchUp) ->
-            frameSender.send(
-                member,
-                new WireFrame.WarmUp(
-                    roster.generation(), planNumber, catchUp.partitions(), latest, plan.code())));
+  /** Call it for each snapshot up to the switch, since a joiner hears of them only so. */
+  public void tellJoiners(Snapshot latest) {
+    gains.keySet().stream()
+        .filter(member -> !members.contains(member))
+        .forEach(member -> askToWarmUp(member, latest));
+  }
+
+  private void askToWarmUp(ClusterMember member, Snapshot latest) {
+    frameSender.send(
+        member,
+        new WireFrame.WarmUp(
+            roster.generation(), planNumber, gains.get(member).partitions(), latest, plan.code()));
+  }
+
+  /** Returns what the workers will gain, if that has changed since the last call. */
+  public Optional<Message.Gains> takeChangedGains() {
+    List<Message.Gain> present = new ArrayList<>();
+    gains.forEach((member, catchUp) -> present.add(new Message.Gain(member, catchUp.partitions())));
+    boolean hasChanged = !present.equals(takenGains);
+    takenGains = present;
+    return hasChanged ? Optional.of(new Message.Gains(present)) : Optional.empty();
   }
 
   public void told(WireFrame.OnDisk answer) {

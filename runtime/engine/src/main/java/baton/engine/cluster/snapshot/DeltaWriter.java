@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.snapshot.GainedCopies.Copy;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.LocalSnapshotStore;
@@ -16,6 +17,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.wire.Message.Gain;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import baton.engine.cluster.wire.WireFrame;
@@ -48,7 +50,7 @@ public final class DeltaWriter {
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
 
   private record Packed(
-      PackedDelta delta, List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
+      PackedDelta delta, List<Chunk> chunks, Map<String, List<byte[]>> copiesByAddress) {}
 
   private final long snapshotPeriodMillis;
   private final WorkerClock clock;
@@ -65,6 +67,7 @@ public final class DeltaWriter {
   private final int[] standbys;
   private final Map<Integer, BitSet> partitionsByStandby = new TreeMap<>();
   private final Scheduler scheduler;
+  private GainedCopies gained;
   private long cutNumber;
   private long storedNumber;
   private Turn turn;
@@ -96,6 +99,7 @@ public final class DeltaWriter {
     this.scheduler = scheduler;
     generation = channel.roster().generation();
     owned = channel.roster().assignments().get(channel.self()).owned();
+    gained = new GainedCopies(List.of(), owned);
     standbys = channel.roster().holders(PartitionAssignment::standby);
     for (int worker = 0; worker < channel.roster().size(); worker++) {
       BitSet kept = channel.roster().assignments().get(worker).standby();
@@ -114,7 +118,12 @@ public final class DeltaWriter {
       storedNumber = number - 1;
     }
     cutNumber = number;
-    jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
+    GainedCopies copies = gained;
+    jobs.insist(_ -> pack(number, changes, copies), packed -> send(number, packed));
+  }
+
+  public void copyTo(List<Gain> gains) {
+    gained = new GainedCopies(gains, owned);
   }
 
   /** From now on, each delta is appended as soon as it is packed. */
@@ -152,9 +161,8 @@ public final class DeltaWriter {
 
   private void send(long number, Packed packed) {
     packed
-        .copiesByStandby()
-        .forEach(
-            (standby, frame) -> platform.send(channel.roster().member(standby).address(), frame));
+        .copiesByAddress()
+        .forEach((address, frames) -> frames.forEach(frame -> platform.send(address, frame)));
     List<Chunk> chunks = packed.chunks();
     localStore.hold(
         new HeldDelta(
@@ -188,21 +196,33 @@ public final class DeltaWriter {
   }
 
   /** Runs in a job. */
-  private Packed pack(long number, List<Change> changes) {
+  private Packed pack(long number, List<Change> changes, GainedCopies copies) {
     PackedDelta delta = new PackedDelta(changes, disk.hashSeed(), standbys);
     Packed packed = new Packed(delta, new ArrayList<>(), new TreeMap<>());
     partitionsByStandby.forEach(
         (standby, partitions) -> {
           List<Chunk> chunks = delta.chunksOf(standby);
           packed.chunks().addAll(chunks);
-          if (standby != Roster.NOBODY && bytesOf(chunks) <= MAX_COPY_BYTES) {
-            WireFrame copy =
-                new WireFrame.StandbyDelta(
-                    generation, number, partitions, chunks.stream().map(Chunk::bytes).toList());
-            packed.copiesByStandby().put(standby, WireFrame.CODEC.encode(copy));
+          if (standby != Roster.NOBODY) {
+            addCopy(number, new Copy(channel.roster().member(standby), partitions, chunks), packed);
           }
         });
+    if (bytesOf(packed.chunks()) <= MAX_COPY_BYTES) {
+      copies.pack(changes, disk.hashSeed()).forEach(copy -> addCopy(number, copy, packed));
+    }
     return packed;
+  }
+
+  private void addCopy(long number, Copy copy, Packed packed) {
+    if (bytesOf(copy.chunks()) <= MAX_COPY_BYTES) {
+      List<byte[]> bytes = copy.chunks().stream().map(Chunk::bytes).toList();
+      packed
+          .copiesByAddress()
+          .computeIfAbsent(copy.member().address(), _ -> new ArrayList<>())
+          .add(
+              WireFrame.CODEC.encode(
+                  new WireFrame.StandbyDelta(generation, number, copy.partitions(), bytes)));
+    }
   }
 
   private static long bytesOf(List<Chunk> chunks) {

@@ -2,6 +2,7 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.Snapshot;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -9,11 +10,22 @@ import java.util.TreeMap;
  * The deltas that wait in memory for their snapshot to be committed, or for their turn at the disk.
  */
 final class HeldDeltas {
-  /** A disk that is further behind than this many snapshots reads the log. */
+  /** The deltas of this many snapshots before the latest are kept, whatever their size. */
   static final int REACH = 3;
 
+  /**
+   * So many are kept if there is room. A restore takes many snapshots, and could otherwise be
+   * followed by one after another.
+   */
+  private static final int MAX_REACH = 128;
+
+  private final long roomBytes;
   private final List<HeldDelta> deltas = new ArrayList<>();
   private final TreeMap<Long, Long> generationOfCommitted = new TreeMap<>();
+
+  HeldDeltas(long roomBytes) {
+    this.roomBytes = roomBytes;
+  }
 
   /** It replaces any that an earlier generation cut for the same snapshot. */
   void add(HeldDelta delta) {
@@ -23,6 +35,7 @@ final class HeldDeltas {
                 && other.generation() <= delta.generation()
                 && other.partitions().intersects(delta.partitions()));
     deltas.add(delta);
+    dropOldest(delta.number() - 1);
   }
 
   /**
@@ -32,8 +45,9 @@ final class HeldDeltas {
   void snapshotCommitted(Snapshot snapshot) {
     generationOfCommitted.values().removeIf(generation -> generation != snapshot.generation());
     generationOfCommitted.put(snapshot.number(), snapshot.generation());
-    generationOfCommitted.headMap(snapshot.number() - REACH).clear();
-    deltas.removeIf(delta -> delta.number() < snapshot.number() - REACH);
+    generationOfCommitted.headMap(snapshot.number() - MAX_REACH).clear();
+    deltas.removeIf(delta -> delta.generation() < snapshot.generation());
+    dropOldest(snapshot.number());
   }
 
   /** Keeps only the compressed form, so that an ended generation's overlay can be collected. */
@@ -51,5 +65,18 @@ final class HeldDeltas {
     return deltas.stream()
         .filter(it -> Long.valueOf(it.generation()).equals(generationOfCommitted.get(it.number())))
         .toList();
+  }
+
+  private void dropOldest(long latestNumber) {
+    long bytes = 0;
+    for (Iterator<HeldDelta> newestFirst = deltas.reversed().iterator(); newestFirst.hasNext(); ) {
+      HeldDelta delta = newestFirst.next();
+      for (byte[] chunk : delta.chunks()) {
+        bytes += chunk.length;
+      }
+      if (delta.number() < latestNumber - (bytes <= roomBytes ? MAX_REACH : REACH)) {
+        newestFirst.remove();
+      }
+    }
   }
 }

@@ -37,7 +37,7 @@ public final class LocalSnapshotStore {
   private final Witness witness;
   private final Jobs jobs;
   private final Runnable progressed;
-  private final HeldDeltas held = new HeldDeltas();
+  private final HeldDeltas held;
   private final BitSet inUse = new BitSet();
 
   /** The partitions that have no watermark, but may hold what a restore has written so far. */
@@ -69,6 +69,7 @@ public final class LocalSnapshotStore {
     this.telemetry = telemetry;
     this.disk = disk;
     this.progressed = progressed;
+    held = new HeldDeltas(maxUncutBytes / 2);
     witness = new Witness(log, disk);
     jobs = newJobs.get();
     restoringOwned =
@@ -207,7 +208,9 @@ public final class LocalSnapshotStore {
 
   public void hold(HeldDelta delta) {
     held.add(delta);
-    advance();
+    if (target != null && delta.number() <= target.number()) {
+      advance();
+    }
   }
 
   /** The latest snapshot that all these partitions hold, or -1 until the disk has been opened. */

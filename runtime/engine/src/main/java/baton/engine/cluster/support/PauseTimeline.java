@@ -35,8 +35,11 @@ public final class PauseTimeline {
     }
   }
 
-  /** A change begins, of which that stage is over already. */
-  public void beginAfter(PauseStage stage) {
+  /** A change begins, of which that stage is over already, and took at least so long. */
+  public void beginAfter(PauseStage stage, long leastMillis) {
+    if (millisByStage.isEmpty()) {
+      markMillis = Math.min(markMillis, nowMillis() - leastMillis);
+    }
     millisByStage.putIfAbsent(stage, 0L);
     ended(stage);
   }

@@ -113,6 +113,10 @@ public final class Links {
     return millis > 0 && relayRouting.excusesSilence(link) ? 0 : millis;
   }
 
+  public long longestSilenceMillis() {
+    return used.stream().mapToLong(link -> silentMillis(link.worker)).max().orElse(0);
+  }
+
   public void send(int worker, Message message) {
     Numbered frame =
         new Numbered(roster.generation(), self, ++link(worker).sent, clock.realMillis(), message);

@@ -3,6 +3,7 @@ package baton.engine.cluster.wire;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -113,6 +114,13 @@ public sealed interface Message {
   /** A planned change waits for the snapshots from now on, so no delta waits for its turn. */
   @Tag(15)
   record HurryDeltas() implements Broadcast {}
+
+  /** The planned change will give that worker those partitions, as their owner or their standby. */
+  record Gain(@Tag(1) ClusterMember member, @Tag(2) BitSet partitions) {}
+
+  /** From now on, owners send copies of their deltas to just these workers besides the standbys. */
+  @Tag(16)
+  record Gains(@Tag(1) List<Gain> gains) implements Broadcast {}
 
   enum Task {
     @Tag(1)

@@ -1,0 +1,114 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Submission;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.waits.PauseStage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a cluster does under load to keep its pauses short. Here 200 requests a second are busy. */
+class BusyClusterTest {
+  private final EventLoop eventLoop = new EventLoop(1, null);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          eventLoop,
+          Settings.DEFAULT
+              .with("busyPerSecond", 50)
+              .with("rampMillis", 0)
+              .with("expectedWorkers", 4),
+          new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+  private int sentCount;
+
+  @Test
+  void snapshotsFollowTheLoadUpToFiveInAPeriod() {
+    cluster.settings = cluster.settings.with("snapshotRequests", 1).with("snapshotMillis", 5_000);
+    serveFor(10 * SECOND);
+
+    assertThat(total("snapshots_committed")).isBetween(8L, 10L);
+  }
+
+  @Test
+  void aPauseUnderTheShortLimitCostsNoFailoverAndAFreezeIsNoticedSooner() {
+    serveFor(15 * SECOND);
+    follower().freeze(450 * MILLI);
+    eventLoop.runFor(70 * SECOND);
+    assertThat(total("silences_over,millis=300")).isPositive();
+    assertThat(total("suspected_silent")).isZero();
+
+    follower().freeze(10 * SECOND);
+    eventLoop.runFor(3 * SECOND);
+
+    assertThat(total("caught_up")).isOne();
+    assertThat(total(PauseStage.DETECTION.counter())).isBetween(400L, 650L);
+  }
+
+  @Test
+  void eachWorkerDrillsOnlyOnce() {
+    serveFor(25 * SECOND);
+    long drilledCount = total("drilled_calls");
+    eventLoop.runFor(15 * SECOND);
+
+    assertThat(cluster.processes())
+        .allMatch(process -> process.worker.status().counters().get("drilled_calls") > 0);
+    assertThat(total("drilled_calls")).isEqualTo(drilledCount);
+  }
+
+  @Test
+  void aJoinerThatHasCaughtUpNeedsTheLogNoMore() {
+    serveFor(3 * SECOND);
+    SimulatedMachine early = cluster.addMachine();
+    SimulatedMachine late = cluster.addMachine();
+    late.diskLagMicros = 20 * SECOND;
+    early.start();
+    late.start();
+    eventLoop.runFor(3 * SECOND);
+    long restoredBytes = total("restored_bytes");
+    int writeCount = early.disk.stepCount();
+
+    eventLoop.runFor(5 * SECOND);
+
+    assertThat(total("claim_won")).isOne();
+    assertThat(early.disk.stepCount()).isGreaterThan(writeCount);
+    assertThat(total("restored_bytes")).isPositive().isEqualTo(restoredBytes);
+  }
+
+  private void serveFor(long micros) {
+    for (int i = 0; i < 4; i++) {
+      cluster.addMachine().start();
+    }
+    assertThat(eventLoop.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+    keepSending(member(0));
+    eventLoop.runFor(micros);
+  }
+
+  private SimulatedProcess follower() {
+    return member(2);
+  }
+
+  private SimulatedProcess member(int rank) {
+    String name = cluster.processes().getFirst().worker.status().members().get(rank).name();
+    return cluster.machines.stream()
+        .filter(machine -> machine.name().equals(name))
+        .findFirst()
+        .flatMap(SimulatedMachine::process)
+        .orElseThrow();
+  }
+
+  private long total(String counter) {
+    return cluster.processes().stream()
+        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+
+  private void keepSending(SimulatedProcess entrance) {
+    String id = "busy-" + sentCount;
+    Submission call =
+        new Submission.Call(id, RelayProgram.message(sentCount++, List.of("post-" + id)));
+    entrance.post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    eventLoop.after(5 * MILLI, () -> keepSending(entrance));
+  }
+}
