@@ -21,8 +21,8 @@ The other new bounds passed at once: the bytes of held replies while the log sta
 
 Two bounds had to be translated, because the unit is gone.
 
-- A chain of a thousand calls had under 10 attempts, each of up to 135 rounds. It now has at most 27 runs without effect, each of one round trip. It needs 9 to 11.
-- Of a thousand six-hop chains, over 4,000 replies had to cross the network, evenly. Only 2,869 do now, since a chain that meets another ends on a host. The test counts those five replies at that host.
+- A chain of a thousand calls had under 10 attempts, each of up to 135 rounds. It now has at most 18 strikes of any kind, and needs 12 or 13. It must end in the time of 9 × 135 messages. A second reader found our first bound, of 27 and no time, too weak. Counting the objects fetched would not do, since up to 3,900 come in a dozen trips.
+- Of a thousand six-hop chains, over 4,000 replies had to cross the network, evenly. Only 2,869 do now, since a chain that meets another ends on a host. The test counts those five replies at that host, and 2,500 must still cross.
 
 One has no counterpart. Rounds bounded the long keys that rehearsals ask for to 1 MB before the first had ended. Here 20 such requests send 1.3 MB, and 800 send 9.3 MB, since only admission bounds how many are scouted at once.
 

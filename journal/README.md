@@ -204,6 +204,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 237 | [Second attempts to break the async scheduler](237-second-attempts-on-the-async-scheduler.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 229 | [Tests as strict as under rounds](229-as-strict-as-under-rounds.md) |
+| 272 | [Why a call was slow](272-why-a-call-was-slow.md) |
 | 180 | [Replay side by side](180-replay-side-by-side.md) |
 | 185 | [The async scheduler's memory, and its long requests](185-memory-at-hosts.md) |
 | 186 | [Where busy objects go, and how a queue finds its next key](186-placement.md) |

@@ -95,6 +95,11 @@ class SpansTest {
     assertThat(call.getEndTimeUnixNano()).isGreaterThan(call.getStartTimeUnixNano());
     assertThat(texts(call.getAttributesList()))
         .contains("baton.request.id=id-sampled", "baton.status=committed");
+    assertThat(call.getAttributesList())
+        .filteredOn(each -> each.getKey().matches("baton.(queue|run|commit|reply).millis"))
+        .hasSize(4)
+        .allMatch(each -> each.getValue().getDoubleValue() >= 0)
+        .anyMatch(each -> each.getValue().getDoubleValue() > 0);
     assertThat(texts(exported.getFirst().getResource().getAttributesList()))
         .contains("service.name=baton");
   }
@@ -152,6 +157,7 @@ class SpansTest {
                 folder.resolve("app"),
                 "--dir=" + folder.resolve("data"),
                 "--port=" + port,
+                "--set=asyncScheduler=true",
                 "--effect=Mail=" + base + "/mail",
                 "--otlp-url=" + base + "/v1/traces"));
     Await.until(() -> Files.readString(folder.resolve("output")).contains("Serving"));

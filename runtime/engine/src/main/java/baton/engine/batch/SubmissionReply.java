@@ -1,13 +1,17 @@
 package baton.engine.batch;
 
+import baton.engine.waits.RequestTimes;
 import baton.steps.calls.InternalCall;
 
 /**
  * The answer to a submission. A retry gets the position and time of the first run.
  *
  * @param body the result or error as JSON, the stored form of an inspected entity, or else empty
+ * @param times null except in a reply that a scheduler has just released. It is never stored or
+ *     sent
  */
-public record SubmissionReply(Status status, long position, long timeMillis, byte[] body) {
+public record SubmissionReply(
+    Status status, long position, long timeMillis, byte[] body, RequestTimes times) {
   public enum Status {
     COMMITTED,
     ABORTED,
@@ -29,6 +33,14 @@ public record SubmissionReply(Status status, long position, long timeMillis, byt
     READ,
     /** The same, with an error. */
     READ_FAILED
+  }
+
+  public SubmissionReply(Status status, long position, long timeMillis, byte[] body) {
+    this(status, position, timeMillis, body, null);
+  }
+
+  public SubmissionReply withTimes(RequestTimes given) {
+    return new SubmissionReply(status, position, timeMillis, body, given);
   }
 
   /** The same outcome, as the answer to a read. */

@@ -4,6 +4,7 @@ import baton.EffectIds;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.waits.HostWait;
 import baton.steps.PendingEffect;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
@@ -107,7 +108,26 @@ public final class OtlpSpans implements Spans {
         contexts.expect(call.requestId(), headersOf(span));
       }
     }
-    return reply -> end(span, reply);
+    return reply -> {
+      if (reply != null && reply.times() != null) {
+        describe(span, CallStages.of(caller.arrivedNanos(), reply.times(), System.nanoTime()));
+      }
+      end(span, reply);
+    };
+  }
+
+  private static void describe(Span span, CallStages stages) {
+    span.setAttribute("baton.queue.millis", stages.queueMillis());
+    span.setAttribute("baton.run.millis", stages.runMillis());
+    span.setAttribute("baton.commit.millis", stages.commitMillis());
+    span.setAttribute("baton.reply.millis", stages.replyMillis());
+    if (stages.host() instanceof HostWait host) {
+      span.setAttribute("baton.host.millis", host.millis());
+      span.setAttribute("baton.host.attempts", host.attemptCount());
+      span.setAttribute("baton.host.heavy", host.isHeavy());
+      span.setAttribute("baton.host.object", host.object());
+      span.setAttribute("baton.host.behind", host.workflow());
+    }
   }
 
   private static void end(Span span, SubmissionReply reply) {

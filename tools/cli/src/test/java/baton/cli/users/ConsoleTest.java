@@ -1,6 +1,7 @@
 package baton.cli.users;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.cli.Await;
 import baton.client.BatonClient;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 
 /** Drives the console in a real browser. It needs chromium and chromedriver on the PATH. */
@@ -194,6 +197,113 @@ class ConsoleTest {
     } finally {
       provider.stop(0);
     }
+  }
+
+  @Test
+  void showsWhyACallWasSlowAndListsReadsThatThrow() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Survey.java"),
+        """
+        public class Survey extends baton.Entity {
+          Survey(String key) { super(key); }
+          @baton.Workflow public static void open() { new Survey(".."); }
+          @baton.Workflow public static long sum() { return get(Survey.class, "..").count(); }
+          long count() { long sum = 0; for (int n = 0; n < 2_000_000; n++) sum += key().length(); return sum; }
+          @baton.Workflow(readOnly = true) public static int fail(int n) { throw new IllegalStateException(); }
+        }
+        """);
+    openConsole();
+
+    client.call(Call.named("Survey", null, "open", JSON.createArrayNode()));
+    client.call(Call.named("Survey", null, "sum", JSON.createArrayNode()).withId("<b>long"));
+    await(
+        "#slowest", "Survey.sum <b>long \\d+ s ago( [\\d,.]+ ms){5} Heavy. Waited .* for Survey/");
+    assertThat(bank.get("/metrics"))
+        .contains("baton_workflow_latency_seconds_count{workflow=\"Survey.sum\"} 1");
+
+    // The press outlasts several polls, each of which would rebuild the row.
+    @SuppressWarnings("unchecked")
+    List<Number> point =
+        (List<Number>)
+            browser.executeScript(
+                "const button = [...document.querySelectorAll('#slowest button')].at(-1); button.scrollIntoView({block: 'center'}); const box = button.getBoundingClientRect(); return [box.x + box.width / 2, box.y + 5]");
+    new Actions(browser, Duration.ZERO)
+        .moveToLocation(point.get(0).intValue(), point.get(1).intValue())
+        .clickAndHold()
+        .pause(2_500)
+        .release()
+        .pause(2_500)
+        .perform();
+    await("#state", "Survey/\\.\\.");
+    assertThat(browser.executeScript("return document.activeElement.textContent"))
+        .isEqualTo("Survey/..");
+
+    failARead(1);
+    await("#abort-groups", "Survey.fail java.lang.IllegalStateException 1");
+    browser.executeScript("document.querySelector('#abort-groups button').click()");
+    await("#abort-requests", "read-");
+    failARead(2);
+    await("#abort-requests", "read-.*read-");
+  }
+
+  @Test
+  void namesBadInputAndTroubleAndFitsAPhone() throws Exception {
+    openConsole();
+    await("#signature", "\\w");
+
+    type("callId", "a\u2013b");
+    await("#call-reply", "the ID has the character \u2013");
+    type("requestId", " first ");
+    await("#reply", "committed");
+
+    assertThat(
+            browser.executeAsyncScript(
+                """
+        import('./console/warnings.js').then(({showWarnings}) => {
+          showWarnings({members: [{name: 'dev'}, {name: 'w1'}], logNodes: [{id: 2, up: false}], events: []});
+          arguments[0](document.querySelector('#warnings').innerText);
+        })
+        """))
+        .asString()
+        .contains("Log node 2 does not answer");
+    await("#warnings", "No longer in the cluster.*w1");
+    browser.findElement(By.id("forget-workers")).click();
+    Await.until(() -> textOf("#warnings").isEmpty());
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 375, "height", 700, "deviceScaleFactor", 1, "mobile", false));
+    assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+        .isLessThanOrEqualTo(375);
+
+    bank.terminal.run("kill -STOP $!");
+    try {
+      Await.until(() -> !browser.findElements(By.cssSelector(".stale main")).isEmpty());
+    } finally {
+      bank.terminal.run("kill -CONT $!");
+    }
+    await("#phase", "serving");
+
+    browser.executeScript("sessionStorage.clear()");
+    await("#phase", "locked");
+    type("token", "\u201cpasted\u201d");
+    await("#sign-in-note", "the token has the character \u201c");
+    type("token", GuardedBank.ADMIN_TOKEN);
+    await("#phase", "serving");
+  }
+
+  private void failARead(int number) {
+    Call<JsonNode> read = Call.named("Survey", null, "fail", JSON.createArrayNode().add(number));
+    assertThatThrownBy(() -> client.call(read)).hasMessageContaining("IllegalStateException");
+  }
+
+  private void openConsole() throws Exception {
+    browser = Browsers.newBrowser();
+    bank = new GuardedBank(folder, "BATON_SCHEDULER=async");
+    bank.openAccounts();
+    client = new BatonClient(bank.asCaller());
+    client.call(call("open", HOSTILE_KEY, 1).withId("first"));
+    signIn();
   }
 
   private void callAgain() throws InterruptedException {

@@ -39,7 +39,7 @@ class AsyncAnswersTest {
 
     assertThat(first.status()).isEqualTo(Status.ABORTED);
     assertThat(new String(first.body(), UTF_8)).contains("more entities than a worker can hold");
-    assertThat(ask(wide)).usingRecursiveComparison().isEqualTo(first);
+    assertThat(ask(wide)).usingRecursiveComparison().ignoringFields("times").isEqualTo(first);
     assertThat(ask(FORMS.submission("", Call.of("Storm", "watch", 0, 0))).body())
         .asString()
         .isEqualTo("0");

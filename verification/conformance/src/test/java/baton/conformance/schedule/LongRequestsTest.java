@@ -14,6 +14,8 @@ import baton.engine.run.RehearsalLane;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
+import baton.engine.waits.HostWait;
+import baton.engine.waits.RequestTimes;
 import baton.simulator.async.AsyncSimulator;
 import baton.simulator.batch.InterceptedProgram;
 import baton.simulator.cluster.EventLoop;
@@ -149,6 +151,35 @@ class LongRequestsTest {
     for (int n = 1; n < 10; n++) {
       assertThat(times.get(n) - times.get(n - 1)).as("%s", times).isGreaterThanOrEqualTo(runMillis);
     }
+  }
+
+  @Test
+  @AsyncOnly
+  void aSlowRequestsReplySaysWhatItWaitedFor() {
+    start(Tuning.DEFAULT, 1);
+    ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
+    submit(Call.on("Payroll", "p", "forecast", 1));
+    submit(Call.on("Payroll", "p", "addTime"));
+    ((AsyncSimulator) cluster).runWithoutTheLog(50 * EventLoop.MILLI);
+    submit(Call.on("Payroll", "p", "add"));
+    ((AsyncSimulator) cluster).runWithoutTheLog(2 * EventLoop.SECOND);
+
+    List<RequestTimes> times = runAll().stream().map(SubmissionReply::times).toList();
+
+    assertThat(times).allMatch(each -> each.ranNanos() - each.admittedNanos() > 100_000_000);
+    assertThat(times).allMatch(each -> each.committedNanos() - each.ranNanos() > 1_000_000_000);
+    assertThat(times)
+        .map(RequestTimes::host)
+        .filteredOn(host -> !host.isHeavy())
+        .singleElement()
+        .matches(host -> host.object().equals("Payroll/p") && host.millis() > 100);
+    assertThat(times)
+        .map(RequestTimes::host)
+        .filteredOn(HostWait::isHeavy)
+        .map(HostWait::workflow)
+        .satisfiesExactly(
+            first -> assertThat(first).isEmpty(),
+            second -> assertThat(second).isIn("Payroll.forecast", "Payroll.addTime"));
   }
 
   @Test

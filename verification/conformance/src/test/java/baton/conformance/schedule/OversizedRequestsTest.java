@@ -150,6 +150,7 @@ class OversizedRequestsTest {
     assertThat(textOf(first)).contains("baton.LimitExceeded", "1 MB as stored");
     assertThat(run(workerCount - 1, "all", Call.of("Show", "sellAll", SHOW_COUNT)))
         .usingRecursiveComparison()
+        .ignoringFields("times")
         .isEqualTo(first);
     assertThat(textOf(run(0, "some", Call.of("Show", "sellAll", 20)))).isEqualTo("20");
     for (Tuning tuning : List.of(Tuning.DEFAULT, SMALL)) {

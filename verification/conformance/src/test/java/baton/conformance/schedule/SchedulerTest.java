@@ -188,6 +188,7 @@ class SchedulerTest {
       assertThat(replies.getSum()).isGreaterThan(4_000);
       return;
     }
+    assertThat(replies.getSum()).isGreaterThan(2_500);
     // A chain that met another has its five replies on its host.
     LongSummaryStatistics hosted = cluster.acrossWorkers("hosted_requests");
     assertThat(replies.getSum() + 5 * hosted.getSum()).isGreaterThan(4_000);
@@ -327,6 +328,7 @@ class SchedulerTest {
     // With equal counts any relay could stand in for any other.
     run(random.ints(4_000, 0, 2_000).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
     long runsBefore = Simulators.isAsync() ? runsWithoutEffect() : 0;
+    long startMicros = Simulators.isAsync() ? ((AsyncSimulator) cluster).nowMicros() : 0;
     Submission chase = fresh(Call.on("Relay", "r0", "chase", 1_000, 2_000, usesTime));
     cluster.submit(0, chase);
     int othersAnswered = 0;
@@ -342,8 +344,9 @@ class SchedulerTest {
     assertThat(othersAnswered).isGreaterThan(10);
     if (!(cluster instanceof BatchSimulator rounds)) {
 
-      // A strike here takes one round trip, and three of them count as one of a whole batch.
-      assertThat(runsWithoutEffect() - runsBefore).isBetween(1L, 3 * 9L);
+      assertThat(runsWithoutEffect() - runsBefore).isBetween(1L, 18L);
+      // That is 9 attempts of 135 messages in a row, each with the links' mean delay.
+      assertThat(((AsyncSimulator) cluster).nowMicros() - startMicros).isLessThan(9 * 135 * 260);
       return;
     }
     assertThat(total("overdue_requests")).isPositive();
@@ -479,6 +482,10 @@ class SchedulerTest {
             "struck_for_missing_object",
             "struck_for_later_stamp",
             "struck_as_heavy",
+            "struck_on_the_way",
+            "struck_at_deadline",
+            "struck_as_barred",
+            "struck_in_a_convoy",
             "positions_kept")
         .mapToLong(this::total)
         .sum();

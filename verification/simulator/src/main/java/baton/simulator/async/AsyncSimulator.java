@@ -173,6 +173,10 @@ public final class AsyncSimulator implements SchedulerSimulator {
     return seen.getMax();
   }
 
+  public long nowMicros() {
+    return loop.now();
+  }
+
   /** Runs for that long, in which the log commits nothing. */
   public void runWithoutTheLog(long micros) {
     cluster.stallLogUntil(loop.now() + micros);

@@ -60,7 +60,10 @@ class GapRecoveryTest {
     start();
 
     for (int i = 1; i <= 3; i++) {
-      assertThat(call(i)).usingRecursiveComparison().isEqualTo(first.get(i));
+      assertThat(call(i))
+          .usingRecursiveComparison()
+          .ignoringFields("times")
+          .isEqualTo(first.get(i));
     }
     SubmissionReply again = call(0);
     assertThat(again.position()).isGreaterThanOrEqualTo(next.firstPosition());

@@ -399,6 +399,7 @@ public final class BatchHost {
       } else {
         parcel.state = Parcel.State.WAITING;
         parcel.hasWaited = true;
+        run.contention().waits(parcel);
         fetcher.fetch(parcel, demand, weight);
         serialFetches.asked(parcel, chases.isChasing(parcel));
       }
@@ -412,6 +413,7 @@ public final class BatchHost {
       resumable.add(parcel);
     } else if (parcel.barrier() instanceof Parcel barrier) {
       parcel.state = Parcel.State.BARRED;
+      parcel.awaitedRequest = barrier.join.submission();
       fetcher.unpack(parcel);
       chases.barred(parcel);
       barrier.barred = barrier.barred == null ? new ArrayList<>() : barrier.barred;
@@ -649,6 +651,7 @@ public final class BatchHost {
       counters.increment(AsyncCounter.HOSTED_REQUESTS);
       counters.incrementIf(isSlow, AsyncCounter.HEAVY_REQUESTS);
       counters.times().add(WaitStage.HOST, batch.sealedNanos - parcel.arrivedNanos, 1);
+      parcel.hostWait = run.contention().waitOf(parcel, isSlow, nowNanos);
       batch.finished.add(parcel);
       if (parcel.reply != null
           && parcel.reply.body().length

@@ -3,6 +3,7 @@ package baton.engine.async.host;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.batch.HotKey;
 import baton.engine.batch.Submission;
+import baton.engine.waits.HostWait;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +42,11 @@ public final class Contention {
   private int period = 1;
   private long periodEndNanos = AsyncContext.NEVER;
   private boolean hasNews;
+
+  // Of the last heavy request that has finished.
+  private String heavyWorkflow = "";
+  private long heavyEndNanos = Long.MIN_VALUE;
+
   private int mostAttempts;
   private long longestDeferralNanos;
   private volatile Report report = new Report(List.of(), Map.of(), 0, 0);
@@ -82,6 +88,46 @@ public final class Contention {
       mostAttempts = Math.max(mostAttempts, parcel.attemptCount);
       longestDeferralNanos = Math.max(longestDeferralNanos, nowNanos - parcel.firstAttemptNanos);
     }
+  }
+
+  /** Notes that the request begins to wait for the objects that it lacks. */
+  void waits(Parcel parcel) {
+    for (ObjectPin pin : parcel.pins) {
+      if (!pin.isServed() && isEntity(pin.slot)) {
+        parcel.awaitedObject = pin.slot;
+        return;
+      }
+    }
+  }
+
+  /** Returns null unless the request, which has finished, was heavy or waited long. */
+  HostWait waitOf(Parcel parcel, boolean isHeavy, long nowNanos) {
+    long millis = Math.max(0, nowNanos - parcel.arrivedNanos) / 1_000_000;
+    if (millis < HostWait.MIN_MILLIS && !isHeavy) {
+      return null;
+    }
+    String behind = workflowOf(parcel.awaitedRequest);
+    if (isHeavy) {
+      behind = behind.isEmpty() && heavyEndNanos >= parcel.arrivedNanos ? heavyWorkflow : behind;
+      heavyWorkflow = workflowOf(parcel.join.submission());
+      heavyEndNanos = nowNanos;
+    }
+    HostedSlot object = parcel.awaitedObject != null ? parcel.awaitedObject : parcel.anchor;
+    return new HostWait(
+        millis,
+        parcel.attemptCount,
+        isHeavy,
+        object == null || !isEntity(object) ? "" : object.type.name() + "/" + object.key,
+        behind);
+  }
+
+  /** The record of a request ID has no class. */
+  private static boolean isEntity(HostedSlot slot) {
+    return !slot.type.name().isEmpty();
+  }
+
+  private String workflowOf(Submission submission) {
+    return submission instanceof Submission.Call call ? program.workflowOf(call.call()) : "";
   }
 
   /** Makes a report if a period has ended, and returns when to be called again at the latest. */

@@ -73,7 +73,8 @@ public final class HostEncoder {
               parcel.log,
               parcel.usefulClasses,
               outbox.self(),
-              parcel.join.moves()));
+              parcel.join.moves(),
+              parcel.hostWait));
     }
     return input.close(batch.sources);
   }

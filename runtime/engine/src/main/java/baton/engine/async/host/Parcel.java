@@ -8,8 +8,10 @@ import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Need;
+import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.run.SlotTable;
+import baton.engine.waits.HostWait;
 import baton.steps.RequestLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +104,10 @@ public final class Parcel {
   int attemptCount;
   long firstAttemptNanos;
 
+  // Also for Contention, and null if there is none: the last object and request that it waited for.
+  HostedSlot awaitedObject;
+  Submission awaitedRequest;
+
   /** The requests that wait for this one to end. Null if there are none. */
   List<Parcel> barred;
 
@@ -114,6 +120,7 @@ public final class Parcel {
   // Set once it has finished. The reply is null if it cannot run on this cluster.
   SubmissionReply reply;
   RequestLog log = RequestLog.NONE;
+  HostWait hostWait;
   boolean isLogged;
   boolean isImposed;
 

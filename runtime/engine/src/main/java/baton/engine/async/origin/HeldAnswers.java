@@ -5,7 +5,11 @@ import static baton.engine.async.common.Invariants.require;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
+import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.waits.HostWait;
+import baton.engine.waits.RequestTimes;
 import baton.engine.waits.WaitStage;
 import baton.steps.RequestLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,9 +22,20 @@ import java.util.List;
  * replies and refusals too. Otherwise a generation that has been deposed could serve stale ones.
  */
 final class HeldAnswers {
-  private record Held(RequestAnswer answer, RequestLog log, long sinceNanos) {
+  private record Held(
+      ClientRequest client,
+      SubmissionReply reply,
+      RequestLog log,
+      long admittedNanos,
+      long sinceNanos,
+      HostWait hostWait) {
     int bytes() {
-      return answer.reply() == null ? 0 : answer.reply().body().length;
+      return reply == null ? 0 : reply.body().length;
+    }
+
+    RequestAnswer answerAt(long nowNanos) {
+      RequestTimes times = new RequestTimes(admittedNanos, sinceNanos, nowNanos, hostWait);
+      return new RequestAnswer(client, reply == null ? null : reply.withTimes(times));
     }
   }
 
@@ -63,8 +78,9 @@ final class HeldAnswers {
     return bytes;
   }
 
-  void add(long batchPosition, RequestAnswer answer, RequestLog log) {
-    Held held = new Held(answer, log, nowNanos);
+  void add(long batchPosition, OpenRequest request, SubmissionReply reply, RequestLog log) {
+    Held held =
+        new Held(request.client, reply, log, request.admittedNanos, nowNanos, request.hostWait);
     count++;
     bytes += held.bytes();
     if (isCommitted(batchPosition)) {
@@ -111,7 +127,7 @@ final class HeldAnswers {
     counters.times().add(WaitStage.COMMIT, nowNanos - held.sinceNanos, 1);
     count--;
     bytes -= held.bytes();
-    answers.add(held.answer);
+    answers.add(held.answerAt(nowNanos));
     if (!held.log.lines().isEmpty()) {
       logs.add(held.log);
     }

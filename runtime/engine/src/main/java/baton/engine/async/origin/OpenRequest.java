@@ -3,6 +3,7 @@ package baton.engine.async.origin;
 import baton.engine.async.common.SlotList;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
+import baton.engine.waits.HostWait;
 import java.util.List;
 
 /** A request that its origin has admitted, and that has not run yet as far as the origin knows. */
@@ -14,6 +15,10 @@ final class OpenRequest {
   // What the origin's window measures it by.
   long admittedNanos;
   int underWayCount;
+
+  /** Null unless its host has reported one. */
+  HostWait hostWait;
+
   boolean isHeavy;
 
   /** Null for a look-up or an inspection. */

@@ -195,6 +195,7 @@ public final class RequestOrigin {
           noteArrival(request, /* isWorthAPosition= */ false);
         }
         scout.ran(request, result);
+        request.hostWait = result.hostWait();
         answer(request, result.batchPosition(), result.reply(), result.log());
       }
       case AsyncMessage.Heavy(long age) -> {
@@ -490,7 +491,7 @@ public final class RequestOrigin {
     } else {
       window.ran(request.admittedNanos, request.underWayCount, nowNanos);
     }
-    answers.add(batchPosition, new RequestAnswer(request.client, reply), log);
+    answers.add(batchPosition, request, reply, log);
   }
 
   /** Returns the next deadline. */

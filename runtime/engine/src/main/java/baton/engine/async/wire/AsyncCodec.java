@@ -6,6 +6,7 @@ import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.RequestRecord;
 import baton.engine.batch.Submission;
 import baton.engine.run.ValueSlot;
+import baton.engine.waits.HostWait;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
@@ -184,6 +185,7 @@ public final class AsyncCodec {
         writeOptional(out, m.reply(), RequestRecord::writeReply);
         m.log().writeTo(out);
         out.writeSigned(m.usefulClasses()).writeUnsigned(m.host()).writeUnsigned(m.moves());
+        writeOptional(out, m.hostWait(), HostWait::write);
       }
       case AsyncMessage.Join m -> {
         ByteWriter luggage = new ByteWriter();
@@ -362,7 +364,8 @@ public final class AsyncCodec {
               RequestLog.readFrom(in),
               in.readSigned(),
               readInt(in),
-              readInt(in));
+              readInt(in),
+              in.readBoolean() ? HostWait.readFrom(in) : null);
       case JOIN -> readJoin(in);
       case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
       case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.waits.HostWait;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import java.util.List;
@@ -148,6 +149,7 @@ public sealed interface AsyncMessage {
    * @param usefulClasses those of the objects that it used, and that were there only since its
    *     scout had found them
    * @param moves those of its {@link Join} when it came to that host
+   * @param hostWait null unless the request was heavy, or waited long
    */
   record Result(
       long age,
@@ -156,7 +158,8 @@ public sealed interface AsyncMessage {
       RequestLog log,
       long usefulClasses,
       int host,
-      int moves)
+      int moves,
+      HostWait hostWait)
       implements ToOrigin {}
 
   /** The request has gone to a slow host, whose result may overtake this. */

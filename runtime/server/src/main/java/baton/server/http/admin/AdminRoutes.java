@@ -199,7 +199,12 @@ public final class AdminRoutes {
   }
 
   /** It takes a place in a batch, so it sees whatever has been acknowledged. */
-  public void inspect(HttpExchange exchange, String className, String key) {
+  /** A browser cannot put "." or ".." in a path, so the key may come in the query instead. */
+  public void inspect(HttpExchange exchange, String className, String keyInPath) {
+    String key =
+        keyInPath.isEmpty()
+            ? new Query(exchange.head.uri(), "key").text("key").orElse("")
+            : keyInPath;
     typeNamed(calls.program(), className);
     calls.submit(
         exchange,

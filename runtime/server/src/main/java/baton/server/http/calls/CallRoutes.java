@@ -44,7 +44,8 @@ public final class CallRoutes {
   public CallRoutes(Backend backend, HttpMetrics metrics) {
     this.backend = backend;
     this.metrics = metrics;
-    workflows = new WorkflowMetrics(metrics.registry(), backend.aborts().own());
+    workflows =
+        new WorkflowMetrics(metrics.registry(), backend.aborts().own(), metrics.slowestCalls());
   }
 
   public void call(HttpExchange exchange, String className, String key, String method) {
@@ -219,7 +220,7 @@ public final class CallRoutes {
         program.catalogue(),
         callGroup -> {
           metrics.answered(callGroup, exchange.arrivedNanos());
-          workflows.answered(callGroup, program);
+          workflows.answered(callGroup, program, exchange.arrivedNanos());
           for (int i = 0; i < spans.size(); i++) {
             spans.get(i).accept(callGroup.reply(i));
           }

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 
 /** What this worker's own clients see: how their calls end, and their latency. */
 public final class HttpMetrics {
-  private static final Duration[] BUCKETS =
+  static final Duration[] BUCKETS =
       LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 350, 500, 750, 1_000, 2_000, 5_000, 10_000)
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
@@ -30,6 +30,7 @@ public final class HttpMetrics {
   private final Counter retried;
   private final Counter rejected;
   private final Timer latencies;
+  private final SlowestCalls slowestCalls = new SlowestCalls();
 
   public HttpMetrics(PrometheusMeterRegistry registry, MemoryBudget budget) {
     this.registry = registry;
@@ -98,6 +99,10 @@ public final class HttpMetrics {
     }
   }
 
+  SlowestCalls slowestCalls() {
+    return slowestCalls;
+  }
+
   public MeterRegistry registry() {
     return registry;
   }
@@ -107,7 +112,7 @@ public final class HttpMetrics {
     return Response.text(200, "text/plain; version=0.0.4", registry.scrape());
   }
 
-  /** Totals, and the latencies of the last few seconds. */
+  /** Totals, the slowest calls, and the latencies of the last few seconds. */
   public Map<String, Object> summary() {
     ValueAtPercentile[] recent = latencies.takeSnapshot().percentileValues();
     return Map.of(
@@ -121,6 +126,8 @@ public final class HttpMetrics {
         (long) retried.count(),
         "rejected",
         (long) rejected.count(),
+        "slowest",
+        slowestCalls.list(System.nanoTime()),
         "latencyMedianMillis",
         recent[0].value(TimeUnit.MILLISECONDS),
         "latencyP99Millis",

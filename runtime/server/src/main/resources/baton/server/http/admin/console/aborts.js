@@ -1,7 +1,7 @@
 // Recent aborts by workflow and error. A group leads to its requests, and a request to its stack trace.
 
 import {get} from './api.js';
-import {byId, formatCount, html} from './dom.js';
+import {byId, formatCount, html, replaceRows, replaceUnlessPressed} from './dom.js';
 
 /** Every poll asks every worker. */
 const POLL_MILLIS = 3000;
@@ -18,15 +18,17 @@ export async function pollAborts() {
   polledMillis = performance.now();
   const {status, body, text} = await get('v1', 'admin', 'aborts');
   if (status !== 200 || text === groupsText) return;
-  groupsText = text;
   byId('aborts-missing').hidden = body.silentWorkers.length === 0;
   byId('aborts-missing').textContent = `No answer from ${body.silentWorkers.join(', ')}, so some may be missing.`;
   const head = html('tr', {}, html('th', {}, 'workflow'), html('th', {}, 'error'),
     html('th', {class: 'number'}, 'replies'), html('th', {class: 'number'}, 'last'));
   // By name, so that a row does not move from under the pointer.
   const rows = body.groups.toSorted((a, b) => nameOf(a).localeCompare(nameOf(b))).map(groupRow);
-  const none = html('tr', {}, html('td', {class: 'quiet'}, 'No request has aborted since these workers started.'));
-  byId('abort-groups').replaceChildren(...(rows.length > 0 ? [head, ...rows] : [none]));
+  const open = body.groups.find(group => nameOf(group) === openGroup);
+  if (replaceRows('abort-groups', rows.length > 0 ? [head, ...rows] : [], 'No request has aborted since these workers started.')) {
+    groupsText = text;
+  }
+  if (open) showRequests(open);
 }
 
 function groupRow(group) {
@@ -35,7 +37,7 @@ function groupRow(group) {
     showRequests(group);
   };
   const row = html('tr', {onclick, 'aria-current': openGroup === nameOf(group)},
-    html('td', {}, html('button', {class: 'link'}, group.workflow)),
+    html('td', {}, html('button', {class: 'link', title: nameOf(group)}, group.workflow)),
     html('td', {}, group.error),
     html('td', {class: 'number'}, formatCount(group.count)),
     html('td', {class: 'number quiet'}, formatTime(group.lastTime)));
@@ -46,7 +48,9 @@ function markCurrent(parent, current) {
   for (const child of parent.children) child.setAttribute('aria-current', child === current);
 }
 
+/** A group that is open already keeps its open request, since opening one runs it again. */
 async function showRequests(group) {
+  if (openGroup !== nameOf(group)) openRequest = undefined;
   openGroup = nameOf(group);
   const {status, body, text} = await get('v1', 'admin', 'aborts', group.workflow, group.error);
   if (openGroup !== nameOf(group)) return;
@@ -55,11 +59,12 @@ async function showRequests(group) {
       markCurrent(byId('abort-requests'), button);
       showRequest(group, request);
     };
-    const button = html('button', {class: 'link', title: request.id, onclick}, request.id);
+    const button = html('button', {class: 'link', title: request.id, onclick, 'aria-current': request.id === openRequest?.id}, request.id);
     return button;
   });
   byId('abort-title').textContent = openGroup;
-  byId('abort-requests').replaceChildren(...buttons);
+  replaceUnlessPressed(byId('abort-requests'), buttons);
+  if (openRequest) return;
   byId('abort').replaceChildren(status === 200 ? 'These have been forgotten meanwhile.' : body.error.message);
   byId('abort-details').hidden = false;
   buttons[0]?.click();

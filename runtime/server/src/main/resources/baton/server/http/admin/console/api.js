@@ -31,7 +31,18 @@ const bearer = token => (token ? {Authorization: `Bearer ${token}`} : {});
 // Paths are relative to the page, since a proxy may serve Baton under a prefix.
 const pathOf = segments => segments.map(encodeURIComponent).join('/');
 
+/** Says why a browser could not send that, since it would fail just as if the worker were down. */
+function obstacleTo(path, headers) {
+  for (const [name, value] of Object.entries(headers)) {
+    const odd = value.match(/[^ -~]/u)?.[0];
+    if (odd) return `the ${name === 'Authorization' ? 'token' : 'ID'} has the character ${odd}, which is not plain ASCII`;
+  }
+  return /\/\.\.?(\/|$)/.test(path) ? 'a browser cannot send "." or ".." as a key or an ID' : null;
+}
+
 async function send(path, options) {
+  const message = obstacleTo(path, options.headers);
+  if (message) return {status: 400, body: {error: {message}}};
   try {
     const response = await fetch(path, {signal: AbortSignal.timeout(10_000), ...options});
     const text = await response.text();

@@ -1,7 +1,7 @@
 // The form that calls a workflow.
 
 import {indent, post} from './api.js';
-import {byId, html, showWaiting} from './dom.js';
+import {byId, replaceOptions, showWaiting} from './dom.js';
 
 const HORIZON_MARGIN_MILLIS = 60_000;
 const form = byId('call');
@@ -14,10 +14,8 @@ let horizonMillis = 0;
 const chosen = () => workflows[fields.workflow.selectedIndex];
 
 export function showCallable(deployed) {
-  const before = fields.workflow.value;
   workflows = deployed;
-  fields.workflow.replaceChildren(...workflows.map(({name}) => html('option', {}, name)));
-  if (workflows.some(({name}) => name === before)) fields.workflow.value = before;
+  replaceOptions(fields.workflow, workflows.map(({name}) => name));
   fields.workflow.onchange();
 }
 
@@ -33,8 +31,10 @@ byId('new-call').onclick = () => {
 
 form.onsubmit = async event => {
   event.preventDefault();
+  if (!chosen()) return;
   const [className, method] = chosen().name.split('.');
   const path = [className, ...(chosen().isStatic ? [] : [fields.target.value]), method];
+  fields.callId.value = fields.callId.value.trim();
   const id = idFor(JSON.stringify([path, fields.arguments.value]));
   showWaiting(output);
   setBusy(true);
@@ -42,7 +42,9 @@ form.onsubmit = async event => {
   setBusy(false);
   horizonMillis = body.horizon ?? horizonMillis;
   const advice = 'The call may or may not have run. Press Call to send it again with the same ID.';
-  output.textContent = status === 0 || status === 503 ? `${body.error.message}\n${advice}` : indent(text);
+  const isInDoubt = status === 0 || status === 503;
+  // The reason comes first, since the box may be too short for the whole reply.
+  output.textContent = [body.error?.message, isInDoubt ? advice : text && indent(text)].filter(Boolean).join('\n');
   output.className = status === 200 ? '' : 'bad';
 };
 

@@ -29,6 +29,7 @@ export function drawChart(element, samples, series) {
       const base = `${x(run.at(-1).seconds)},${y(0)} ${x(run[0].seconds)},${y(0)}`;
       parts.push(svg('polygon', {class: colour, points: `${points} ${base}`}));
       parts.push(svg('polyline', {class: colour, points}));
+      if (run.length === 1) parts.push(svg('circle', {class: colour, cx: x(run[0].seconds), cy: y(run[0][field]), r: 2.5}));
     }
   }
   element.replaceChildren(...parts);

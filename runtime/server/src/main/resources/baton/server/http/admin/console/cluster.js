@@ -1,6 +1,6 @@
 // The workers, the hottest objects, the dearest workflows, and what has happened to the cluster.
 
-import {byId, formatCount, html} from './dom.js';
+import {byId, formatCount, html, replaceRows} from './dom.js';
 import {inspect} from './lookups.js';
 
 const HOTTEST_SHOWN = 6;
@@ -52,8 +52,8 @@ function showLogNodes(nodes) {
     html('td', {}, node.id, ' ', html('span', {class: 'quiet'}, node.address ?? '')),
     html('td', {}, html('span', {class: `pill ${node.up ? 'good' : 'bad'}`}, node.up ? 'up' : 'no answer')),
     html('td', {class: `number ${node.streamsInSync < node.streams ? 'bad' : ''}`},
-      `${node.streamsInSync} of ${node.streams}`),
-    html('td', {class: 'number'}, node.streamsLed)));
+      node.up ? `${node.streamsInSync} of ${node.streams}` : '–'),
+    html('td', {class: 'number'}, node.up ? node.streamsLed : '–')));
   replaceRows('log-nodes', rows.length > 0 ? [head, ...rows] : [],
     'None has answered. Under baton dev there are none, and the log is in local files.');
 }
@@ -106,11 +106,6 @@ function showEvents(events) {
       html('span', {class: TROUBLE.test(event.what) ? 'bad' : ''}, event.what), ' ',
       html('span', {class: 'quiet'}, event.detail))));
   replaceRows('events', rows, 'Nothing yet.');
-}
-
-function replaceRows(id, rows, whenEmpty) {
-  const note = html('tr', {}, html('td', {class: 'quiet'}, whenEmpty));
-  byId(id).replaceChildren(...(rows.length > 0 ? rows : [note]));
 }
 
 function meter(share, colour) {

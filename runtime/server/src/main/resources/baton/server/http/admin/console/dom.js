@@ -2,6 +2,10 @@
 
 const SVG = 'http://www.w3.org/2000/svg';
 
+let pressed = null;
+addEventListener('pointerdown', event => (pressed = event.button === 0 ? event.target : null));
+for (const type of ['pointerup', 'pointercancel']) addEventListener(type, () => (pressed = null));
+
 export const byId = id => document.getElementById(id);
 
 export function html(tag, attributes, ...children) {
@@ -19,6 +23,30 @@ function fill(element, attributes, children) {
   }
   element.append(...children);
   return element;
+}
+
+/** A click needs its element to outlive the press, so rows stay while one is pressed. The focus moves to the new row. */
+export function replaceRows(id, rows, whenEmpty) {
+  const note = html('tr', {}, html('td', {class: 'quiet'}, whenEmpty));
+  return replaceUnlessPressed(byId(id), rows.length > 0 ? rows : [note]);
+}
+
+/** Returns whether it replaced them. */
+export function replaceUnlessPressed(parent, children) {
+  if (parent.contains(pressed)) return false;
+  const focused = parent.contains(document.activeElement) ? nameOf(document.activeElement) : null;
+  parent.replaceChildren(...children);
+  [...parent.querySelectorAll('button')].find(button => nameOf(button) === focused)?.focus({preventScroll: true});
+  return true;
+}
+
+const nameOf = button => button.title || button.textContent;
+
+/** The choice stays if it is still offered. */
+export function replaceOptions(select, names) {
+  const chosen = select.value;
+  select.replaceChildren(...names.map(name => html('option', {}, name)));
+  if (names.includes(chosen)) select.value = chosen;
 }
 
 /** Replaces the last answer, which would otherwise pass for that of the new question. */

@@ -1,7 +1,7 @@
 // The keys of one class, a page at a time. Each leads to its object.
 
 import {getWith} from './api.js';
-import {byId, html} from './dom.js';
+import {byId, html, replaceOptions} from './dom.js';
 import {inspect} from './lookups.js';
 
 const PAGE_KEYS = 50;
@@ -10,7 +10,7 @@ const next = byId('next-keys');
 let latestAsked;
 
 export function showListableClasses(names) {
-  form.elements.listed.replaceChildren(...names.map(name => html('option', {}, name)));
+  replaceOptions(form.elements.listed, names);
 }
 
 form.onsubmit = event => {

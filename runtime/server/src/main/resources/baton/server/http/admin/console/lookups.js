@@ -1,14 +1,14 @@
 // The forms: an object by its name, a request by its ID, and the timers and effects that are pending.
 
-import {get, indent} from './api.js';
-import {byId, html, showWaiting} from './dom.js';
+import {get, getWith, indent} from './api.js';
+import {byId, replaceOptions, showWaiting} from './dom.js';
 
 const objectForm = byId('inspect');
 const requestForm = byId('look-up');
 const latestAsked = new Map();
 
 export function showEntityClasses(names) {
-  objectForm.elements.className.replaceChildren(...names.map(name => html('option', {}, name)));
+  replaceOptions(objectForm.elements.className, names);
 }
 
 /** The name is "Class/key". */
@@ -23,12 +23,12 @@ export function inspect(name) {
 objectForm.onsubmit = event => {
   event.preventDefault();
   const {className, key} = objectForm.elements;
-  show(byId('state'), get('v1', 'admin', 'entities', className.value, key.value));
+  show(byId('state'), getWith({key: key.value}, 'v1', 'admin', 'entities', className.value, ''));
 };
 
 requestForm.onsubmit = event => {
   event.preventDefault();
-  show(byId('reply'), get('v1', 'requests', requestForm.elements.requestId.value));
+  show(byId('reply'), get('v1', 'requests', requestForm.elements.requestId.value.trim()));
 };
 
 byId('pending').onsubmit = event => {

@@ -8,15 +8,20 @@ import {byId} from './dom.js';
 import {showListableClasses} from './keys.js';
 import {showEntityClasses} from './lookups.js';
 import {showRunClasses} from './runs.js';
+import {showSlowest} from './slowest.js';
 import {showWorkflows} from './steps.js';
 import {showTraffic} from './traffic.js';
+import {showWarnings} from './warnings.js';
 
 const POLL_MILLIS = 1000;
+const STALE_MILLIS = 2000;
 let shownCode;
 
 async function poll() {
+  const overdue = setTimeout(showUnreachable, STALE_MILLIS);
   const {status, body} = await get('v1', 'admin', 'status');
-  const isLockedOut = status === 401 || status === 403;
+  clearTimeout(overdue);
+  const isLockedOut = [400, 401, 403].includes(status);
   byId('sign-in').hidden = !isLockedOut;
   document.querySelector('main').hidden = isLockedOut;
   if (isLockedOut) {
@@ -26,14 +31,17 @@ async function poll() {
   }
   setTimeout(poll, POLL_MILLIS);
   if (status !== 200) {
-    showPhase('unreachable', 'bad');
+    showUnreachable();
     return;
   }
+  document.body.classList.remove('stale');
   showPhase(body.phase, body.ready ? 'good' : 'bad');
   byId('about').textContent =
     `${body.name} · generation ${body.generation} · code ${body.codeHash.slice(0, 10) || 'unknown'}`;
   showTraffic(body);
   showCluster(body);
+  showSlowest(body.http.slowest);
+  showWarnings(body);
   pollAborts();
   if (body.ready && body.codeHash !== shownCode) await showApplication(body.codeHash);
 }
@@ -49,6 +57,11 @@ async function showApplication(codeHash) {
     showListableClasses(body.entityClasses);
     showRunClasses(body.runClasses);
   }
+}
+
+function showUnreachable() {
+  showPhase('unreachable, so these figures are old', 'bad');
+  document.body.classList.add('stale');
 }
 
 function showPhase(text, colour) {

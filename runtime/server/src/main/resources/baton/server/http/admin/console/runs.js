@@ -1,7 +1,7 @@
 // How many runs of one class are at each of its waits.
 
 import {getSlowly} from './api.js';
-import {byId, formatCount, html} from './dom.js';
+import {byId, formatCount, html, replaceOptions} from './dom.js';
 
 const form = byId('runs');
 const counts = byId('waits');
@@ -9,7 +9,7 @@ let latestAsked;
 
 export function showRunClasses(names) {
   form.hidden = names.length === 0;
-  form.elements.counted.replaceChildren(...names.map(name => html('option', {}, name)));
+  replaceOptions(form.elements.counted, names);
 }
 
 form.onsubmit = async event => {
