@@ -17,7 +17,12 @@ And one planted bug took 500 s to catch, which doubled the time of CI.
 | `FaultCampaignTest`'s rare paths | It asked only for each counter's name, which every worker reports even at zero | Each must be above zero, and 16 must have met a crash. No crash of 2,000 seeds met a strike for a later stamp, so a fault now follows the first |
 | What counts as meeting a crash | An event counted from the start of its generation, even if a snapshot had held it since | It counts from the last committed snapshot |
 
-The other new bounds passed at once: the bytes of held replies while the log stalls, the bytes that are lent to a busy object's host, the writes of heavy requests, the slices within a replayed batch, and that no job is pending when a replay cuts.
+The other new bounds passed at once: the bytes of held replies while the log stalls, the bytes that are lent to a busy object's host, the writes of heavy requests, and the slices within a replayed batch.
+
+Longer campaigns then failed twice.
+
+- In seed 3205198 of `--sizes`, a replay cut a snapshot while a lane's last, empty turn was pending. A member now ends a stretch only after that turn.
+- Seed 3201257 of `--indexes` left three requests unanswered, under rounds too. The test was wrong: they needed 17,932 bytes of a budget of 16,384, and got the 503 that the manual promises. In that campaign alone, an operator now doubles that budget after such a refusal. Every other seed runs as before.
 
 Two bounds had to be translated, because the unit is gone.
 

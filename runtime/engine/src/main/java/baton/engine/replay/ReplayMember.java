@@ -150,6 +150,7 @@ public final class ReplayMember {
               giveTurn(own);
             }
             sent.forEach(this::send);
+            endIfDone();
           };
         });
   }
@@ -168,7 +169,13 @@ public final class ReplayMember {
       stretch.lane.giveUp();
       giveTurn(stretch);
     }
-    if (++stretch.endedCount == owners.workerCount()) {
+    stretch.endedCount++;
+    endIfDone();
+  }
+
+  /** A lane's last turn may outlast its last message, and holds the lane's memory until it ends. */
+  private void endIfDone() {
+    if (stretch.endedCount == owners.workerCount() && !stretch.isRunning) {
       if (stretch.isComplete) {
         stretch.results.forEach(owner::writeAll);
       }

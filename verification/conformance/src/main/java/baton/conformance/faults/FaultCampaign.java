@@ -134,6 +134,10 @@ public final class FaultCampaign implements Callable<Integer> {
           FaultSimulation simulation =
               new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer);
           simulation.useAsyncScheduler(scheduler == SchedulerName.async);
+          if (indexes) {
+            simulation.raiseBudgetIfRefused(
+                32 << 10); // A few full nodes can exceed the smallest budget.
+          }
           if (sizes) {
             simulation.leaveRoomForLargeEntities();
           }

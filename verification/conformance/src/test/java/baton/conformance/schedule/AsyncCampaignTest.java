@@ -34,6 +34,7 @@ class AsyncCampaignTest {
             .filter(
                 counter ->
                     counter != AsyncCounter.IMPOSED_ABORTS) // The serial run has no such limit.
+            .filter(counter -> counter != AsyncCounter.OVERSIZED_REQUESTS)
             .map(AsyncCounter::metricName);
     assertThat(Stream.concat(paths, Stream.of("snapshots")))
         .allMatch(name -> totals.getOrDefault(AsyncCluster.exposedNameOf(name), 0L) > 0);

@@ -41,6 +41,7 @@ public final class FaultSimulation {
   private final BackgroundSlowness slowness;
   private final LogOracle oracle;
   private final SimulatedClients clients;
+  private long neededBudgetBytes;
   private List<Submission.Call> possiblePoisonRequests = List.of();
   private int switchCount;
 
@@ -133,6 +134,14 @@ public final class FaultSimulation {
     cluster.settings =
         cluster.settings.with(
             "budgetBytes", Math.max(1 << 20, cluster.settings.tuning().budgetBytes()));
+  }
+
+  /**
+   * Before {@link #run}: once a request has not fitted a smaller budget, an operator restarts the
+   * workers with this one. A worker refuses such a request for ever.
+   */
+  public void raiseBudgetIfRefused(long bytes) {
+    neededBudgetBytes = bytes;
   }
 
   /** Throws at any violation. Returns how often each rare thing happened. */
@@ -265,6 +274,21 @@ public final class FaultSimulation {
         && cluster.staysIdle();
   }
 
+  private void raiseBudgetIfNeeded() {
+    if (cluster.settings.tuning().budgetBytes() < neededBudgetBytes
+        && cluster.processes().stream()
+            .anyMatch(
+                each ->
+                    each.worker.status().counters().getOrDefault("oversized_requests", 0L) > 0)) {
+      eventLoop.count("budgets_raised", 1);
+      List<SimulatedMachine> running =
+          cluster.machines.stream().filter(machine -> machine.process().isPresent()).toList();
+      running.forEach(SimulatedMachine::stop);
+      cluster.settings = cluster.settings.with("budgetBytes", neededBudgetBytes);
+      running.forEach(SimulatedMachine::start);
+    }
+  }
+
   private void await(String what, BooleanSupplier condition) {
     await(what, condition, TIME_TO_RECOVER);
   }
@@ -275,6 +299,7 @@ public final class FaultSimulation {
           if (cluster.processes().isEmpty()) {
             cluster.anyMachine().start();
           }
+          raiseBudgetIfNeeded();
           return condition.getAsBoolean();
         };
     if (!eventLoop.runUntil(withAWorker, micros)) {

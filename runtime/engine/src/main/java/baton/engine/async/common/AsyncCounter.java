@@ -109,6 +109,8 @@ public enum AsyncCounter {
   POSITIONS_KEPT,
   LEASES_ENDED,
   IMPOSED_ABORTS,
+  /** Runs on a slow host whose objects did not fit its budget. */
+  OVERSIZED_REQUESTS,
   // The sequencer.
   RESERVATIONS,
   /** Reservations that the other batches caught up with. */

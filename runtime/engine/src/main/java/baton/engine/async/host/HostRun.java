@@ -314,6 +314,7 @@ final class HostRun {
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
       isRefused = roomBytes < MIN_BINDING_BYTES && context.largerHost().isEmpty();
       parcel.isImposed = !isRefused;
+      counters.incrementIf(isOversized, AsyncCounter.OVERSIZED_REQUESTS);
       return imposed;
     }
     parcel.isImposed = false;
