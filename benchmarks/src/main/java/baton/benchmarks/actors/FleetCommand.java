@@ -40,7 +40,7 @@ import picocli.CommandLine.Spec;
     description = "Counts the frames and times the legs of a large cluster, in simulated time.")
 public final class FleetCommand implements Callable<Integer> {
   private static final int SETUP_CALLS_PER_SECOND = 20_000;
-  private static final long FREEZE_AT_MICROS = 300_000;
+  private static final long FAULT_AT_MICROS = 300_000;
   private static final long STEP_MICROS = 50_000;
 
   @Option(names = "--profile", paramLabel = "NAME", description = "As for `baton bench`.")
@@ -78,6 +78,9 @@ public final class FleetCommand implements Callable<Integer> {
 
   @Option(names = "--leave", description = "Has the second worker leave as the last run begins.")
   boolean leaves;
+
+  @Option(names = "--kill", description = "Kills the second worker, in the last run.")
+  boolean kills;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `baton worker`.")
   Map<String, String> overrides = new LinkedHashMap<>();
@@ -117,9 +120,12 @@ public final class FleetCommand implements Callable<Integer> {
       List<WorkloadCall> calls =
           LongStream.range(run * rate, (run + 1) * rate).mapToObj(workload::request).toList();
       long frozenMicros = run == runCount - 1 ? 1_000L * freezeMillis : 0;
-      fleet.freeze(Math.min(1, workerCount - 1), FREEZE_AT_MICROS, frozenMicros);
+      fleet.freeze(Math.min(1, workerCount - 1), FAULT_AT_MICROS, frozenMicros);
       if (leaves && run == runCount - 1) {
         fleet.leave(1, 0);
+      }
+      if (kills && run == runCount - 1 && workerCount > 1) {
+        fleet.kill(1, FAULT_AT_MICROS);
       }
       print(fleet.run(Burst.encode(program, calls), rate, postSize), frozenMicros);
     }
@@ -161,7 +167,7 @@ public final class FleetCommand implements Callable<Integer> {
     if (frozenMicros > 0) {
       long count =
           Arrays.stream(run.answeredMicros())
-              .filter(at -> at > FREEZE_AT_MICROS && at < FREEZE_AT_MICROS + frozenMicros)
+              .filter(at -> at > FAULT_AT_MICROS && at < FAULT_AT_MICROS + frozenMicros)
               .count();
       out.printf(
           "  %.0f%% of the answers kept coming during the freeze%n",

@@ -63,7 +63,7 @@ public final class Shard {
     codec = new AsyncCodec(context.types());
     outbox = new AsyncOutbox(context.topology(), self);
     owner = new ObjectOwner(context, overlay, pending, outbox, counters);
-    knownBusy = new KnownBusy(context.tuning().hintMillis());
+    knownBusy = new KnownBusy(context.hintMillis());
     origin = new RequestOrigin(context, outbox, marker, counters);
     sharedReads = new SharedReads(context.tuning().shareMillis(), origin::submit, counters);
     visits = new Visits(context, owner, knownBusy::contains, outbox, marker, counters);

@@ -37,6 +37,8 @@ public final class FleetSimulation {
       long appendCount,
       Map<String, Long> counters) {}
 
+  private record OpenPost(SimulatedMachine machine, Runnable resend) {}
+
   private static final long FRAME_MICROS = 40;
   private static final long JOB_MICROS = 300;
 
@@ -48,6 +50,10 @@ public final class FleetSimulation {
 
   private final EventLoop loop;
   private final SimulatedCluster cluster;
+
+  /** Those that a worker has, by their first calls. */
+  private final Map<Integer, OpenPost> openPosts = new TreeMap<>();
+
   private int openPostCount;
 
   public FleetSimulation(
@@ -82,6 +88,20 @@ public final class FleetSimulation {
   public void leave(int worker, long afterMicros) {
     SimulatedProcess process = members().get(worker).process().orElseThrow();
     loop.after(afterMicros, () -> process.post(leaver -> leaver.leave(() -> {})));
+  }
+
+  /** Kills the worker of that rank after that long. Its clients send their posts to others. */
+  public void kill(int worker, long afterMicros) {
+    SimulatedMachine machine = members().get(worker);
+    loop.after(
+        afterMicros,
+        () -> {
+          machine.stop();
+          openPosts.values().stream()
+              .filter(post -> post.machine == machine)
+              .toList()
+              .forEach(post -> post.resend.run());
+        });
   }
 
   /**
@@ -132,6 +152,7 @@ public final class FleetSimulation {
     List<Submission> post = Arrays.stream(indexes).<Submission>mapToObj(calls::get).toList();
     Consumer<SubmissionReply[]> callback =
         answers -> {
+          openPosts.remove(indexes[0]);
           for (int i = 0; i < indexes.length; i++) {
             replies[indexes[i]] = answers[i];
           }
@@ -143,11 +164,13 @@ public final class FleetSimulation {
             loop.after(RETRY_MICROS, () -> post(calls, refused, replies, done));
           }
         };
-    cluster
-        .anyMachine()
-        .process()
-        .orElseThrow()
-        .post(worker -> worker.submit(indexes[0], post, callback));
+    SimulatedMachine machine = cluster.anyMachine();
+    if (machine.process().orElse(null) instanceof SimulatedProcess process) {
+      openPosts.put(indexes[0], new OpenPost(machine, () -> post(calls, indexes, replies, done)));
+      process.post(worker -> worker.submit(indexes[0], post, callback));
+    } else {
+      post(calls, indexes, replies, done);
+    }
   }
 
   private void addCounters(Map<String, Long> sums, int sign) {

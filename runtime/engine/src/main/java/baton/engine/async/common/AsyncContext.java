@@ -42,6 +42,9 @@ public record AsyncContext(
   /** About what an actor spends on keeping track of one object, however small that is. */
   public static final int BYTES_FOR_A_KEY = 512;
 
+  private static final int SHARDS_FOR_A_HINTS_LIFE = 16;
+  private static final int MAX_HINT_LIVES = 16;
+
   public AsyncContext(
       Program program,
       Topology topology,
@@ -74,6 +77,15 @@ public record AsyncContext(
   public long roomBytes() {
     return Math.min(
         Math.max(budgets.cacheBytes(), tuning.minRoomBytes()), budgets.budgetBytes() / 2);
+  }
+
+  /**
+   * Each origin of a large cluster meets an object less often, so its hints last longer. An owner
+   * is then asked as often as in a small one. The gain is in journal page 259.
+   */
+  public int hintMillis() {
+    return tuning.hintMillis()
+        * Math.clamp(topology.shardCount() / SHARDS_FOR_A_HINTS_LIFE, 1, MAX_HINT_LIVES);
   }
 
   public Batch batchOf(AsyncMessage.Placed placed) {

@@ -26,12 +26,21 @@ final class AdmissionWindow {
    */
   private static final int RECENT_COUNTS_IN_A_SECOND = 3;
 
+  /** The legs of a huge cluster are slow, so it gets the target once more for so many shards. */
+  private static final int SHARDS_FOR_A_FURTHER_TARGET = 256;
+
+  private final long targetNanos;
+
   // Sums over the requests that have run lately.
   private double count;
   private double underWaySum;
   private double nanosSum;
 
   private long period;
+
+  AdmissionWindow(int shardCount) {
+    targetNanos = TARGET_NANOS * (1 + shardCount / SHARDS_FOR_A_FURTHER_TARGET);
+  }
 
   /** A request that was admitted then, with that many under way, has run. */
   void ran(long admittedNanos, int underWayCount, long nowNanos) {
@@ -48,7 +57,7 @@ final class AdmissionWindow {
   }
 
   int limit() {
-    double timely = TARGET_NANOS * underWaySum / Math.max(1, nanosSum);
+    double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
     double wanted = Math.max(timely, Math.min(BATCHING_LIMIT, 2 * timely));
     return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
   }

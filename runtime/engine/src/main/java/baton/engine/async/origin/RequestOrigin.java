@@ -56,7 +56,7 @@ public final class RequestOrigin {
   private final Scout scout;
   private final Map<String, KeyPredictor> predictors = new HashMap<>();
   private final HeldAnswers answers;
-  private final AdmissionWindow window = new AdmissionWindow();
+  private final AdmissionWindow window;
   private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
   private final List<OpenRequest> unplanned = new ArrayList<>();
@@ -84,6 +84,7 @@ public final class RequestOrigin {
   public RequestOrigin(
       AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
     this.context = context;
+    window = new AdmissionWindow(context.topology().shardCount());
     sealPace = new SealPace(context.tuning());
     this.outbox = outbox;
     this.counters = counters;

@@ -69,7 +69,7 @@ final class Scout {
     guesses =
         new GuessPolicy(
             context.types().count(), context.tuning().uselessGuesses(), standIns, executor);
-    hints = new BusyHints(context.tuning().hintMillis(), context.roomBytes() / 2);
+    hints = new BusyHints(context.hintMillis(), context.roomBytes() / 2);
   }
 
   /** The second is the log's time, which trials are told. */

@@ -11,9 +11,12 @@ import java.util.List;
  * of many megabytes would be in memory several times over as it is grown, copied and decoded.
  */
 public final class AsyncOutbox {
+  // What one empty buffer may keep, and all of them together.
   private static final int MAX_IDLE_BYTES = 256 << 10;
+  private static final int MAX_IDLE_BYTES_IN_ALL = 4 << 20;
 
   private final int self;
+  private final int maxIdleBytes;
   private final Topology topology;
   private final ByteWriter[] buffers;
   private final IntArrayList addressees = new IntArrayList();
@@ -23,6 +26,7 @@ public final class AsyncOutbox {
 
   public AsyncOutbox(Topology topology, int self) {
     this.self = self;
+    maxIdleBytes = Math.min(MAX_IDLE_BYTES, MAX_IDLE_BYTES_IN_ALL / topology.shardCount());
     this.topology = topology;
     buffers = new ByteWriter[topology.sequencer() + 1];
   }
@@ -78,7 +82,7 @@ public final class AsyncOutbox {
     for (int i = 0; i < addressees.size(); i++) {
       int to = addressees.getInt(i);
       envelopes.add(new Envelope(self, to, buffers[to].toByteArray(), hurried.contains(to)));
-      if (buffers[to].clear().array().length > MAX_IDLE_BYTES) {
+      if (buffers[to].clear().array().length > maxIdleBytes) {
         buffers[to] = null;
       }
     }

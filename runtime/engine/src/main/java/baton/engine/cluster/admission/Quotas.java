@@ -19,7 +19,7 @@ record Quotas(
   private static final int MAX_BATCH = 500_000;
 
   /** Rounds cost more with more workers, so batches grow with the cluster to amortise that. */
-  private static final int BATCH_FOR_EACH_WORKER = 1_280;
+  private static final int BATCH_FOR_EACH_WORKER = 2_560;
 
   private static final int MIN_SUB_BATCHES_IN_HELD_BYTES = 8;
   private static final int SHARES_IN_A_SUB_BATCH = 2;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class AdmissionWindowTest {
-  private final AdmissionWindow window = new AdmissionWindow();
+  private final AdmissionWindow window = new AdmissionWindow(16);
   private long nowNanos;
 
   @Test

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionQueueTest {
   private static final int WORKERS = 128;
-  private static final int SHARE = 1_280;
+  private static final int SHARE = 2_560;
 
   private Settings settings = Settings.DEFAULT;
   private long nanos;
