@@ -200,6 +200,10 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 133 | [What a shard spends on a request](133-what-a-shard-spends.md) |
 | 217 | [An owner's cache misses](217-an-owners-cache-misses.md) |
 | 218 | [A traveller goes straight to its host](218-straight-to-the-host.md) |
+| 256 | [Where a sale waits](256-where-a-sale-waits.md) |
+| 257 | [When manifests are full](257-full-manifests.md) |
+| 258 | [The leader's traffic does not wait for a turn](258-urgent-traffic.md) |
+| 259 | [The async scheduler among 128 and 1,000 workers](259-async-in-large-clusters.md) |
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 | 237 | [Second attempts to break the async scheduler](237-second-attempts-on-the-async-scheduler.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
