@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /** Counts bytes that have left an actor, and that others may hold until a position is settled. */
 public final class UnsettledBytes {
-  private record Charge(long position, int bytes) {}
+  private record Charge(long position, long bytes) {}
 
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
   private long total;
@@ -13,7 +13,7 @@ public final class UnsettledBytes {
     return total;
   }
 
-  public void add(long position, int bytes) {
+  public void add(long position, long bytes) {
     charges.add(new Charge(position, bytes));
     total += bytes;
   }

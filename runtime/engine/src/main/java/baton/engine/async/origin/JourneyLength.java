@@ -27,9 +27,8 @@ final class JourneyLength {
 
   private final AsyncTuning tuning;
   private int maxHops;
-  private double meanHops;
-  private double meanMicros;
-  private int endedCount;
+  private final RunningMean meanHops = new RunningMean(MEAN_OF_THE_LAST);
+  private final RunningMean meanMicros = new RunningMean(MEAN_OF_THE_LAST);
 
   JourneyLength(AsyncTuning tuning) {
     this.tuning = tuning;
@@ -50,19 +49,16 @@ final class JourneyLength {
     double byHops = isLong() ? deadlineCount() * tuning.deadlineMicros() : 0;
     double micros =
         Math.min(
-            Math.max(byHops, USUAL_TIMES_IN_A_DEADLINE * meanMicros),
+            Math.max(byHops, USUAL_TIMES_IN_A_DEADLINE * meanMicros.value()),
             1_000.0 * tuning.leaseMillis());
     return Math.max(tuning.deadlineMicros(), (long) micros);
   }
 
   /** A traveller has come to its end. */
   void ended(int hops, long nanos) {
-    endedCount = Math.min(MEAN_OF_THE_LAST, endedCount + 1);
-    meanHops += (hops - meanHops) / endedCount;
+    meanHops.add(hops);
     // One that a frozen worker has held up says little about the next.
-    meanMicros +=
-        (Math.min(nanos / 1_000, USUAL_TIMES_IN_A_DEADLINE * deadlineMicros()) - meanMicros)
-            / endedCount;
+    meanMicros.add((double) Math.min(nanos / 1_000, USUAL_TIMES_IN_A_DEADLINE * deadlineMicros()));
   }
 
   /** A traveller has stopped at its limit, and its scout has made all its trials. */
@@ -74,6 +70,6 @@ final class JourneyLength {
   }
 
   private double deadlineCount() {
-    return meanHops * DEADLINES_FOR_THE_FIRST_LIMIT / tuning.maxHops();
+    return meanHops.value() * DEADLINES_FOR_THE_FIRST_LIMIT / tuning.maxHops();
   }
 }

@@ -50,6 +50,12 @@ final class OpenRequest {
 
   long departedNanos;
 
+  /** What it counts as in its workflow's {@link Footprint}. */
+  long reservedBytes;
+
+  /** Whether a trial has ended for lack of room, and so says nothing of its workflow. */
+  boolean hasLackedRoom;
+
   /** Whether that is why it stopped. */
   boolean wasCutShort;
 

@@ -35,8 +35,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -65,6 +67,9 @@ public final class RequestOrigin {
   /** In order of position. */
   private final ArrayDeque<StandingBatch> placed = new ArrayDeque<>();
 
+  /** The workflows that get room when the settled position rises. */
+  private final Set<Footprint> unsettled = new LinkedHashSet<>();
+
   private final ByteWriter scratch = new ByteWriter();
   private List<BatchReport> reports = new ArrayList<>();
   private long lastTurn;
@@ -89,7 +94,7 @@ public final class RequestOrigin {
     this.outbox = outbox;
     this.counters = counters;
     codec = new AsyncCodec(context.types());
-    policy = new StandingPolicy(context.tuning());
+    policy = new StandingPolicy(context);
     scout = new Scout(context, outbox, marker, counters);
     answers = new HeldAnswers(context.first().firstPosition(), counters);
     timeMillis = context.first().timeMillis();
@@ -151,11 +156,17 @@ public final class RequestOrigin {
     if (workflow != null) {
       predict(request, workflow);
     }
+    nowNanos = monotonicNanos;
+    if (request.score == null || request.score.footprint.admits(request)) {
+      setOut(request);
+    }
+  }
+
+  private void setOut(OpenRequest request) {
     if (request.score == null || request.score.deservesPosition()) {
       unsealed.add(request);
     } else {
       counters.increment(AsyncCounter.TRAVELS_WITHOUT_POSITION);
-      nowNanos = monotonicNanos;
       if (request.isPredicted()) {
         unplanned.add(request);
       } else {
@@ -203,6 +214,7 @@ public final class RequestOrigin {
         if (byAge.get(age) instanceof OpenRequest request && !request.isHeavy) {
           request.isHeavy = true;
           heavyCount++;
+          releaseRoom(request);
         }
       }
       case AsyncMessage.Cut(int next) -> {
@@ -216,6 +228,11 @@ public final class RequestOrigin {
             AsyncCounter.REQUESTS_ORDERED,
             committed.orderedCount() - counters.get(AsyncCounter.REQUESTS_ORDERED));
         answers.committed(committed);
+        for (Footprint footprint : unsettled) {
+          footprint.settled(committed.settledPosition());
+          setOutWaiting(footprint);
+        }
+        unsettled.removeIf(footprint -> !footprint.hasUnsettled());
       }
     }
   }
@@ -402,6 +419,12 @@ public final class RequestOrigin {
     List<Loan> luggage = codec.luggageOf(arrived.ticket());
     long position = arrived.ticket().position();
     counters.increment(AsyncCounter.STANDS);
+    if (request.score != null) {
+      request.score.footprint.stood(request, position, luggage.size());
+      if (request.score.footprint.hasUnsettled()) {
+        unsettled.add(request.score.footprint);
+      }
+    }
     for (Loan loan : luggage) {
       require(
           Stamps.allowRead(loan.written(), position),
@@ -493,6 +516,21 @@ public final class RequestOrigin {
       window.ran(request.admittedNanos, request.underWayCount, nowNanos);
     }
     answers.add(batchPosition, request, reply, log);
+    if (request.score != null) {
+      request.score.footprint.replied(reply == null ? 0 : reply.body().length);
+      releaseRoom(request);
+    }
+  }
+
+  private void releaseRoom(OpenRequest request) {
+    request.score.footprint.release(request);
+    setOutWaiting(request.score.footprint);
+  }
+
+  private void setOutWaiting(Footprint footprint) {
+    while (footprint.next() instanceof OpenRequest next) {
+      setOut(next);
+    }
   }
 
   /** Returns the next deadline. */

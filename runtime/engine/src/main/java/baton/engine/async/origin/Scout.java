@@ -345,8 +345,11 @@ final class Scout {
     if (request.learner != null) {
       request.learner.learn((Submission.Call) request.submission(), keys, anchor);
     }
-    if (request.wasCutShort && request.score != null) {
-      request.score.length.cutShort(isWide(request, keys));
+    if (request.score != null && !request.hasLackedRoom) {
+      request.score.footprint.foundKeys(keys.size());
+      if (request.wasCutShort) {
+        request.score.length.cutShort(isWide(request, keys));
+      }
     }
     counters.increment(AsyncCounter.JOINS);
     int host = chooseHost(request, anchor);
@@ -502,7 +505,7 @@ final class Scout {
       if (request.keys.inOrder().size() < AsyncContext.MAX_UNCOUNTED_KEYS) {
         return true;
       } else if (keysLeft == 0) {
-        request.wasCutShort = false; // Such a trial says nothing of the workflow.
+        request.hasLackedRoom = true;
 
         return false;
       }

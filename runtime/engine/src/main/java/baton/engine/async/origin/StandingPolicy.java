@@ -1,5 +1,6 @@
 package baton.engine.async.origin;
 
+import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,11 +17,14 @@ final class StandingPolicy {
 
     final JourneyLength length;
     final Gathering gathering;
+    final Footprint footprint;
     private int value = MAX / 2;
 
-    private Score(AsyncTuning tuning) {
+    private Score(AsyncContext context) {
+      AsyncTuning tuning = context.tuning();
       length = new JourneyLength(tuning);
       gathering = new Gathering(tuning.gatheringMillis(), tuning.gatheringWindows());
+      footprint = new Footprint(context.roomBytes());
     }
 
     boolean deservesPosition() {
@@ -32,14 +36,14 @@ final class StandingPolicy {
     }
   }
 
-  private final AsyncTuning tuning;
+  private final AsyncContext context;
   private final Map<String, Score> scores = new HashMap<>();
 
-  StandingPolicy(AsyncTuning tuning) {
-    this.tuning = tuning;
+  StandingPolicy(AsyncContext context) {
+    this.context = context;
   }
 
   Score scoreOf(String workflow) {
-    return scores.computeIfAbsent(workflow, _ -> new Score(tuning));
+    return scores.computeIfAbsent(workflow, _ -> new Score(context));
   }
 }
