@@ -1,0 +1,31 @@
+# Admitting less at once: wide requests, and cold starts
+
+```sh
+mvn -pl tools/cli -am test -Dtest=SmallHeapTest
+```
+
+## Wide requests
+
+[Four kinds of wide traffic](237-second-attempts-on-the-async-scheduler.md#one-post-ended-a-worker) were up to eleven times slower than under rounds. Hundreds of such requests set out at once, and the first eight filled every room.
+The rest were stopped, tried, struck, and run one by one at a slow host: 755 of 1,000 in one case.
+
+We could have made that way cheaper, or let travellers wait for room at the owners, where they could deadlock. Instead they wait at their origin, where they hold nothing (`Footprint`).
+
+Each is one post of 1,000 calls to a cold `baton dev` with a heap of 384 MB, in seconds, on four shared cores.
+
+WIDETABLE
+
+## A cold cluster that is short of processors
+
+[The promise check](222-checking-both-schedulers.md) found such a cluster silent for up to 10 s. It was running 600 requests a second all the while. But each of five origins kept at least 512 open, and let 320 more in each second.
+So a single call took over 4 s, and its client gave up after 2.
+
+The window now starts at 32, and may stay there. An assured turn takes 4, and more only as far as requests have ended. These are the plan `cold` with seed 7203, one run each, with all eight nodes and the clients on four shared cores.
+
+| | no client answered for | a long request waited |
+| --- | --- | --- |
+| allowed | 5 s | 30 s |
+| before | 8.7 s | 49 s |
+| after | 0.8 s | **46 s** |
+
+So P11 holds there, and **P13 does not.** Nothing starves: a plain sale waited as long, since 28,800 calls are sent at once and take turns. Of the 258 s of CPU in that run, the JIT compilers took 117, and the engines and hosts 34.
