@@ -376,7 +376,9 @@ public final class BatchHost {
 
   /** Sends a request that has pins towards its next run, or to another host, or has it wait. */
   private void decide(Parcel parcel) {
-    if (!chases.isChasing(parcel)) { policy.trimGuesses(parcel); }
+    if (!chases.isChasing(parcel)) {
+      policy.trimGuesses(parcel);
+    }
     require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
     int betterHost = parcel.betterHost;
     parcel.betterHost = AsyncMessage.Refused.NOWHERE;

@@ -114,7 +114,8 @@ final class Chases {
       require(trail.chase == null, "a request does not run while it is chased", parcel);
       run.forgetGuesses();
       // What its traveller found may lie further along the chain, so that is given a chance first.
-policy.unpinIf(parcel, pin -> (pin.lackedInRun > 0 || parcel.isOverdue) && !run.hasUsed(pin.slot));
+      policy.unpinIf(
+          parcel, pin -> (pin.lackedInRun > 0 || parcel.isOverdue) && !run.hasUsed(pin.slot));
       trail.chase = new Chase(parcel, run.facts());
     }
   }

@@ -9,7 +9,7 @@ import baton.engine.async.common.AsyncTuning;
  */
 final class JourneyLength {
   // The limit stays within these factors of the first.
-  private static final int MAX_SHRINKING = 4;
+  private static final int MAX_SHRINKING = 16;
   private static final int MAX_GROWTH = 128;
 
   private static final int GROWTH = 4;
