@@ -41,6 +41,8 @@ The machine was overloaded, so these are from a throwaway model: the real actors
 | `loops` with 50 clients, a second | 480 | 800, since a traveller stops after 16 hops and not 64 |
 | `chains`, a second | 82,600 | 96,000 |
 
+On real workers those 16 hops were still half of the wait of `loops`, so the least limit is now 4.
+
 ## Our wrong guesses
 
 - **"A long workflow should keep its position even if it often has to guess."** That holds for readers. In `chains`, which writes at every hop, 84% were then struck on the way, and a shard took 48 µs for each in place of 30.

@@ -13,7 +13,14 @@ We could have made that way cheaper, or let travellers wait for room at the owne
 
 Each is one post of 1,000 calls to a cold `baton dev` with a heap of 384 MB, in seconds, on four shared cores.
 
-WIDETABLE
+| each call | rounds, twice | before | room is freed when a request has run | when its position is settled |
+| --- | --- | --- | --- | --- |
+| replies with 400 KB | 0.3, 0.4 | 1.8 | 1.2, 1.0 | 0.8 |
+| reads the same 200 entities of 7 KB | 0.2, 0.2 | 1.8 | 1.4, 1.4 | 1.5 |
+| looks for 3,000 absent keys | 1.4, 1.3 | 16.0 | 4.7, 4.8 | 3.3 |
+| creates 2,000 entities | 3.9, 3.7 | 9.1 | 5.4, 5.8 | 6.2 |
+
+Nearly all of the last two now stand. **All four are still slower than under rounds,** which on one worker keep no stamps and lend nothing. We did not find why the second is.
 
 ## A cold cluster that is short of processors
 

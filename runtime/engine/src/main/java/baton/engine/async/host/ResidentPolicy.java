@@ -186,9 +186,9 @@ final class ResidentPolicy {
     int keptCount = 0;
     for (int i = 0; i < parcel.pins.size(); i++) {
       ObjectPin pin = parcel.pins.get(i);
-      boolean isSure = pin.sureInRun == parcel.lastRun;
-      guessedBytes += isSure ? 0 : fetcher.bytesOf(pin.slot);
-      if (isSure || guessedBytes <= context.roomBytes()) {
+      int bytes = pin.sureInRun == parcel.lastRun ? 0 : fetcher.bytesOf(pin.slot);
+      if (guessedBytes + bytes <= context.roomBytes()) {
+        guessedBytes += bytes;
         parcel.pins.set(keptCount++, pin);
       } else {
         unpin(pin);
