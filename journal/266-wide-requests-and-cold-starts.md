@@ -20,7 +20,7 @@ Each is one post of 1,000 calls to a cold `baton dev` with a heap of 384 MB, in 
 | looks for 3,000 absent keys | 1.4, 1.3 | 16.0 | 4.7, 4.8 | 3.3 |
 | creates 2,000 entities | 3.9, 3.7 | 9.1 | 5.4, 5.8 | 6.2 |
 
-Nearly all of the last two now stand. **All four are still slower than under rounds,** which on one worker keep no stamps and lend nothing. We did not find why the second is.
+Nearly all of the last two now stand. **All four are still slower than under rounds,** which on one worker keep no stamps and lend nothing. In the second, scouts spend half of the time decoding stand-ins for busy objects. One shared placeholder for those gave 1.1 s in place of 1.3, which was not worth a rule.
 
 ## A cold cluster that is short of processors
 
