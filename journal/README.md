@@ -207,7 +207,9 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 | 237 | [Second attempts to break the async scheduler](237-second-attempts-on-the-async-scheduler.md) |
 | 262 | [Chains of cold objects](262-chains.md) |
+| 263 | [Read storms, and the lone read](263-read-storms.md) |
 | 264 | [Long and wide requests read hot objects where they are](264-remote-reads.md) |
+| 265 | [Fetches that follow each other one by one](265-serial-fetches.md) |
 | 266 | [Admitting less at once: wide requests, and cold starts](266-wide-requests-and-cold-starts.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 229 | [Tests as strict as under rounds](229-as-strict-as-under-rounds.md) |
