@@ -13,7 +13,6 @@ import baton.engine.async.owner.Visits;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
-import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Envelope;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
@@ -22,6 +21,7 @@ import baton.engine.run.CrashMarker;
 import baton.engine.state.Overlay;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -100,7 +100,7 @@ public final class Shard {
   public void receiveAll(Queue<Envelope> envelopes, long nowNanos) {
     knownBusy.advance(nowNanos);
     while (envelopes.poll() instanceof Envelope envelope) {
-      sort(envelope.from(), new ByteReader(envelope.bytes()), coldReads, nowNanos);
+      sort(envelope.from(), envelope.bytes().reader(), coldReads, nowNanos);
     }
     emptyInbox(coldReads, nowNanos);
   }

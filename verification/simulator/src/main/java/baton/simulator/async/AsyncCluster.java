@@ -407,7 +407,7 @@ public final class AsyncCluster {
   private void send(List<Envelope> envelopes, List<BatchReport> reports) {
     for (Envelope envelope : topology.spread(envelopes)) {
       sentBytes[indexOf(envelope.from())] +=
-          indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length;
+          indexOf(envelope.from()) == indexOf(envelope.to()) ? 0 : envelope.bytes().length();
       links.send(envelope.from(), envelope.to(), () -> deliver(envelope));
     }
     reports.forEach(report -> links.at(loop.now() + appendMicros(), () -> reported(report)));

@@ -25,7 +25,7 @@ public final class HostDecoder {
   public BatchHost.Input decode(List<Envelope> envelopes) {
     BatchHost.Input input = new BatchHost.Input(new ArrayList<>(), new ArrayList<>());
     for (Envelope envelope : envelopes) {
-      for (ByteReader in = new ByteReader(envelope.bytes()); in.hasMore(); ) {
+      for (ByteReader in = envelope.bytes().reader(); in.hasMore(); ) {
         AsyncMessage message = codec.read(in);
         if (message instanceof AsyncMessage.Join join) {
           input.parcels().add(new Parcel(join, RequestRules.firstKeyOf(join.submission(), types)));

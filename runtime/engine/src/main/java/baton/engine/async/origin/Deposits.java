@@ -3,8 +3,8 @@ package baton.engine.async.origin;
 import static baton.engine.async.common.Invariants.require;
 
 import baton.engine.async.wire.AsyncMessage;
-import baton.engine.async.wire.ByteSlice;
 import baton.engine.async.wire.Ticket;
+import baton.steps.bytes.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
 

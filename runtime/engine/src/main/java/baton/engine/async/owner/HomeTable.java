@@ -8,13 +8,14 @@ import java.util.Arrays;
  * in arrays, and handles are given out in turn, which puts the homes of one moment side by side.
  */
 final class HomeTable {
+  private static final int BUCKETS_FOR_A_HANDLE = 4;
   private static final int NONE = -1;
   private static final long NOT_IDLE = Long.MAX_VALUE;
 
   /** The first handle of each chain. */
   private int[] buckets = {NONE};
 
-  // By handle. At most half of them are in use, so chains are short and a free one is near.
+  // By handle. At most half of them are in use, so a free one is near.
   private Home[] homes = {null};
   private int[] hashes = {0};
   private int[] nextInBucket = {NONE};
@@ -102,7 +103,7 @@ final class HomeTable {
     idleStamps = Arrays.copyOf(idleStamps, 2 * count);
     Arrays.fill(idleStamps, count, 2 * count, NOT_IDLE);
     nextInBucket = new int[2 * count];
-    buckets = new int[2 * count];
+    buckets = new int[BUCKETS_FOR_A_HANDLE * homes.length];
     Arrays.fill(buckets, NONE);
     for (int handle = 0; handle < count; handle++) {
       if (homes[handle] != null) {

@@ -10,6 +10,7 @@ import baton.engine.waits.HostWait;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayList;
@@ -239,7 +240,7 @@ public final class AsyncCodec {
 
   public List<AsyncMessage> decode(Envelope envelope) {
     List<AsyncMessage> messages = new ArrayList<>();
-    for (ByteReader in = new ByteReader(envelope.bytes()); in.hasMore(); ) {
+    for (ByteReader in = envelope.bytes().reader(); in.hasMore(); ) {
       messages.add(read(in));
     }
     return messages;
@@ -253,7 +254,7 @@ public final class AsyncCodec {
 
   /** Only for an envelope to {@link Topology#EVERY_OWNER}. */
   public static AsyncMessage.Mark markIn(Envelope envelope) {
-    ByteReader in = new ByteReader(envelope.bytes());
+    ByteReader in = envelope.bytes().reader();
     in.readByte();
     return readMark(in);
   }

@@ -1,5 +1,6 @@
 package baton.engine.async.wire;
 
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -81,7 +82,8 @@ public final class AsyncOutbox {
     full.clear();
     for (int i = 0; i < addressees.size(); i++) {
       int to = addressees.getInt(i);
-      envelopes.add(new Envelope(self, to, buffers[to].toByteArray(), hurried.contains(to)));
+      envelopes.add(
+          new Envelope(self, to, ByteSlice.of(buffers[to].toByteArray()), hurried.contains(to)));
       if (buffers[to].clear().array().length > maxIdleBytes) {
         buffers[to] = null;
       }

@@ -2,6 +2,7 @@ package baton.engine.async.wire;
 
 import baton.abi.EntityType;
 import baton.engine.run.ValueSlot;
+import baton.steps.bytes.ByteSlice;
 import java.util.List;
 
 /**

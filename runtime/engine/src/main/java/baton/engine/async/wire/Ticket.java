@@ -1,5 +1,7 @@
 package baton.engine.async.wire;
 
+import baton.steps.bytes.ByteSlice;
+
 /**
  * What a traveller carries from owner to owner beside its continuation.
  *

@@ -71,7 +71,7 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
         single.add(envelope);
       } else {
         IntStream.range(0, envelope.to() == EVERY_OWNER ? shardCount() : sequencer())
-            .forEach(to -> single.add(new Envelope(envelope.from(), to, envelope.bytes())));
+            .forEach(to -> single.add(new Envelope(envelope.from(), to, envelope.bytes(), false)));
       }
     }
     return single;

@@ -8,6 +8,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class AsyncPackets {
   /** A worker's shard, host and slow host, and the leader's sequencer. */
   private static final int ROLE_COUNT = 4;
 
+  private static final int SLOW_HOST = 2;
   private static final int SEQUENCER = ROLE_COUNT - 1;
 
   /** This is added to the kind of a hurried envelope. */
@@ -85,6 +87,7 @@ final class AsyncPackets {
     }
   }
 
+  /** A slow host's envelope may wait long, so it must not be a view of its whole frame. */
   Envelope envelopeOf(int from, Message.Packet packet) {
     if (packet.kind() == COMMITTED) {
       return new Envelope(SEQUENCER * workerCount, Topology.EVERY_ACTOR, packet.bytes());
@@ -93,7 +96,7 @@ final class AsyncPackets {
     return new Envelope(
         roles / ROLE_COUNT * workerCount + from,
         roles % ROLE_COUNT * workerCount + channel.self(),
-        packet.bytes(),
+        roles % ROLE_COUNT == SLOW_HOST ? ByteSlice.of(packet.bytes()) : packet.payload(),
         packet.kind() >= FIRST_ENVELOPE + HURRIED);
   }
 
@@ -104,7 +107,7 @@ final class AsyncPackets {
   }
 
   void sendToLeader(AsyncControl control) {
-    sendFromActor(BroadcastTree.LEADER, CONTROL, AsyncControl.CODEC.encode(control));
+    sendFromActor(BroadcastTree.LEADER, CONTROL, ByteSlice.of(AsyncControl.CODEC.encode(control)));
   }
 
   /** It goes straight to each, so that it keeps its place among the sender's other packets. */
@@ -123,8 +126,7 @@ final class AsyncPackets {
     if (worker == channel.self()) {
       channel.send(worker, new Message.Packet(kind, bytes));
     } else {
-      sentBytes += bytes.length;
-      relay.send(worker, new Message.Packet(kind, bytes));
+      sendToOther(worker, new Message.Packet(kind, bytes));
     }
   }
 
@@ -158,11 +160,16 @@ final class AsyncPackets {
         || roles % ROLE_COUNT == SEQUENCER;
   }
 
-  private void sendFromActor(int worker, int kind, byte[] bytes) {
+  private void sendFromActor(int worker, int kind, ByteSlice bytes) {
     if (worker == channel.self()) {
       own.add(new Message.Packet(kind, bytes));
     } else {
-      send(worker, kind, bytes);
+      sendToOther(worker, new Message.Packet(kind, bytes));
     }
+  }
+
+  private void sendToOther(int worker, Message.Packet packet) {
+    sentBytes += packet.payload().length();
+    relay.send(worker, packet);
   }
 }

@@ -138,7 +138,7 @@ public final class AsyncScheduler implements Scheduler {
     if (hasEnded) {
       return;
     } else if (packet.kind() == AsyncPackets.BUNDLE) {
-      packets.relay().receive(from, packet.bytes(), relayed);
+      packets.relay().receive(from, packet.payload(), relayed);
       return;
     } else if (replay == null) {
       early.add(new Early(from, packet));

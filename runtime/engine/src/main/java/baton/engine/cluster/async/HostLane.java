@@ -111,7 +111,7 @@ final class HostLane {
       Overtaking.add(envelope, inbox, urgent);
     } else {
       inbox.add(envelope);
-      inboxBytes += envelope.bytes().length;
+      inboxBytes += envelope.bytes().length();
     }
   }
 

@@ -3,6 +3,7 @@ package baton.engine.cluster.async;
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.Message;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.LinkedHashMap;
@@ -62,11 +63,9 @@ final class PacketRelay {
     }
 
     void add(int from, int to, Message.Packet packet) {
-      bundle
-          .writeSigned(to)
-          .writeUnsigned(from)
-          .writeUnsigned(packet.kind())
-          .writeBytes(packet.bytes());
+      packet
+          .payload()
+          .writeTo(bundle.writeSigned(to).writeUnsigned(from).writeUnsigned(packet.kind()));
       isUrgent |= isUrgentKind.test(packet.kind());
       if (bundle.size() >= FULL_BUNDLE_BYTES) {
         send();
@@ -85,7 +84,7 @@ final class PacketRelay {
       markCounts.clear();
       isUrgent = false;
       sentCount++;
-      sender.accept(bundle.toByteArray(), neighbour);
+      sender.accept(ByteSlice.of(bundle), neighbour);
       bundle = bundle.array().length > FULL_BUNDLE_BYTES ? new ByteWriter() : bundle.clear();
     }
   }
@@ -104,17 +103,19 @@ final class PacketRelay {
   private final PacketRoutes routes;
   private final int[] firstBranches;
   private final IntPredicate isUrgentKind;
-  private final ObjIntConsumer<byte[]> sender;
+  private final ObjIntConsumer<ByteSlice> sender;
   private final Map<Integer, Link> links = new TreeMap<>();
   private long sentCount;
 
-  /** {@code sender} is given each bundle, and the neighbour that it is for. */
+  /**
+   * {@code sender} is given each bundle, which it must not keep, and the neighbour that it is for.
+   */
   PacketRelay(
       int self,
       int workerCount,
       PacketRoutes routes,
       IntPredicate isUrgentKind,
-      ObjIntConsumer<byte[]> sender) {
+      ObjIntConsumer<ByteSlice> sender) {
     this.self = self;
     this.workerCount = workerCount;
     this.routes = routes;
@@ -136,8 +137,8 @@ final class PacketRelay {
     spread(firstBranches, new MarkGroup(epoch, true), 1);
   }
 
-  void receive(int neighbour, byte[] bundle, Receiver receiver) {
-    for (ByteReader in = new ByteReader(bundle); in.hasMore(); ) {
+  void receive(int neighbour, ByteSlice bundle, Receiver receiver) {
+    for (ByteReader in = bundle.reader(); in.hasMore(); ) {
       int to = Math.toIntExact(in.readSigned());
       if (to < MARKS || to >= workerCount) {
         throw new MalformedBytes("a packet is for no worker");

@@ -1,6 +1,7 @@
 package baton.engine.cluster.format;
 
 import baton.engine.state.Partitions;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.bytes.Tag;
 import com.google.protobuf.CodedInputStream;
@@ -67,6 +68,12 @@ final class ValueCodecs {
           value -> new WireValue.Bytes((byte[]) value),
           ValueCodecs::rest,
           () -> new byte[0]);
+  private static final ValueCodec SLICE =
+      new Plain(
+          false,
+          value -> new WireValue.Bytes(((ByteSlice) value).toArray()),
+          in -> ByteSlice.of(rest(in)),
+          () -> ByteSlice.EMPTY);
   private static final ValueCodec STRING =
       new Plain(
           false,
@@ -78,14 +85,24 @@ final class ValueCodecs {
 
   private static final Map<Type, ValueCodec> PLAIN =
       Map.of(
-          boolean.class, BOOLEAN,
-          int.class, INT,
-          Integer.class, INT,
-          long.class, LONG,
-          Long.class, LONG,
-          byte[].class, BYTES,
-          String.class, STRING,
-          BitSet.class, PARTITIONS);
+          boolean.class,
+          BOOLEAN,
+          int.class,
+          INT,
+          Integer.class,
+          INT,
+          long.class,
+          LONG,
+          Long.class,
+          LONG,
+          byte[].class,
+          BYTES,
+          ByteSlice.class,
+          SLICE,
+          String.class,
+          STRING,
+          BitSet.class,
+          PARTITIONS);
 
   private ValueCodecs() {}
 

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
@@ -25,7 +26,16 @@ public sealed interface Message {
 
   /** From one member's scheduler to another's. Only they know what the kinds and the bytes mean. */
   @Tag(1)
-  record Packet(@Tag(1) int kind, @Tag(2) byte[] bytes) implements Message {}
+  record Packet(@Tag(1) int kind, @Tag(2) ByteSlice payload) implements Message {
+    public Packet(int kind, byte[] bytes) {
+      this(kind, ByteSlice.of(bytes));
+    }
+
+    /** The payload by itself, which keeps no frame alive. */
+    public byte[] bytes() {
+      return payload.length() == payload.array().length ? payload.array() : payload.toArray();
+    }
+  }
 
   /** Every worker has its partitions and the code, so batches may run. */
   @Tag(2)

@@ -1,6 +1,5 @@
 package baton.engine.cluster.wire;
 
-import static com.google.protobuf.CodedOutputStream.computeByteArraySize;
 import static com.google.protobuf.CodedOutputStream.computeSInt64Size;
 import static com.google.protobuf.CodedOutputStream.computeTagSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
@@ -8,11 +7,11 @@ import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.wire.WireFrame.Numbered;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.MalformedBytes;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * Writes and reads the one frame that is hot, a numbered {@link Message.Packet}, without
@@ -25,10 +24,10 @@ public final class PacketFrames {
   private PacketFrames() {}
 
   public static byte[] encode(Numbered frame) {
-    if (!(frame.message() instanceof Message.Packet(int kind, byte[] payload))) {
+    if (!(frame.message() instanceof Message.Packet(int kind, ByteSlice payload))) {
       return WireFrame.CODEC.encode(frame);
     }
-    int packetSize = computeSInt64Size(1, kind) + computeByteArraySize(2, payload);
+    int packetSize = computeSInt64Size(1, kind) + sizeAsField(payload.length());
     int messageSize = sizeAsField(packetSize);
     int numberedSize =
         computeSInt64Size(1, frame.generation())
@@ -48,7 +47,7 @@ public final class PacketFrames {
       begin(out, 5, messageSize);
       begin(out, 1, packetSize);
       out.writeSInt64(1, kind);
-      out.writeByteArray(2, payload);
+      out.writeByteArray(2, payload.array(), payload.offset(), payload.length());
     } catch (IOException impossible) {
       throw new IllegalStateException("a frame outgrew its measured size", impossible);
     }
@@ -66,7 +65,7 @@ public final class PacketFrames {
       if (beginsLastField(in, 5) && beginsLastField(in, 1)) {
         long kind = readNumber(in, 1);
         if (from == (int) from && kind == (int) kind && beginsLastField(in, 2)) {
-          byte[] payload = Arrays.copyOfRange(bytes, in.position(), bytes.length);
+          ByteSlice payload = new ByteSlice(bytes, in.position(), in.remaining());
           return new Numbered(
               generation,
               (int) from,

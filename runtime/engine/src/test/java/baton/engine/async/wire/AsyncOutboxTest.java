@@ -23,7 +23,7 @@ class AsyncOutboxTest {
     List<Envelope> envelopes = outbox.take();
 
     assertThat(envelopes)
-        .allMatch(envelope -> envelope.bytes().length < Envelope.FULL_BYTES + VALUE_BYTES);
+        .allMatch(envelope -> envelope.bytes().length() < Envelope.FULL_BYTES + VALUE_BYTES);
     for (int shard : List.of(0, 1)) {
       assertThat(envelopes)
           .filteredOn(envelope -> envelope.to() == shard)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.layout.PacketRoutes;
 import baton.engine.cluster.wire.Message;
+import baton.steps.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,12 +36,12 @@ class PacketRelayTest {
               routes,
               kind -> kind == URGENT.kind(),
               (bundle, to) -> {
-                sentBytes += bundle.length;
+                sentBytes += bundle.length();
                 nodes
                     .get(to)
                     .bundlesByNeighbour
                     .computeIfAbsent(self, _ -> new ArrayDeque<>())
-                    .add(bundle);
+                    .add(bundle.toArray());
               });
     }
 
@@ -141,7 +142,7 @@ class PacketRelayTest {
         node.bundlesByNeighbour.forEach(
             (neighbour, bundles) -> {
               while (!bundles.isEmpty() && random.nextBoolean()) {
-                node.relay.receive(neighbour, bundles.remove(), node);
+                node.relay.receive(neighbour, ByteSlice.of(bundles.remove()), node);
               }
             });
         node.relay.flushUrgent(0, 0);

@@ -1,12 +1,20 @@
-package baton.engine.async.wire;
+package baton.steps.bytes;
 
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
 import java.util.Arrays;
 
 /** Part of an array, for bytes that are passed on without being copied or decoded. */
-public record ByteSlice(byte[] array, int offset, int length) {
+public final class ByteSlice {
   public static final ByteSlice EMPTY = of(new byte[0]);
+
+  private final byte[] array;
+  private final int offset;
+  private final int length;
+
+  public ByteSlice(byte[] array, int offset, int length) {
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+  }
 
   public static ByteSlice of(byte[] whole) {
     return new ByteSlice(whole, 0, whole.length);
@@ -21,6 +29,18 @@ public record ByteSlice(byte[] array, int offset, int length) {
   public static ByteSlice readFrom(ByteReader in) {
     long length = in.readUnsigned();
     return new ByteSlice(in.array(), in.skip(length), (int) length);
+  }
+
+  public byte[] array() {
+    return array;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public int length() {
+    return length;
   }
 
   public ByteWriter writeTo(ByteWriter out) {
