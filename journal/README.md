@@ -251,6 +251,10 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 68 | [Showing that the scheduler's rare events meet crashes](68-rare-events-and-crashes.md) |
 | 72 | [An independent check of timers, effects, deletion, reads, the feed and backups](72-independent-check-features.md) |
 | 73 | [Taking seconds out of a recovery](73-recovery-time.md) |
+| 267 | [The stages of a pause, and snapshots by load](267-the-stages-of-a-pause.md) |
+| 268 | [How long a silence](268-how-long-a-silence.md) |
+| 269 | [Cold code at a failover](269-cold-code-at-a-failover.md) |
+| 270 | [Planned changes under load](270-planned-changes-under-load.md) |
 | 74 | [The time that the tests take](74-time-of-the-tests.md) |
 | 78 | [The names that can never change, and the cycles around them](78-frozen-names.md) |
 | 79 | [One fault harness, and where each earlier fault went](79-one-fault-harness.md) |

@@ -1,17 +1,21 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.replay.ReplayDrill;
 import baton.steps.program.Program;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
- * Reads the control log and goes through a replay, once in the life of a worker whose cluster is
- * busy. Otherwise that code would first be loaded and compiled while all requests wait for it. Its
- * gain is in journal page 269.
+ * Plans a placement, reads the control log and goes through a replay, once in the life of a worker
+ * whose cluster is busy. Otherwise that code would first be loaded and compiled while all requests
+ * wait for it. Its gain is in journal page 269.
  */
 final class FailoverDrill {
   /** Enough for the optimising compiler to take each method that runs once for a call. */
@@ -65,13 +69,16 @@ final class FailoverDrill {
     }
     hasBegun = true;
     Program program = generation.memberRole().runningCode().orElseThrow().program();
-    long number = generation.roster().generation();
+    Roster roster = generation.roster();
     Log log = services.ports().log();
     jobs.attempt(
         () -> {
+          var _ =
+              PlacementPlanner.afterFailover(
+                  Optional.of(roster), roster.members().subList(1, roster.size()), Map.of());
           ControlLogState tail = ControlLogState.readSince(log, latest);
           // A later generation's batches may belong to other code.
-          return tail.generation() == number
+          return tail.generation() == roster.generation()
               ? new ReplayDrill(
                   program, tail.snapshot().orElseThrow(), tail.batches(), log, budgetBytes)
               : new ReplayDrill(program, latest, List.of(), log, budgetBytes);
