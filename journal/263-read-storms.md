@@ -16,7 +16,8 @@ The aim is a million reads a second on 16 workers. Identical reads shared a run 
 
 We built the last. A read waits 50 ms at most, so a slow run does not double the next one's wait. Those that share a run no longer count towards the worker's open requests, where they would have kept sales out.
 
-It has not been measured on 16 machines.
+Two workers on four shared cores answered 24,883 reads a second beside 4,722 sales, and every read was fresh. 97% of them shared a run, and admitting a request took about 0.7 µs of the engine's thread.
+**It has not been measured on 16 machines.**
 
 ## A read on an idle cluster
 

@@ -68,6 +68,17 @@ class AuditTest {
   }
 
   @Test
+  void findsAViewThatLacksAnAcknowledgedSale() {
+    drive(Profile.READ_STORM, REQUESTS);
+    for (int number = 0; number < 20; number++) {
+      Auditor.View view = auditor.nextView(REQUESTS - 1, number);
+      long seatsLeft = run(view.call()).result().longValue();
+
+      assertThat(view.isFresh()).accepts(seatsLeft).rejects(seatsLeft + 4);
+    }
+  }
+
+  @Test
   void findsMoneyTakenFromTheWrongWallet() {
     drive(Profile.ALL_HOT, REQUESTS - 1);
     WorkloadCall last = workload.request(REQUESTS - 1);
