@@ -9,7 +9,7 @@ mvn -pl tools/cli -am test -Dtest=SmallHeapTest
 [Four kinds of wide traffic](237-second-attempts-on-the-async-scheduler.md#one-post-ended-a-worker) were up to eleven times slower than under rounds. Hundreds of such requests set out at once, and the first eight filled every room.
 The rest were stopped, tried, struck, and run one by one at a slow host: 755 of 1,000 in one case.
 
-We could have made that way cheaper, or let travellers wait for room at the owners, where they could deadlock. Instead they wait at their origin, where they hold nothing (`Footprint`).
+We could have made that way cheaper, or let travellers wait for room at the owners, where they could deadlock. Instead they wait at their origin, where they hold nothing (`WorkflowRoom`).
 
 Each is one post of 1,000 calls to a cold `baton dev` with a heap of 384 MB, in seconds, on four shared cores.
 

@@ -50,7 +50,7 @@ final class OpenRequest {
 
   long departedNanos;
 
-  /** What it counts as in its workflow's {@link Footprint}. */
+  /** What it counts as in its workflow's {@link WorkflowRoom}. */
   long reservedBytes;
 
   /** Whether a trial has ended for lack of room, and so says nothing of its workflow. */

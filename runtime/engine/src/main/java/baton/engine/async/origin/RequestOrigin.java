@@ -68,7 +68,7 @@ public final class RequestOrigin {
   private final ArrayDeque<StandingBatch> placed = new ArrayDeque<>();
 
   /** The workflows that get room when the settled position rises. */
-  private final Set<Footprint> unsettled = new LinkedHashSet<>();
+  private final Set<WorkflowRoom> unsettled = new LinkedHashSet<>();
 
   private final ByteWriter scratch = new ByteWriter();
   private List<BatchReport> reports = new ArrayList<>();
@@ -157,7 +157,7 @@ public final class RequestOrigin {
       predict(request, workflow);
     }
     nowNanos = monotonicNanos;
-    if (request.score == null || request.score.footprint.admits(request)) {
+    if (request.score == null || request.score.room.admits(request)) {
       setOut(request);
     }
   }
@@ -228,11 +228,11 @@ public final class RequestOrigin {
             AsyncCounter.REQUESTS_ORDERED,
             committed.orderedCount() - counters.get(AsyncCounter.REQUESTS_ORDERED));
         answers.committed(committed);
-        for (Footprint footprint : unsettled) {
-          footprint.settled(committed.settledPosition());
-          setOutWaiting(footprint);
+        for (WorkflowRoom room : unsettled) {
+          room.settled(committed.settledPosition());
+          setOutWaiting(room);
         }
-        unsettled.removeIf(footprint -> !footprint.hasUnsettled());
+        unsettled.removeIf(room -> !room.hasUnsettled());
       }
     }
   }
@@ -420,9 +420,9 @@ public final class RequestOrigin {
     long position = arrived.ticket().position();
     counters.increment(AsyncCounter.STANDS);
     if (request.score != null) {
-      request.score.footprint.stood(request, position, luggage.size());
-      if (request.score.footprint.hasUnsettled()) {
-        unsettled.add(request.score.footprint);
+      request.score.room.stood(request, position, luggage.size());
+      if (request.score.room.hasUnsettled()) {
+        unsettled.add(request.score.room);
       }
     }
     for (Loan loan : luggage) {
@@ -517,18 +517,18 @@ public final class RequestOrigin {
     }
     answers.add(batchPosition, request, reply, log);
     if (request.score != null) {
-      request.score.footprint.replied(reply == null ? 0 : reply.body().length);
+      request.score.room.replied(reply == null ? 0 : reply.body().length);
       releaseRoom(request);
     }
   }
 
   private void releaseRoom(OpenRequest request) {
-    request.score.footprint.release(request);
-    setOutWaiting(request.score.footprint);
+    request.score.room.release(request);
+    setOutWaiting(request.score.room);
   }
 
-  private void setOutWaiting(Footprint footprint) {
-    while (footprint.next() instanceof OpenRequest next) {
+  private void setOutWaiting(WorkflowRoom room) {
+    while (room.next() instanceof OpenRequest next) {
       setOut(next);
     }
   }

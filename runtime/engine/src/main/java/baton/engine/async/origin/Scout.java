@@ -346,7 +346,7 @@ final class Scout {
       request.learner.learn((Submission.Call) request.submission(), keys, anchor);
     }
     if (request.score != null && !request.hasLackedRoom) {
-      request.score.footprint.foundKeys(keys.size());
+      request.score.room.foundKeys(keys.size());
       if (request.wasCutShort) {
         request.score.length.cutShort(isWide(request, keys));
       }

@@ -17,14 +17,14 @@ final class StandingPolicy {
 
     final JourneyLength length;
     final Gathering gathering;
-    final Footprint footprint;
+    final WorkflowRoom room;
     private int value = MAX / 2;
 
     private Score(AsyncContext context) {
       AsyncTuning tuning = context.tuning();
       length = new JourneyLength(tuning);
       gathering = new Gathering(tuning.gatheringMillis(), tuning.gatheringWindows());
-      footprint = new Footprint(context.roomBytes());
+      room = new WorkflowRoom(context.roomBytes());
     }
 
     boolean deservesPosition() {

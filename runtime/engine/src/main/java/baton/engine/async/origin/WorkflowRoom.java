@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
  * by the keys and replies of those before them. More would find no room on their way, and end up at
  * a slow host, where each key costs several times as much. Its gain is in journal page 266.
  */
-final class Footprint {
+final class WorkflowRoom {
   private static final int MEAN_OF_THE_LAST = 16;
 
   /** The rest is for other workflows, and for requests that are wider than usual. */
@@ -29,7 +29,7 @@ final class Footprint {
   private long underWayBytes;
   private final UnsettledBytes unsettled = new UnsettledBytes();
 
-  Footprint(long roomBytes) {
+  WorkflowRoom(long roomBytes) {
     maxBytes = roomBytes * ROOM_PERCENT / 100;
     expectedBytes = maxBytes / FIRST_COUNT;
   }
