@@ -24,6 +24,8 @@ Longer campaigns then failed twice.
 - In seed 3205198 of `--sizes`, a replay cut a snapshot while a lane's last, empty turn was pending. A member now ends a stretch only after that turn.
 - Seed 3201257 of `--indexes` left three requests unanswered, under rounds too. The test was wrong: they needed 17,932 bytes of a budget of 16,384, and got the 503 that the manual promises. In that campaign alone, an operator now doubles that budget after such a refusal. Every other seed runs as before.
 
+`EvictionTest` later showed that a leader 20 ms away was not dismissed. Under light traffic a member now speaks to too few peers to measure its latency, so the median was unknown. Members now always ping three peers, as they did in a replay. Doing so only while positions advance still left whole seconds unmeasured.
+
 Two bounds had to be translated, because the unit is gone.
 
 - A chain of a thousand calls had under 10 attempts, each of up to 135 rounds. It now has at most 18 strikes of any kind, and needs 12 or 13. It must end in the time of 9 × 135 messages. A second reader found our first bound, of 27 and no time, too weak. Counting the objects fetched would not do, since up to 3,900 come in a dozen trips.

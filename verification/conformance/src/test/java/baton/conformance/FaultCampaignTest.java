@@ -155,7 +155,12 @@ class FaultCampaignTest {
 
   @Test
   void indexesHoldWhatTheSerialRunPutsThereUnderEveryFault() {
-    assertThat(new FaultCampaign().withIndexes().run(Seeds.first(30)).failures()).isEmpty();
+    CampaignResults<String> report = new FaultCampaign().withIndexes().run(Seeds.first(30));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().getOrDefault("budgets_raised", 0L))
+        .as("restarts, each of which could hide a hang")
+        .isLessThanOrEqualTo(1);
   }
 
   @Test

@@ -56,7 +56,7 @@ final class Generation implements MemberChannel {
   private final MemberRole memberRole;
   private final HealthMonitor monitor;
   private final ClusterClock clusterClock;
-  private final Periodic replayPings;
+  private final Periodic latencyPings;
   private final long enteredAt;
 
   /** Null on every worker but the leader. */
@@ -78,7 +78,7 @@ final class Generation implements MemberChannel {
     platform = services.ports().platform();
     Telemetry telemetry = services.telemetry();
     self = roster.indexOf(services.self());
-    replayPings = new Periodic(clock);
+    latencyPings = new Periodic(clock);
     enteredAt = clock.now();
     tree = new BroadcastTree(roster.size());
     children = tree.childrenOf(self);
@@ -186,6 +186,8 @@ final class Generation implements MemberChannel {
     noteProgress();
     if (isReplayAdvancing()) {
       links.forgetRoundTrips();
+    }
+    if (isReplayAdvancing() || isServing()) {
       pingEnoughPeers();
     }
     links.tick();
@@ -379,10 +381,11 @@ final class Generation implements MemberChannel {
   }
 
   /**
-   * In a replay it may speak to only one worker, and could not tell which of the two is distant.
+   * In a replay or under light traffic it may speak to only one worker, and could not tell which of
+   * the two is distant.
    */
   private void pingEnoughPeers() {
-    if (replayPings.isDue(Timeouts.of(settings.membership(), roster.size()).heartbeatMillis())) {
+    if (latencyPings.isDue(Timeouts.of(settings.membership(), roster.size()).heartbeatMillis())) {
       tree.neighboursOf(self).stream().limit(RoundTrips.ENOUGH_PEERS).forEach(links::pingOnce);
     }
   }
