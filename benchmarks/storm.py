@@ -4,7 +4,7 @@
 It starts a cluster on this host with examples/chains, and with bounds so high that every parcel
 fits in one batch. The victim is frozen just before it is killed. No round can end without it, so
 what the other workers then report as in flight has been sent, and has not been run by anyone.
-With BATON_SCHEDULER=async, the parcels in flight are those that need the frozen worker, so use few workers.
+Without BATON_SCHEDULER=rounds, the parcels in flight are those that need the frozen worker, so use few workers.
 """
 import argparse
 import json
@@ -24,7 +24,7 @@ CALL_SIZE = 10_000
 BULK = 20
 PARCELS_FOR_EACH_HUB_VISIT = 1_000
 TIMEOUT_SECONDS = 600
-IS_ASYNC = os.environ.get("BATON_SCHEDULER") == "async"
+IS_ASYNC = os.environ.get("BATON_SCHEDULER") != "rounds"
 START = time.monotonic()
 
 
@@ -254,8 +254,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parcels", type=int, default=2_400_000)
     parser.add_argument("--least", type=int, default=1_500_000, help="in flight, or it fails")
-    parser.add_argument("--workers", type=int, default=8)
-    parser.add_argument("--worker-memory", type=int, default=5_000, metavar="MB")
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--worker-memory", type=int, default=8_000, metavar="MB")
     parser.add_argument("--port", type=int, default=8080, help="the first of 1,000")
     flags = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="baton-storm"))

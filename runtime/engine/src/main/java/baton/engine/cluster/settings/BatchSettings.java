@@ -20,10 +20,8 @@ import baton.steps.Range;
  * @param hedgeMillis a sub-batch that the log has not taken after this long, and far longer than
  *     usual, is sent twice.
  * @param asyncScheduler whether to use the scheduler without rounds, with which one slow worker
- *     holds up only the requests that need it. It sells nearly twice as much on one host. It is off
- *     because it can stall when cold or when a hot key appears, and is slower on some mixes. Turn
- *     it on only to measure or test it. See journal/121. With {@code BATON_SCHEDULER=async} in the
- *     environment it is the default, so that any test and its child processes can run on it.
+ *     holds up only the requests that need it. See journal/121. {@code BATON_SCHEDULER=rounds} in
+ *     the environment turns it off, for any test and its child processes.
  */
 public record BatchSettings(
     @Agreed @Range(min = 1, max = 64) int maxUndurableBatches,
@@ -54,7 +52,7 @@ public record BatchSettings(
           /* hedgeMillis= */ 75,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false,
-          /* asyncScheduler= */ "async".equals(System.getenv("BATON_SCHEDULER")));
+          /* asyncScheduler= */ !"rounds".equals(System.getenv("BATON_SCHEDULER")));
 
   public BatchSettings {
     RangeCheck.require(
