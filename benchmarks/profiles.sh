@@ -27,8 +27,7 @@ run() {
     /^offered/ { line = " " $2 " " $4 }
     /p50.*p99.9/ && line && !/^ *long/ { match($0, /p50[^,]*, p99[^,]*/); waits = substr($0, RSTART, RLENGTH) }
     /^  CPU/ { cpu = $2 }
-    /batches, each with/ { rounds = $5 }
-    /a request sent/ { print line, waits ",", cpu " us,", rounds " rounds,", $7 " B," \
+    /a request sent/ { print line, waits ",", cpu " us,", $7 " B," \
       " returns " $(NF - 3) "-" $(NF - 1) }
     /^audit/ { audit = $2 }
     END { print " audit", audit ? audit : "not reached" }'

@@ -2,9 +2,8 @@
 """Kills a worker with millions of continuations in flight, and checks that each request counts once.
 
 It starts a cluster on this host with examples/chains, and with bounds so high that every parcel
-fits in one batch. The victim is frozen just before it is killed. No round can end without it, so
-what the other workers then report as in flight has been sent, and has not been run by anyone.
-Without BATON_SCHEDULER=rounds, the parcels in flight are those that need the frozen worker, so use few workers.
+is admitted at once. The victim is frozen before the parcels are sent, and killed later. Only those
+that need it stay in flight, so there are few workers.
 """
 import argparse
 import json
@@ -24,7 +23,6 @@ CALL_SIZE = 10_000
 BULK = 20
 PARCELS_FOR_EACH_HUB_VISIT = 1_000
 TIMEOUT_SECONDS = 600
-IS_ASYNC = os.environ.get("BATON_SCHEDULER") != "rounds"
 START = time.monotonic()
 
 
@@ -145,14 +143,11 @@ def start_cluster(flags, folder):
         "maxHeldSubmissions": flags.parcels,
         "maxHeldBytes": flags.worker_memory << 19,
         "maxUnsnapshotted": 8 * flags.parcels,
-        "firstSubBatchSize": flags.parcels,
-        "budgetMillis": 1000 * TIMEOUT_SECONDS,
         "budgetBytes": flags.worker_memory << 19,
-        "hoppingPercent": 0,
+        # The other parcels commit meanwhile, and no snapshot can end.
+        "maxUncutBytes": flags.worker_memory << 19,
     }
-    if IS_ASYNC:  # The other parcels commit meanwhile, and no snapshot can end.
-        bounds["maxUncutBytes"] = flags.worker_memory << 19
-    # Only the kill may end the generation, however long a freeze or a round takes.
+    # Only the kill may end the generation, however long a freeze takes.
     for timeout in ("maxQueue", "queueTimeout", "silence", "slowness", "stuck", "logTimeout"):
         bounds[timeout + "Millis"] = 1000 * TIMEOUT_SECONDS
     subprocess.run(
@@ -198,21 +193,11 @@ def storm(flags, workers):
     bodies = parcels.sendings()
     say(f"Opened {parcels.depot_count:,} depots.")
 
-    # Under rounds, no batch forms while a worker is frozen, so all the parcels gather for one.
     os.kill(victim["pid"], signal.SIGSTOP)
     pool = ThreadPoolExecutor(len(bodies))
     calls = [pool.submit(post, survivors[i % len(survivors)], body) for i, body in enumerate(bodies)]
-    if IS_ASYNC:
-        until("enough are in flight", lambda: sum(metric(survivors, "baton_continuations_in_flight")) >= flags.least)
-        end_position = max(metric(survivors, "baton_position ")) + flags.least
-    else:
-        until("all wait", lambda: sum(metric(survivors, "baton_unanswered_sub")) >= parcels.count)
-        say(f"{parcels.count:,} parcels are waiting.")
-        end_position = max(metric(survivors, "baton_position ")) + parcels.count
-        os.kill(victim["pid"], signal.SIGCONT)
-        large = parcels.count / len(workers) / 2
-        until("they run", lambda: max(metric(survivors, "baton_continuations_in_flight")) > large)
-        os.kill(victim["pid"], signal.SIGSTOP)
+    until("enough are in flight", lambda: sum(metric(survivors, "baton_continuations_in_flight")) >= flags.least)
+    end_position = max(metric(survivors, "baton_position ")) + flags.least
     in_flight = settled_in_flight(survivors)
 
     os.kill(victim["pid"], signal.SIGKILL)

@@ -22,10 +22,6 @@ MAX_LANES = 10
 # Each lane has ports of its own, since a test finds a port free long before a node binds it.
 FIRST_PORT, PORTS_PER_LANE = 2_000, 2_000
 HANG_SECONDS = 30 * 60
-# These run a second time, with the round scheduler as the default.
-ALSO_ROUNDS = {"simulator", "ExpiryTest", "FaultSimulationTest", "CompatibilityTest", "ClusterTest", "FeedAndBackupTest",
-              "TimersAndEffectsTest"}
-ALSO_ROUNDS_PACKAGE = "baton.conformance.schedule."
 JVM_OPTIONS = ["-ea", "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--enable-native-access=ALL-UNNAMED",
                "-XX:-OmitStackTraceInFastThrow", "-XX:+UseParallelGC", f"-Dbaton.home={HOME}"]
 
@@ -38,7 +34,6 @@ class Job:
     module: Path
     classes: list[str]
     starts_processes: bool
-    is_rounds: bool = False
 
 
 @dataclass(frozen=True)
@@ -67,12 +62,6 @@ def jobs_of(module: Path, quick_only: bool) -> list[Job]:
     return jobs + ([Job(module.name, module, untagged, False)] if untagged else [])
 
 
-def rounds_jobs(job: Job) -> list[Job]:
-    classes = [name for name in job.classes
-               if job.name in ALSO_ROUNDS or (job.name == job.module.name and name.startswith(ALSO_ROUNDS_PACKAGE))]
-    return [Job(job.name + "-rounds", job.module, classes, job.starts_processes, True)] if classes else []
-
-
 def port_options(lane: int) -> list[str]:
     first = FIRST_PORT + lane * PORTS_PER_LANE
     return [f"-Dbaton.ports.from={first}", f"-Dbaton.ports.to={first + PORTS_PER_LANE}"]
@@ -94,7 +83,7 @@ def run(job: Job, lanes: queue.Queue[int], properties: list[str]) -> Result:
     folder.mkdir(parents=True)
     lane, start = lanes.get(), time.monotonic()
     ports = port_options(lane)
-    environment = {**os.environ, "BATON_JAVA_OPTS": " ".join(ports), **({"BATON_SCHEDULER": "rounds"} if job.is_rounds else {})}
+    environment = {**os.environ, "BATON_JAVA_OPTS": " ".join(ports)}
     try:
         with open(folder / "output.txt", "wb") as output:
             status = subprocess.run(command_of(job, properties + ports), cwd=job.module, env=environment, stdin=subprocess.DEVNULL,
@@ -124,8 +113,6 @@ def main() -> int:
     flags = parser.parse_args()
     modules = [module for module in all_modules() if flags.module in (None, module.name)]
     jobs = [job for module in modules for job in jobs_of(module, quick_only=flags.module is not None)]
-    if "BATON_SCHEDULER" not in os.environ:
-        jobs += [again for job in jobs for again in rounds_jobs(job)]
     # Real processes take longest, so they start first.
     jobs.sort(key=lambda job: not job.starts_processes)
 

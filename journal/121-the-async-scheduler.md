@@ -2,7 +2,7 @@
 
 **To repeat it:** `bin/baton simulate schedule --scheduler async --seeds 20000` (also with `--storm`, `--races`, `--reads`, `--pending`, `--runs`, `--callbacks` and `--steady`),
 `bin/baton simulate faults --scheduler async --seeds 2000`, `AsyncPlantedBugsTest`, and `bin/baton actors` for each thread's cost.
-[The architecture](../ARCHITECTURE.md#the-async-scheduler) walks three requests through it. **It is right as far as the simulators show, and [sells nearly twice what rounds do](141-both-schedulers-on-one-host.md). It still loses on some mixes, so it is off.**
+[The architecture](../ARCHITECTURE.md#three-requests) walks three requests through it. **It is right as far as the simulators show, and [sells nearly twice what rounds do](141-both-schedulers-on-one-host.md). [It has since replaced them](230-deleting-rounds.md).**
 
 ## The problem
 

@@ -26,12 +26,11 @@ Longer campaigns then failed twice.
 
 `EvictionTest` later showed that a leader 20 ms away was not dismissed. Under light traffic a member now speaks to too few peers to measure its latency, so the median was unknown. Members now always ping three peers, as they did in a replay. Doing so only while positions advance still left whole seconds unmeasured.
 
-Two bounds had to be translated, because the unit is gone.
+Three bounds had to be translated, because the unit is gone.
 
 - A chain of a thousand calls had under 10 attempts, each of up to 135 rounds. It now has at most 18 strikes of any kind, and needs 12 or 13. It must end in the time of 9 × 135 messages. A second reader found our first bound, of 27 and no time, too weak. Counting the objects fetched would not do, since up to 3,900 come in a dozen trips.
 - Of a thousand six-hop chains, over 4,000 replies had to cross the network, evenly. Only 2,869 do now, since a chain that meets another ends on a host. The test counts those five replies at that host, and 2,500 must still cross.
-
-One has no counterpart. Rounds bounded the long keys that rehearsals ask for to 1 MB before the first had ended. Here 20 such requests send 1.3 MB, and 800 send 9.3 MB, since only admission bounds how many are scouted at once.
+- Twenty heavy requests with 100 keys of 1 KB each sent under 1 MB before the first had ended. Here they send 1.3 MB, since a key travels both ways, and each call to its host. The test now bounds the keys that are lent, which come to 0.5 MB. We first took the difference for a missing bound, but hosts fetch 404 keys whether there are 20 requests or 800.
 
 ## The slow planted bug
 

@@ -18,7 +18,6 @@ from .node import Node
 class Sizes(NamedTuple):
     worker_options: list
     log_options: list = []
-    worker_flags: list = []
 
 
 def sized_by_heap(heap):
@@ -34,8 +33,7 @@ def sized_like_cluster_up(workers, megabytes):
     return Sizes([f"-XX:ActiveProcessorCount={min(cores, 2 * cores // workers)}", f"-Xms{heap}m", f"-Xmx{heap}m",
                   f"-Xmn{min(heap // 2, 2048)}m", "-XX:-UseAdaptiveSizePolicy", "-XX:SurvivorRatio=14",
                   "-XX:MaxTenuringThreshold=2"],
-                 [f"-Xmx{log_heap}m", *(["-XX:TieredStopAtLevel=1"] if cores <= 2 else [])],
-                 ["--set=busyPollFactor=5"] if workers > 1 and 8 * workers <= 3 * cores else [])
+                 [f"-Xmx{log_heap}m", *(["-XX:TieredStopAtLevel=1"] if cores <= 2 else [])])
 
 
 def compiled(sources, folder):
@@ -55,7 +53,7 @@ class Cluster:
         self.problems, self.faults, self.skipped = [], [], []
         self.trust = ssl.create_default_context(cafile=kit / "secrets/ca.pem") if kit else None
         logs = [f"127.0.0.1:{self.port + 990 + 3 * i}" for i in range(3 if workers else 0)]
-        worker_flags = [*sizes.worker_flags, *worker_flags, *flags.worker_flag,
+        worker_flags = [*worker_flags, *flags.worker_flag,
                         *(["--expect-workers", workers] if workers else [])]
 
         def make(role, i, address, own_flags, **more):

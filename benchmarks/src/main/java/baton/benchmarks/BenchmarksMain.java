@@ -10,7 +10,6 @@ import baton.benchmarks.compiler.LargeCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.mix.MixCommand;
-import baton.benchmarks.study.StudyCommand;
 import baton.benchmarks.survey.SurveyCommand;
 import baton.command.UsageException;
 import baton.workloads.DriverShare;
@@ -34,7 +33,6 @@ import picocli.CommandLine.ScopeType;
       FaultsCommand.class,
       FleetCommand.class,
       MixCommand.class,
-      StudyCommand.class,
       MeasureCommand.class,
       CodecsCommand.class,
       HopsCommand.class,

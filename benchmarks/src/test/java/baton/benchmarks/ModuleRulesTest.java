@@ -117,18 +117,19 @@ class ModuleRulesTest {
   }
 
   @Test
-  void onlyItsFactoryKnowsTheRoundScheduler() {
-    onlyTheFactoryKnows(
-        "baton.simulator.batch..",
-        "baton.engine.schedule..",
-        "baton.engine.grid..",
-        "baton.engine.cluster.batching..");
-  }
-
-  @Test
-  void onlyItsFactoryKnowsTheAsyncScheduler() {
-    onlyTheFactoryKnows(
-        "baton.simulator.async..", "baton.engine.async..", "baton.engine.cluster.async..");
+  void onlyTheGenerationThatMakesItKnowsTheScheduler() {
+    String[] packages = {"baton.engine.async..", "baton.engine.cluster.async.."};
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages)
+        .and()
+        .resideOutsideOfPackage("baton.simulator.async..")
+        .and()
+        .doNotHaveFullyQualifiedName("baton.engine.cluster.Generation")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages)
+        .check(CLASSES);
   }
 
   @Test
@@ -181,20 +182,6 @@ class ModuleRulesTest {
             "java\\.(lang\\.System\\.(nanoTime|currentTimeMillis)|time\\..*\\.(now|system\\w*)"
                 + "|lang\\.Math\\.random|util\\.UUID\\.randomUUID|security\\.SecureRandom\\..*)\\(.*"
                 + "|java\\.util\\.(Splittable)?Random\\.<init>\\(\\)");
-  }
-
-  private static void onlyTheFactoryKnows(String itsSimulator, String... packages) {
-    noClasses()
-        .that()
-        .resideOutsideOfPackages(packages)
-        .and()
-        .resideOutsideOfPackage(itsSimulator)
-        .and()
-        .doNotHaveFullyQualifiedName("baton.engine.cluster.Schedulers")
-        .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(packages)
-        .check(CLASSES);
   }
 
   private static void mayNotUse(String user, String... packages) {

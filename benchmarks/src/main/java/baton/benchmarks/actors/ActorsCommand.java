@@ -45,7 +45,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "actors",
     showDefaultValues = true,
-    description = "Times each thread of the async scheduler, without network, disk or log.")
+    description = "Times each thread of the scheduler, without network, disk or log.")
 public final class ActorsCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int SETUP_WINDOW = 1_000;

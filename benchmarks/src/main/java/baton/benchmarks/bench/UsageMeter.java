@@ -50,15 +50,12 @@ final class UsageMeter {
     Map<String, Map<String, Double>> counters = new TreeMap<>();
     risen.workers().forEach((url, series) -> counters.put(url.toString(), series));
     boolean local = !nodes.isEmpty();
-    double batches = Math.max(1, risen.sum("baton_batches_opened_total"));
     return new Usage(
         local ? cpuSeconds(true) : risen.sum("process_cpu_seconds_total"),
         local ? cpuSeconds(false) : null,
         driverSeconds,
         local ? maxResidentBytes : (long) now.sum("jvm_memory_committed_bytes"),
         risen.sum("baton_batches_opened_total"),
-        risen.max("baton_rounds_total") / batches,
-        risen.sum("baton_huddle_runs_total") / batches,
         counters,
         byName);
   }

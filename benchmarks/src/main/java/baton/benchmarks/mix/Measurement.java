@@ -15,8 +15,7 @@ import java.util.stream.LongStream;
  *
  * @param longestSilenceMillis the longest time without any answer, from the start to the end
  * @param retries how often a request was refused or lost, and sent again
- * @param counters the rise of each series, summed over the workers; but batches and rounds, in
- *     which all workers take part, are those of the worker that counted most
+ * @param counters the rise of each series, summed over the workers
  * @param gauges the greatest value at the end, of those that are about scheduling
  */
 record Measurement(
@@ -29,9 +28,8 @@ record Measurement(
     Map<String, Double> counters,
     Map<String, Double> gauges) {
 
-  private static final Pattern CLUSTER_WIDE = Pattern.compile("baton_(batches|rounds)_total");
   private static final Pattern SCHEDULING =
-      Pattern.compile(".*(defer|struck|rehears|attempt|stands|recalls|manifests).*");
+      Pattern.compile(".*(defer|struck|attempt|stands|recalls|manifests).*");
 
   static Measurement of(
       MixSender.Span span, List<Outcome> outcomes, Metrics before, Metrics after) {
@@ -56,7 +54,7 @@ record Measurement(
   String schedulingText() {
     Map<String, Double> shown = new TreeMap<>(gauges);
     shown.putAll(counters);
-    shown.keySet().removeIf(name -> !matches(CLUSTER_WIDE, name) && !matches(SCHEDULING, name));
+    shown.keySet().removeIf(name -> !matches(SCHEDULING, name));
     StringBuilder text = new StringBuilder();
     shown.forEach(
         (name, value) ->
@@ -81,9 +79,7 @@ record Measurement(
   private static Map<String, Double> counters(Metrics rises) {
     Map<String, Double> counters = new TreeMap<>();
     for (Map<String, Double> worker : rises.workers().values()) {
-      worker.forEach(
-          (name, rise) ->
-              counters.merge(name, rise, matches(CLUSTER_WIDE, name) ? Math::max : Double::sum));
+      worker.forEach((name, rise) -> counters.merge(name, rise, Double::sum));
     }
     return counters;
   }

@@ -82,15 +82,8 @@ public final class TextReport {
     if (!usage.threads().isEmpty()) {
       lines.add("  by thread (and the busiest's share of a core): " + threads(run));
     }
-    if (usage.roundsPerBatch() > 0) {
-      lines.add(
-          format(
-              "  %.0f batches, each with %.1f rounds and %.1f re-executions",
-              usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
-    } else {
-      lines.addAll(scheduling(usage));
-      lines.addAll(StageLines.of(usage));
-    }
+    lines.addAll(scheduling(usage));
+    lines.addAll(StageLines.of(usage));
     if (usage.rises("baton_continuations_sent_total").getSum() > 0) {
       lines.add("  " + messages(usage, Math.max(1, summary.answered())));
     }

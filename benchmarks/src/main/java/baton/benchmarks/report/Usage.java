@@ -17,8 +17,6 @@ public record Usage(
     double driverCpuSeconds,
     long memoryBytes,
     double batches,
-    double roundsPerBatch,
-    double reexecutionsPerBatch,
     Map<String, Map<String, Double>> counters,
     Map<String, Threads> threads) {
   /** The CPU time of all threads of one name, and that of the busiest of them. */
@@ -45,8 +43,6 @@ public record Usage(
         driverCpuSeconds + other.driverCpuSeconds,
         watcher.memoryBytes,
         watcher.batches,
-        watcher.roundsPerBatch,
-        watcher.reexecutionsPerBatch,
         watcher.counters,
         watcher.threads);
   }

@@ -58,7 +58,7 @@ class RunSummaryTest {
       }
     }
     return new MeasuredRun(
-            1_000, 0, faultSecond, samples, new Usage(0, null, 0, 0, 0, 0, 0, Map.of(), Map.of()))
+            1_000, 0, faultSecond, samples, new Usage(0, null, 0, 0, 0, Map.of(), Map.of()))
         .summary();
   }
 }

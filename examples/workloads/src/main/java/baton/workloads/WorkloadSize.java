@@ -8,7 +8,7 @@ package baton.workloads;
  * @param warmUpRequests how many of the first requests use stock of their own
  * @param requests how many requests there may be, the warm-up included; stock is added to last
  * @param hotPercent the share of contended requests, or {@link #USUAL} for the profile's own
- * @param bulk how many entities one loading or audit request visits. Each is a round of its batch
+ * @param bulk how many entities one loading or audit request visits. Each is a hop
  */
 public record WorkloadSize(
     long seed, double scale, long warmUpRequests, long requests, int hotPercent, int bulk) {

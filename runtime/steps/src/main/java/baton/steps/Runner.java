@@ -26,14 +26,6 @@ public interface Runner {
     void clear();
 
     boolean isEmpty();
-
-    /**
-     * Whether a Java stack is among the frames. That may be in the middle of a method of a stored
-     * collection, waiting for its comparator, say.
-     */
-    default boolean hasFiber() {
-      return false;
-    }
   }
 
   Parking newParking();

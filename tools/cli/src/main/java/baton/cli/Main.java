@@ -82,7 +82,7 @@ public final class Main {
 
       In a clone of the repository there are more.
       To see it work:  demo
-      To measure it:   actors, bench, measure, hops, mix, study
+      To measure it:   actors, bench, measure, hops, mix
       To test it:      faults, differ, simulate""";
 
   private Main() {}

@@ -89,7 +89,7 @@ class SmallHeapTest {
   @CsvSource({"400, 1000, 1", "16000, 24, 16"})
   void callsMayChangeMoreEntitiesAtOnceThanTheHeapHolds(int count, int kilobytes, int postCount)
       throws Exception {
-    start(384, 64 << 20, "--set=asyncScheduler=true");
+    start(384, 64 << 20);
 
     commitAll(count, postCount, n -> call("o" + n, "openKilobytes", "\"t" + n + "\"," + kilobytes));
     commitAll(count, postCount, n -> call("c" + n, "touch", "\"t" + n + "\""));
@@ -98,7 +98,7 @@ class SmallHeapTest {
   /** Zeros are stored in a few bytes. */
   @Test
   void callsMayDecodeMoreEntitiesAtOnceThanTheHeapHolds() throws Exception {
-    start(256, 64 << 20, "--set=asyncScheduler=true");
+    start(256, 64 << 20);
 
     commitAll(400, 1, n -> call("o" + n, "open", "\"t" + n + "\",1"));
     commitAll(800, 1, n -> call("c" + n, "touch", "\"t" + n / 2 + "\""));
@@ -109,7 +109,7 @@ class SmallHeapTest {
   @CsvSource({"print, 400, 1", "countShared, 200, 1000", "countOwn, 3000, 1000"})
   void readsThatAreEachWithinTheBudgetMayNeedMoreThanTheHeapTogether(
       String method, int size, int minAnswered) throws Exception {
-    start(384, 64 << 20, "--set=asyncScheduler=true");
+    start(384, 64 << 20);
     commitAll(200, 1, n -> call("o" + n, "openKilobytes", "\"t" + n + "\",7"));
 
     String replies =

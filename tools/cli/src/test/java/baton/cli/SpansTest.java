@@ -157,7 +157,6 @@ class SpansTest {
                 folder.resolve("app"),
                 "--dir=" + folder.resolve("data"),
                 "--port=" + port,
-                "--set=asyncScheduler=true",
                 "--effect=Mail=" + base + "/mail",
                 "--otlp-url=" + base + "/v1/traces"));
     Await.until(() -> Files.readString(folder.resolve("output")).contains("Serving"));

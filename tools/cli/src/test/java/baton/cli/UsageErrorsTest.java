@@ -30,7 +30,7 @@ class UsageErrorsTest {
           dev APP --dir FILE --port FREE                         | in the way
           dev APP --dir DIR --port FREE --set speed=11           | not speed
           dev APP --dir DIR --port FREE --set maxBatchSize=lots  | cannot be lots
-          dev APP --dir DIR --port FREE --set firstSubBatchSize=0   | from 1 to
+          dev APP --dir DIR --port FREE --set budgetCalls=0         | from 1 to
           dev APP --dir DIR --port FREE --set heartbeatMillis=900 | at least twice
           dev APP --dir DIR --port FREE --listen 0.0.0.0         | --open
           cluster up APP --dir DIR --workers 0                   | --workers must be

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.conformance.faults.FaultCampaign;
 import baton.conformance.seeds.CampaignResults;
-import baton.conformance.seeds.SchedulerName;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
-import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,11 +13,10 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 @Tag("campaign")
 class FaultCampaignTest {
-  private static final boolean IS_ASYNC = SchedulerName.byDefault() == SchedulerName.async;
   private static final String RARE_PATHS =
       """
       base_committed claim_lost cut_off_from_log deploys_confirmed deploys_refused deposed
-      faults_around_manifests faults_during_a_change faults_during_huddles faults_during_replay
+      faults_around_manifests faults_during_a_change faults_during_hosted_runs faults_during_replay
       faults_during_snapshots harmless_seeds probed_leader leaves_finished link_broken
       appends_of_deposed_leaders appends_repeated log_damaged_reads log_late_appends log_reads_of_trimmed
       log_trims_of_deltas log_trims_of_input positions_replayed restored_from_base
@@ -30,9 +27,6 @@ class FaultCampaignTest {
       sub_batches_capped queues_filled bases_of_several_slices
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
       quarantined quarantined_calls_refused released
-      """;
-  private static final String RARE_PATHS_OF_ASYNC =
-      """
       stands struck_on_the_way struck_at_deadline duplicate_requests answers_out_of_order
       cold_reads
       read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
@@ -44,12 +38,6 @@ class FaultCampaignTest {
       crashes_met_by_snapshot_cuts crashes_met_by_versions_held_back crashes_met_by_saves
       crashes_met_by_struck_for_missing_object crashes_met_by_struck_for_later_stamp
       crashes_met_by_heavy_requests crashes_met_by_overdue_attempts crashes_met_by_positions_kept
-      """;
-  private static final String RARE_PATHS_OF_ROUNDS =
-      """
-      crashes_met_by_struck_for_miss crashes_met_by_loan_cache_revocations crashes_met_by_rehearsals
-      crashes_met_by_overdue_requests crashes_met_by_duplicates_of_deferred_ids
-      struck_for_miss struck_as_duplicate struck_as_blocked rehearsals overdue_requests loan_cache_revocations
       """;
 
   @Test
@@ -63,24 +51,8 @@ class FaultCampaignTest {
   }
 
   @Test
-  void thePromisesHoldWithTheAsyncScheduler() {
-    CampaignResults<String> report = new FaultCampaign().withAsyncScheduler().run(Seeds.first(100));
-
-    assertThat(report.failures()).isEmpty();
-    assertThat(report.totals().get("stands")).isPositive();
-    assertThat(report.totals().get("hosted_requests")).isPositive();
-    assertThat(
-            new FaultCampaign().withAsyncScheduler().withPending().run(Seeds.first(40)).failures())
-        .isEmpty();
-  }
-
-  @Test
-  void eachSchedulerReplaysWhatTheOtherHasLogged() {
-    CampaignResults<String> report = new FaultCampaign().withSwitching().run(Seeds.first(60));
-
-    assertThat(report.failures()).isEmpty();
-    assertThat(List.of("switches_with_replay", "stands", "rounds"))
-        .allMatch(name -> report.totals().get(name) > 0);
+  void timersAndEffectsHoldThemInAShortCampaign() {
+    assertThat(new FaultCampaign().withPending().run(Seeds.first(40)).failures()).isEmpty();
   }
 
   @Test
@@ -90,7 +62,11 @@ class FaultCampaignTest {
 
   @Test
   void thePromisesHoldInAShortCampaign() {
-    assertThat(new FaultCampaign().run(Seeds.first(200)).failures()).isEmpty();
+    CampaignResults<String> report = new FaultCampaign().run(Seeds.first(200));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().get("stands")).isPositive();
+    assertThat(report.totals().get("hosted_requests")).isPositive();
   }
 
   @Test
@@ -99,10 +75,7 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(
-            (RARE_PATHS + (IS_ASYNC ? RARE_PATHS_OF_ASYNC : RARE_PATHS_OF_ROUNDS))
-                .strip()
-                .split("\\s+"))
+    assertThat(RARE_PATHS.strip().split("\\s+"))
         .allMatch(path -> report.totals().getOrDefault(path, 0L) > 0);
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
@@ -141,8 +114,7 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(report.totals())
-        .containsKey(IS_ASYNC ? "crashes_met_by_heavy_requests" : "crashes_met_by_rehearsals");
+    assertThat(report.totals()).containsKey("crashes_met_by_heavy_requests");
   }
 
   @Test

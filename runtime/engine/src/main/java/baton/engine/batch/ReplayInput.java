@@ -43,7 +43,7 @@ public final class ReplayInput {
     for (BatchPart.LoggedKey logged : part.keys()) {
       keyBytes += OVERHEAD_BYTES + logged.key().length();
       if (hasAllKeys()) {
-        keys.add(logged); // Keys only save rounds, so any may be left out.
+        keys.add(logged); // Keys only save round trips, so any may be left out.
       }
     }
     part.strikes().stream().filter(struck -> covers(struck.position())).forEach(strikes::add);

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.async.AsyncScheduler;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
@@ -109,7 +110,7 @@ final class Generation implements MemberChannel {
             services.membership().silenceLimit(),
             failover);
     scheduler =
-        Schedulers.create(
+        new AsyncScheduler(
             new SchedulerContext(
                 settings,
                 clock,

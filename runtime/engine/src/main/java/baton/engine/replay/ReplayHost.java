@@ -50,7 +50,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   /** An encoded {@link RequestRecord}. */
   public record Recorded(String requestId, byte[] record) {}
 
-  /** The rest of the budget is for the loans of one round. */
+  /** The rest of the budget is for the loans of one fetch. */
   private static final int FULL_PERCENT = 75;
 
   private final List<Batch> batches;

@@ -15,7 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Guesses which objects a {@link ReplayHost} will need next, so that it does not wait two rounds
+ * Guesses which objects a {@link ReplayHost} will need next, so that it does not wait a round trip
  * for each. It runs the next calls ahead on scratch copies and stand-ins, and throws the results
  * away. It looks further ahead the more use its last guesses were.
  */

@@ -1,8 +1,8 @@
 package baton.engine.run;
 
 /**
- * RESERVING is for overdue requests, and PLAIN for the rest. Each lane has a thread of its own, so
- * that a long rehearsal does not prolong reservations.
+ * PLAIN runs a worker's host, and RESERVING its slow host. Each lane has a thread of its own, so
+ * that a heavy request does not hold up light ones.
  */
 public enum RehearsalLane {
   PLAIN,

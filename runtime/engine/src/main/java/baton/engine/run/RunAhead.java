@@ -53,7 +53,6 @@ public final class RunAhead<S extends ValueSlot> {
   private int turn;
   private int guessCount;
   private long callsAtFirstGuess;
-  private boolean hasMetChain;
 
   public RunAhead(int typeCount, BiFunction<EntityType, String, S> newSlot) {
     this.newSlot = newSlot;
@@ -98,7 +97,6 @@ public final class RunAhead<S extends ValueSlot> {
     S slot = standIns.findOrAdd(type, key, newSlot);
     if (!slot.hasValue()) {
 
-      hasMetChain |= key.startsWith(LAST_KEY);
       if (creates || sampleCounts[type.number()] == 0 || key.startsWith(LAST_KEY)) {
         slot.standIn(null);
       } else {
@@ -127,19 +125,6 @@ public final class RunAhead<S extends ValueSlot> {
     return slot;
   }
 
-  /** Whether the present run has been given a stand-in. */
-  public boolean isUsed() {
-    return standIns.size() > 0;
-  }
-
-  /**
-   * Whether the run followed a reference from one stand-in to the next, so that its further keys
-   * can only be found with the real objects.
-   */
-  public boolean hasMetChain() {
-    return hasMetChain;
-  }
-
   /** Ends a run, and names the objects that it lacked, in the order that it came to them. */
   public void finish(Finding finding) {
     for (int i = 0; i < standIns.size(); i++) {
@@ -151,6 +136,5 @@ public final class RunAhead<S extends ValueSlot> {
     }
     standIns.clear();
     guessCount = 0;
-    hasMetChain = false;
   }
 }

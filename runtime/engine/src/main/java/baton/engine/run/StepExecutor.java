@@ -152,13 +152,6 @@ public final class StepExecutor {
     return slot.entity == null ? 0 : runner.measure(slot.entity);
   }
 
-  /** What a private copy's value comes to when it is decoded and encoded, with no change. */
-  public byte[] encodeAgain(ValueSlot copy) {
-    var _ = copy.decode(runner);
-    copy.keepWrites();
-    return copy.encode(runner);
-  }
-
   /**
    * Whether the outcome may count only if its run was not split into visits. A stack trace that is
    * pieced together can differ from that of one stack, which is what a replay has.
@@ -169,10 +162,6 @@ public final class StepExecutor {
 
   public Runner.Parking newParking() {
     return runner.newParking();
-  }
-
-  public String lastRequestId() {
-    return requestId;
   }
 
   public String lastWorkflow() {
@@ -196,10 +185,6 @@ public final class StepExecutor {
 
   public Undo undo() {
     return undo;
-  }
-
-  public EntityType type(int number) {
-    return types.get(number);
   }
 
   public EntityType readType(ByteReader in) {

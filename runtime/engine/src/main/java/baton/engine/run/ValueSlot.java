@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /**
  * The value of one entity (a class and a key), whether or not that entity exists. It is held as
- * stored bytes, as a decoded entity, or as both. Each scheduler extends it with what it must know.
+ * stored bytes, as a decoded entity, or as both. Each actor extends it with what it must know.
  */
 public class ValueSlot extends Cell {
   /** The stored form of an entity that does not exist. It is compared by identity. */
@@ -57,10 +57,6 @@ public class ValueSlot extends Cell {
     }
     int start = in.skip(length);
     return Arrays.copyOfRange(in.array(), start, in.position());
-  }
-
-  public static void skipStored(ByteReader in) {
-    in.skip(Math.max(0, in.readUnsigned() - 1));
   }
 
   public static boolean isSameValue(byte[] first, byte[] second) {

@@ -3,8 +3,7 @@ package baton.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.BatchPart;
-import baton.engine.batch.IdRules;
-import baton.engine.cluster.batching.BatchMessage;
+import baton.engine.cluster.async.AsyncControl;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
@@ -94,17 +93,16 @@ class DecoderFuzzTest {
   }
 
   @Test
-  void batchMessages() throws Exception {
-    Stream<BatchMessage> messages =
+  void schedulerMessages() throws Exception {
+    Stream<AsyncControl> messages =
         Stream.of(
-            new BatchMessage.OpenBatch(6, 1_000, new IdRules(5, true)),
-            new BatchMessage.StartServing(Samples.batch(5, 9).batch()),
-            new BatchMessage.Replay(
-                List.of(Samples.batch(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
-            new BatchMessage.Logged(5, 3, Samples.BLOB_REF),
-            new BatchMessage.Logged(5, 3, new Payload.InlinePayload(new byte[20])),
-            new BatchMessage.InputPart(5, true, new byte[6]));
-    fuzz(messages.map(BatchMessage.CODEC::encode).toList(), BatchMessage.CODEC::decode);
+            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000),
+            new AsyncControl.ReplayBatches(List.of(Samples.batch(5, 9)), true, 1_000),
+            new AsyncControl.Replayed(9, 1_000, 5, 7, true),
+            new AsyncControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20),
+            new AsyncControl.Closed(
+                5, List.of(), List.of(new Payload.InlinePayload(new byte[20])), 7, 20));
+    fuzz(messages.map(AsyncControl.CODEC::encode).toList(), AsyncControl.CODEC::decode);
   }
 
   @Test

@@ -139,7 +139,6 @@ class LayoutTest {
     BroadcastTree tree = new BroadcastTree(workerCount);
     for (int worker = 1; worker < workerCount; worker++) {
       assertThat(tree.neighboursOf(worker)).contains(tree.parentOf(worker));
-      assertThat(tree.appenderOf(worker)).isIn(worker, tree.parentOf(worker));
     }
     assertThat(tree.childrenOf(BroadcastTree.LEADER).size())
         .isLessThan(2 * (int) Math.ceil(Math.sqrt(workerCount)));

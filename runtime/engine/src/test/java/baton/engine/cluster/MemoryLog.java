@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A log that never fails. */
-class MemoryLog implements Log {
+public class MemoryLog implements Log {
   final List<List<byte[]>> streams =
       Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
   private final long[] starts = new long[Streams.COUNT];

@@ -2,17 +2,15 @@ package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.batch.Batch;
-import baton.engine.cluster.batching.BatchChannel;
-import baton.engine.cluster.batching.BatchMessage;
-import baton.engine.cluster.batching.Sequencer;
+import baton.engine.batch.IdRules;
+import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.Timeline;
-import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.WorkerPorts;
@@ -22,8 +20,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.schedule.BatchResult;
-import baton.steps.Limits;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +45,7 @@ class RestoredPositionsTest {
   private final Queue<Job> jobs = new ArrayDeque<>();
   private final List<Commit> commits = new ArrayList<>();
   private long micros = START_MICROS;
-  private Sequencer sequencer;
+  private ManifestWriter manifests;
 
   @Test
   void aSecondRestoreNeverUsesThePositionsOfTheFirst() {
@@ -78,7 +74,8 @@ class RestoredPositionsTest {
   }
 
   private void runFrom(long position) {
-    sequencer = newSequencer(position);
+    manifests = newWriter(position);
+    manifests.replayed(0);
     LongStream.range(0, BATCH_COUNT)
         .map(number -> position + number * BATCH_POSITIONS)
         .forEach(first -> settle(first));
@@ -94,29 +91,20 @@ class RestoredPositionsTest {
   }
 
   private void settle(long first) {
-    sequencer.settled(
-        new BatchResult(
-            new Batch(first, 0, 0, 0, Limits.DEFAULT),
-            first + BATCH_POSITIONS,
-            List.of(),
-            List.of(),
-            new byte[0],
-            List.of(),
-            new BatchResult.Totals(0, 1, 0, false, BATCH_POSITIONS - 1),
-            List.of()));
-    sequencer.logged(new BatchMessage.Logged(first, 2, new Payload.InlinePayload(new byte[0])));
+    manifests.placed(manifests.first().movedTo(first, 0, IdRules.NONE), first + BATCH_POSITIONS);
+    manifests.reported(first, new long[0], List.of(), 0, 0, LoggedBatch.UNKNOWN_RUNNER);
   }
 
   /** One manifest may commit several batches. */
   private void noteCommits(long firstPosition) {
     for (long end = firstPosition + (commits.size() + 1) * BATCH_POSITIONS;
-        end <= sequencer.progress().committedPosition();
+        end <= manifests.settledPosition();
         end += BATCH_POSITIONS) {
       commits.add(new Commit(micros, end));
     }
   }
 
-  private Sequencer newSequencer(long position) {
+  private ManifestWriter newWriter(long position) {
     Platform platform = platform();
     WorkerClock clock = new WorkerClock(platform);
     Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
@@ -127,7 +115,7 @@ class RestoredPositionsTest {
     new ControlRecord.LeaderAppend(0, 0, List.of(restored)).appendTo(log);
     ControlLogState logState = ControlLogState.read(log);
     Snapshot first = Snapshot.first(1, 0);
-    return new Sequencer(
+    return new ManifestWriter(
         new SchedulerContext(
             Settings.DEFAULT,
             clock,
@@ -142,17 +130,12 @@ class RestoredPositionsTest {
                     (_, _, _) -> Samples.roster(1, 1)),
             /* admission= */ null,
             first,
-            _ -> noteCommits(position)),
-        (BatchChannel)
-            Proxy.newProxyInstance(
-                BatchChannel.class.getClassLoader(),
-                new Class<?>[] {BatchChannel.class},
-                (_, _, _) -> null),
+            /* ready= */ null),
         new ControlLogWriter(
             clock, telemetry, () -> new Jobs(clock, telemetry, platform), log, logState),
         new StreamOffsets(first),
         logState,
-        /* clusterClock= */ null);
+        _ -> noteCommits(position));
   }
 
   private Platform platform() {

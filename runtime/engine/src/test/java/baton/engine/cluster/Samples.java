@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Plausible records. */
-final class Samples {
+public final class Samples {
   static final BlobRef BLOB_REF = new BlobRef(3, List.of(7L, 8L), 1_000_000, 42);
   static final DeployedCode CODE = new DeployedCode(BLOB_REF, "abc", 0);
 
@@ -28,7 +28,7 @@ final class Samples {
     return IntStream.range(0, count).mapToObj(Samples::member).toList();
   }
 
-  static Roster roster(long generation, int workerCount) {
+  public static Roster roster(long generation, int workerCount) {
     return roster(generation, members(workerCount));
   }
 

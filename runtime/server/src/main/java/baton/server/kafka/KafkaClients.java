@@ -24,7 +24,7 @@ final class KafkaClients implements AutoCloseable {
 
   /**
    * A broker serves one request of a connection at a time, fsync and replication included. So a
-   * manifest must not share one with the next sub-batch, nor either with a snapshot.
+   * manifest must not share one with the next batch, nor either with a snapshot.
    */
   private record Lanes(KafkaAppender control, KafkaAppender input, KafkaAppender bulk) {
     List<KafkaAppender> all() {

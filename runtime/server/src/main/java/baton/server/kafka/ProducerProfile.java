@@ -14,8 +14,8 @@ record ProducerProfile(
     int batchBytes,
     String compression) {
   /**
-   * Sub-batches and manifests, which replies wait for. One request is in flight at a time, so its
-   * size bounds what a worker can append in a second.
+   * Batches and manifests, which replies wait for. One request is in flight at a time, so its size
+   * bounds what a worker can append in a second.
    */
   static final ProducerProfile URGENT = new ProducerProfile(250, 500, 2_000, 0, 512 << 10, "lz4");
 

@@ -42,7 +42,7 @@ public final class Sockets {
    */
   private static final int UNACKNOWLEDGED_MILLIS = 5_000;
 
-  /** Rounds are short bursts, which BBR paces by a stale guess at the bandwidth. */
+  /** Turns send short bursts, which BBR paces by a stale guess at the bandwidth. */
   private static final String CONGESTION_CONTROL = "cubic";
 
   /** Every worker waits for one lost packet, and Linux's own least wait is 200 ms. */

@@ -7,7 +7,6 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;
 import baton.server.net.Sockets;
-import baton.server.timing.BusyPoll;
 import baton.server.timing.DelayReporter;
 import baton.server.timing.ThreadTimeMeter;
 import baton.server.timing.Watchdog;
@@ -25,7 +24,7 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
  * The thread that runs a {@link Worker}. It reads and writes the sockets to other workers itself,
- * so a round costs one wake-up where a network thread would make it three.
+ * so a hop costs one wake-up where a network thread would make it three.
  *
  * <p>The inbox is bounded at its sources: frames are read only after those before them have been
  * handled, jobs are few, and {@link WorkerBackend} counts what clients put in.
@@ -46,7 +45,6 @@ final class EngineThread {
 
   private final Watchdog watchdog;
   private final DelayReporter delays;
-  private final BusyPoll busyPoll;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
   private long restNanos;
   private volatile WorkerStatus status;
@@ -55,7 +53,6 @@ final class EngineThread {
   private volatile Long servedNanos;
 
   EngineThread(Settings settings) {
-    busyPoll = new BusyPoll(settings.process().busyPollFactor(), System.nanoTime());
     delays = new DelayReporter(settings.process().delayMillis());
     watchdog = new Watchdog(delays, settings.process().delayMillis());
   }
@@ -139,11 +136,6 @@ final class EngineThread {
       long polledNanos = System.nanoTime();
       watchdog.leftSockets();
       drainInbox(worker);
-      // A round waits for every worker, so under that scheduler the thread polls and never rests.
-      boolean hasRounds = !worker.settings().batches().asyncScheduler();
-      if (hasRounds) {
-        busyPoll.worked(polledNanos, System.nanoTime());
-      }
       if (polledNanos - tickDueNanos >= 0) {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
@@ -151,7 +143,7 @@ final class EngineThread {
       restNanos = 0;
       worker.flush();
       watchdog.backAtSockets();
-      if (restNanos > 0 && !hasRounds) {
+      if (restNanos > 0) {
         rest(restNanos);
       }
     }
@@ -168,8 +160,6 @@ final class EngineThread {
     long waitNanos = deadlineNanos - nowNanos;
     if (waitNanos <= 0) {
       sockets.runNow();
-    } else if (busyPoll.lastsAt(nowNanos)) {
-      busyPoll.keep(() -> sockets.runNow() > 0 || !inbox.isEmpty(), deadlineNanos);
     } else {
       sockets.run(waitNanos);
       timeMeter.waited(waitNanos, System.nanoTime() - nowNanos);

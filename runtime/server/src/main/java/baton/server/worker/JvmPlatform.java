@@ -11,7 +11,6 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.run.RehearsalLane;
-import baton.engine.run.SpareThreads;
 import baton.server.effects.Webhooks;
 import baton.server.memory.HeapPressure;
 import baton.server.spans.Spans;
@@ -42,8 +41,6 @@ final class JvmPlatform implements Platform {
   private final ApplicationLog applicationLog = new ApplicationLog();
   private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
   private final Executor jobs;
-  private final HelperThreads spareThreads =
-      new HelperThreads(Runtime.getRuntime().availableProcessors());
   private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
   private final Map<CodecLane, Executor> codecLanes = new EnumMap<>(CodecLane.class);
   private final Executor replays = newLane("replay");
@@ -132,16 +129,6 @@ final class JvmPlatform implements Platform {
           Runnable result = job.run();
           engine.post(_ -> result.run());
         });
-  }
-
-  @Override
-  public int spareThreadCount() {
-    return spareThreads.count();
-  }
-
-  @Override
-  public void runAll(int taskCount, SpareThreads.Task task) {
-    spareThreads.runAll(taskCount, task);
   }
 
   @Override

@@ -21,9 +21,9 @@ public final class MemoryBounds {
         .with("maxUncutBytes", HEAP_BYTES / 24)
         .with(
             "maxHeldSubmissions", Math.clamp(HEAP_BYTES >> 13, 10_000, usual.maxHeldSubmissions()))
-        // The smallest budget bounds everybody's batches, so a small heap gives it a larger share.
+        // The smallest budget bounds every lane of a replay, so a small heap gives it a larger
+        // share.
         .with("budgetBytes", Math.max(HEAP_BYTES / 16, Math.min(HEAP_BYTES / 8, 16 << 20)))
-        .with("loanCacheBytes", HEAP_BYTES / 64)
         // Decoded, a full cache takes up to eight times this: a third of the heap, or a quarter of
         // a small one.
         .with("cacheBytes", HEAP_BYTES / (HEAP_BYTES < SMALL_HEAP_BYTES ? 32 : 24));

@@ -3,7 +3,6 @@ package baton.server.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.async.AsyncControl;
-import baton.engine.cluster.batching.BatchMessage;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
@@ -43,7 +42,6 @@ class TagsTest {
           HeldState.class,
           BackupRecord.class,
           WireFrame.class,
-          BatchMessage.class,
           AsyncControl.class,
           AbortFilter.class,
           AbortGroup.class,

@@ -47,18 +47,6 @@ final class ParkedFrames implements Runner.Parking {
   }
 
   @Override
-  public boolean hasFiber() {
-    for (Segment segment = newest; segment != null; segment = segment.older) {
-      for (Frame frame = segment.top; frame != null; frame = frame.caller) {
-        if (frame instanceof FiberFrame) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  @Override
   public void clear() {
     originals = null;
     uncertainMarks.clear();

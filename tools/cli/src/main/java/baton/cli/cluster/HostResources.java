@@ -61,7 +61,7 @@ record HostResources(int cores, long memoryMegabytes) {
         "-XX:-UseTransparentHugePages");
   }
 
-  /** For one among many small workers. It has room for the largest huddle, and so gets that. */
+  /** For one among many small workers. It gets the requests that fit none of those. */
   List<String> largeWorkerOptions() {
     List<String> options = new ArrayList<>(steadyHeap(LARGE_WORKER_MEGABYTES * 3 / 5));
     options.add("-XX:ActiveProcessorCount=" + Math.min(cores, LARGE_WORKER_CORES));
@@ -69,8 +69,8 @@ record HostResources(int cores, long memoryMegabytes) {
   }
 
   /**
-   * One worker's pause stops every worker's rounds, so collections must be rare. Left to itself the
-   * JVM keeps the young generation small, and grows the old one by collecting all of it.
+   * One worker's pause holds up all who need its objects, so collections must be rare. Left to
+   * itself the JVM keeps the young generation small, and grows the old one by collecting all of it.
    */
   private static List<String> steadyHeap(int megabytes) {
     return List.of(
@@ -83,19 +83,10 @@ record HostResources(int cores, long memoryMegabytes) {
   }
 
   List<String> workerFlags(int workerCount) {
-    // With more, a thread that stays awake takes a core from the log, the fronts or the snapshots.
-    if (workerCount > 1 && 8 * workerCount <= 3 * cores) {
-      return List.of("--set=busyPollFactor=5");
-    }
     // Where workers queue for cores, silence means less, and every ping takes a core from work.
-    // Rounds are slow there too, so only large batches are efficient.
     return workerCount <= 2 * cores
         ? List.of()
-        : List.of(
-            "--set=heartbeatMillis=400",
-            "--set=relayMillis=400",
-            "--set=silenceMillis=3000",
-            "--set=budgetMillis=500");
+        : List.of("--set=heartbeatMillis=400", "--set=relayMillis=400", "--set=silenceMillis=3000");
   }
 
   List<String> logOptions() {

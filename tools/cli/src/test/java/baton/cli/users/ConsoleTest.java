@@ -299,7 +299,7 @@ class ConsoleTest {
 
   private void openConsole() throws Exception {
     browser = Browsers.newBrowser();
-    bank = new GuardedBank(folder, "BATON_SCHEDULER=async");
+    bank = new GuardedBank(folder);
     bank.openAccounts();
     client = new BatonClient(bank.asCaller());
     client.call(call("open", HOSTILE_KEY, 1).withId("first"));

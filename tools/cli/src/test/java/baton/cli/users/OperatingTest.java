@@ -32,7 +32,7 @@ class OperatingTest {
 
   @BeforeAll
   static void start() throws IOException {
-    bank = new GuardedBank(folder, "BATON_SCHEDULER=async");
+    bank = new GuardedBank(folder);
     bank.openAccounts();
     Files.writeString(folder.resolve("call"), GuardedBank.CALL_TOKEN + "\n");
     Files.writeString(folder.resolve("admin"), GuardedBank.ADMIN_TOKEN);

@@ -2,7 +2,6 @@ package baton.conformance.faults;
 
 import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.CampaignResults;
-import baton.conformance.seeds.SchedulerName;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.FaultSimulation;
 import java.util.Locale;
@@ -87,24 +86,6 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
-  @Option(
-      names = "--switching",
-      description = "Kills all workers now and then, and starts them with the other scheduler.")
-  private boolean switching;
-
-  public FaultCampaign withSwitching() {
-    switching = true;
-    return this;
-  }
-
-  @Option(names = "--scheduler", description = "Which scheduler to run: ${COMPLETION-CANDIDATES}.")
-  private SchedulerName scheduler = SchedulerName.byDefault();
-
-  public FaultCampaign withAsyncScheduler() {
-    scheduler = SchedulerName.async;
-    return this;
-  }
-
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
@@ -133,16 +114,12 @@ public final class FaultCampaign implements Callable<Integer> {
         seed -> {
           FaultSimulation simulation =
               new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer);
-          simulation.useAsyncScheduler(scheduler == SchedulerName.async);
           if (indexes) {
             simulation.raiseBudgetIfRefused(
                 32 << 10); // A few full nodes can exceed the smallest budget.
           }
           if (sizes) {
             simulation.leaveRoomForLargeEntities();
-          }
-          if (switching) {
-            simulation.switchSchedulers();
           }
           return simulation.run();
         });
@@ -156,9 +133,6 @@ public final class FaultCampaign implements Callable<Integer> {
                 + (traffic() == Traffic.USUAL
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
-                + " --scheduler "
-                + scheduler
-                + (switching ? " --switching" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

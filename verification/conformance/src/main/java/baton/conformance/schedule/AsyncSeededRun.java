@@ -13,11 +13,10 @@ import baton.engine.state.StateKey;
 import baton.simulator.async.AsyncCluster;
 import baton.simulator.async.AsyncHistory;
 import baton.simulator.async.AsyncSimulator;
+import baton.simulator.async.AsyncSimulator.Answer;
 import baton.simulator.async.RandomAsyncTuning;
-import baton.simulator.batch.RandomTuning;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
-import baton.simulator.scheduler.SchedulerSimulator.Answer;
+import baton.simulator.cluster.RandomTuning;
 import baton.testkit.state.StateText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -158,13 +157,13 @@ public final class AsyncSeededRun {
               : "a request is never answered");
     }
     cluster.end(false);
-    for (SchedulerSimulator.Logged logged : history.settledFrom(0)) {
+    for (AsyncSimulator.Logged logged : history.settledFrom(0)) {
       List<Answer> answers = new ArrayList<>();
       answersByPosition
           .subMap(logged.batch().firstPosition(), logged.endPosition())
           .values()
           .forEach(answers::addAll);
-      judge.check(new SchedulerSimulator.Result(logged, answers));
+      judge.check(new AsyncSimulator.Result(logged, answers));
     }
     StateText.difference(judge.state(), scenario.forms().describe(history.snapshot()))
         .ifPresent(difference -> require(false, "the final state differs at " + difference));
@@ -174,8 +173,8 @@ public final class AsyncSeededRun {
 
   /** Several workers replay the whole log together, and must come to the same replies and bytes. */
   private void replaySideBySide() {
-    List<SchedulerSimulator.Logged> log = List.copyOf(history.settledFrom(0));
-    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+    List<AsyncSimulator.Logged> log = List.copyOf(history.settledFrom(0));
+    AsyncSimulator.Options options = new AsyncSimulator.Options();
     options.fingerprintKey = AsyncHistory.FINGERPRINT_KEY;
     Map<StateKey, byte[]> stored = new HashMap<>();
     AsyncSimulator workers =
@@ -187,7 +186,7 @@ public final class AsyncSeededRun {
             random,
             options);
     require(
-        workers.replay(log) == log.stream().mapToLong(SchedulerSimulator.Logged::digest).sum(),
+        workers.replay(log) == log.stream().mapToLong(AsyncSimulator.Logged::digest).sum(),
         "a replay side by side gives other replies");
     for (StateKey key :
         Stream.concat(stored.keySet().stream(), history.snapshot().keySet().stream()).toList()) {
@@ -251,7 +250,7 @@ public final class AsyncSeededRun {
 
   private void sendInternalCalls() {
     if (follower != null && random.nextInt(16) == 0) {
-      for (SchedulerSimulator.Logged logged : history.settledFrom(followedPosition)) {
+      for (AsyncSimulator.Logged logged : history.settledFrom(followedPosition)) {
         follower.follow(logged);
         followedPosition = logged.endPosition();
       }

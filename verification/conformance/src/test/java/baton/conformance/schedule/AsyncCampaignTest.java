@@ -15,13 +15,15 @@ import org.junit.jupiter.api.Test;
 @Tag("campaign")
 class AsyncCampaignTest {
   private static final int SEED_COUNT = Boolean.getBoolean("baton.long") ? 500 : 100;
+  private static final int MIXED_SEED_COUNT = Boolean.getBoolean("baton.long") ? 2_000 : 200;
 
   @Test
   void everySeedEqualsTheSerialRunAndEveryPathMeetsACrash() {
     Map<String, Long> totals = new HashMap<>();
     for (AsyncCampaign campaign : AsyncCampaign.values()) {
       CampaignResults<String> results =
-          Seeds.first(SEED_COUNT).run(seed -> campaign.run(seed, null));
+          Seeds.first(campaign == AsyncCampaign.MIXED ? MIXED_SEED_COUNT : SEED_COUNT)
+              .run(seed -> campaign.run(seed, null));
 
       assertThat(results.failures()).as("%s", campaign).isEmpty();
       results.totals().forEach((name, total) -> totals.merge(name, total, Long::sum));

@@ -2,17 +2,13 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.simulator.async.AsyncSimulator;
-import baton.simulator.batch.InterceptedProgram;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.cluster.InterceptedProgram;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -51,10 +47,10 @@ class CachedEntitiesTest {
               }
               """));
 
-  private SchedulerSimulator cluster;
+  private AsyncSimulator cluster;
   private int requestCount;
 
-  /** Alone it runs in a huddle. With a second worker it could stand after one visit. */
+  /** Alone it runs on a host. With a second worker it could stand after one visit. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aRequestThatUsesOneMoreThanTheLastAbortsOnceAReplayCouldNotHoldThem(int workerCount) {
@@ -90,34 +86,15 @@ class CachedEntitiesTest {
     assertThat(count).isBetween(PAGES_IN_A_BUDGET, 2 * PAGES_IN_A_BUDGET);
   }
 
-  /** The small pages are samples, with which the first transaction claims all the others. */
-  @Test
-  @RoundsOnly
-  void theFirstTransactionOfABatchIsNotLentAllThatItClaims() {
-    int pageCount = 10 * PAGES_IN_A_BUDGET;
-    start(PAGES.program(), Placement.even(4), SMALL.with("budgetAllocatedBytes", 1 << 30));
-    for (int number = 0; number < pageCount; number++) {
-      run(Call.of("Page", "open", number, number < 40 ? 1 : PAGE_BYTES));
-    }
-    run(Call.of("Page", "total", 40));
-    long before = lentCount();
-
-    cluster.submit(0, PAGES.submission("all", Call.of("Page", "settle", pageCount)));
-    cluster.runBatch(0);
-
-    assertThat(lentCount() - before).isBetween(40L, 40L + 2 * PAGES_IN_A_BUDGET);
-  }
-
   /** They are encoded only when the cache has too many changes, or at a snapshot. */
   @Test
-  @AsyncOnly
   void aRequestThatCannotFitIsNotLentAllThatItClaims() {
     int pageCount = 10 * PAGES_IN_A_BUDGET;
     start(PAGES.program(), Placement.even(4), SMALL.with("budgetAllocatedBytes", 1 << 30));
     for (int number = 0; number < pageCount; number++) {
       run(Call.of("Page", "open", number, number < 40 ? 1 : PAGE_BYTES));
     }
-    ((AsyncSimulator) cluster).runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
+    cluster.runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
     long before = cluster.total("packet_bytes_sent");
 
     assertThat(run(Call.of("Page", "settle", pageCount)).getFirst()).contains("LimitExceeded");
@@ -151,7 +128,7 @@ class CachedEntitiesTest {
     assertThat(encoded).hasSizeGreaterThanOrEqualTo(PAGES_IN_A_BUDGET);
   }
 
-  /** One worker runs them in its huddle, and with two they stand. */
+  /** One worker runs them on its host, and with two they stand. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aBatchLeavesRoomToStoreWhatItAdds(int workerCount) {
@@ -171,16 +148,6 @@ class CachedEntitiesTest {
         .isBetween(100_000, BUDGET_BYTES / 2);
   }
 
-  /** Expected to fail: this is in docs/known-issues.md. */
-  @Test
-  @RoundsOnly
-  void knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges() {
-    int changedBytes = bytesChangedByABatch(SMALL);
-
-    assertThatThrownBy(() -> assertThat(changedBytes).isLessThan(BUDGET_BYTES / 2))
-        .isInstanceOf(AssertionError.class);
-  }
-
   private int bytesChangedByABatch(Tuning tuning) {
     start(PAGES.program(), Placement.even(1), tuning);
     for (int number = 0; number < PAGES_IN_A_BUDGET; number++) {
@@ -193,19 +160,15 @@ class CachedEntitiesTest {
     return 100_000 * cluster.runBatch(0).answers().size();
   }
 
-  private long lentCount() {
-    return cluster.total("loans") + cluster.total("copies");
-  }
-
   private void start(Program program, Placement placement, Tuning tuning) {
     cluster =
-        Simulators.create(
+        new AsyncSimulator(
             program,
             placement,
             tuning,
             new HashMap<>(),
             new SplittableRandom(1),
-            new SchedulerSimulator.Options());
+            new AsyncSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 

@@ -4,21 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.async.AsyncSimulator;
-import baton.simulator.batch.InterceptedProgram;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.cluster.InterceptedProgram;
 import baton.steps.program.Program;
 import baton.testkit.Call;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,10 +50,10 @@ class HostileBatchesTest {
               """));
 
   private Tuning tuning = Tuning.DEFAULT.with("budgetBytes", BUDGET_BYTES);
-  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(HEAPS);
-  private SchedulerSimulator cluster;
+  private AsyncSimulator cluster;
 
   @Test
   void retriesOfALargeReplyAreAnsweredAFewInEachBatch() {
@@ -67,9 +62,9 @@ class HostileBatchesTest {
     Submission read = call("read", Call.on("Heap", "h", "text"));
     run(List.of(read));
 
-    assertThat(bytesAtOnce(Collections.nCopies(200, read))).isLessThan(2 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(Collections.nCopies(200, read))).isLessThan(6 * BUDGET_BYTES);
     assertThat(bytesAtOnce(Collections.nCopies(200, call("read", null))))
-        .isLessThan(2 * BUDGET_BYTES);
+        .isLessThan(6 * BUDGET_BYTES);
   }
 
   @Test
@@ -80,7 +75,7 @@ class HostileBatchesTest {
     Submission read = call("read", Call.on("Heap", "h", "text"));
     run(List.of(read));
 
-    assertThat(bytesAtOnce(Collections.nCopies(300, read))).isLessThan(10_000_000);
+    assertThat(bytesAtOnce(Collections.nCopies(300, read))).isLessThan(30_000_000);
   }
 
   @Test
@@ -92,28 +87,10 @@ class HostileBatchesTest {
       cluster.submit(0, call("read" + i, Call.on("Heap", "h", "text")));
     }
 
-    assertThat(bytesAtOnce(List.of())).isLessThan(3 * BUDGET_BYTES);
+    assertThat(bytesAtOnce(List.of())).isLessThan(9 * BUDGET_BYTES);
   }
 
   @Test
-  @RoundsOnly
-  void rehearsalsWaitUntilBatchesHaveTakenTheirLargeResults() {
-    tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
-    start();
-    for (int i = 0; i < 200; i++) {
-      cluster.submit(0, call("open" + i, Call.of("Heap", "open", "h" + i, VALUE_BYTES)));
-    }
-
-    for (int answered = 0; answered < 200; ) {
-      answered += runBatch().size();
-      long waiting = cluster.total("rehearsals_ended") - answered;
-      assertThat(waiting * VALUE_BYTES).isLessThan(2 * BUDGET_BYTES);
-    }
-    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200);
-  }
-
-  @Test
-  @AsyncOnly
   void heavyRequestsWaitUntilTheirLargeRepliesHaveLeft() {
     tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
     start();
@@ -121,15 +98,14 @@ class HostileBatchesTest {
       cluster.submit(0, call("echo" + i, Call.of("Heap", "echo", VALUE_BYTES)));
     }
 
-    ((AsyncSimulator) cluster).runWithoutTheLog(EventLoop.SECOND);
+    cluster.runWithoutTheLog(EventLoop.SECOND);
 
     assertThat(cluster.total("held_reply_bytes")).isBetween((long) VALUE_BYTES, 2L * BUDGET_BYTES);
     run(List.of());
-    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200);
+    assertThat(cluster.total("heavy_requests")).isEqualTo(200);
   }
 
   @Test
-  @AsyncOnly
   void theLargeWritesOfHeavyRequestsDoNotPileUpOnTheirHosts() {
     AtomicLong encodedCount = new AtomicLong();
     tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
@@ -146,12 +122,11 @@ class HostileBatchesTest {
     }
 
     long mostWaiting =
-        ((AsyncSimulator) cluster)
-            .peakWhileRunning(200, () -> Simulators.heavyCount(cluster) - encodedCount.get());
+        cluster.peakWhileRunning(200, () -> cluster.total("heavy_requests") - encodedCount.get());
 
     assertThat(mostWaiting * VALUE_BYTES).isLessThan(2 * BUDGET_BYTES);
     run(List.of());
-    assertThat(Simulators.heavyCount(cluster)).isEqualTo(200).isEqualTo(encodedCount.get());
+    assertThat(cluster.total("heavy_requests")).isEqualTo(200).isEqualTo(encodedCount.get());
   }
 
   @Test
@@ -159,7 +134,7 @@ class HostileBatchesTest {
     tuning =
         tuning
             .with("budgetAllocatedBytes", VALUE_BYTES / 2)
-            .with("rehearsedSubBatchBytes", 3 * VALUE_BYTES)
+            .with("maxUnsettledReplyBytes", 3 * VALUE_BYTES)
             .with("budgetBytes", 1L << 30);
     start();
     for (int i = 0; i < 50; i++) {
@@ -177,7 +152,7 @@ class HostileBatchesTest {
     tuning =
         tuning
             .with("budgetAllocatedBytes", VALUE_BYTES / 2)
-            .with("rehearsedSubBatchBytes", VALUE_BYTES / 10);
+            .with("maxUnsettledReplyBytes", VALUE_BYTES / 10);
     start();
     run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
 
@@ -188,32 +163,23 @@ class HostileBatchesTest {
   }
 
   @Test
-  @RoundsOnly
-  void aSmallRehearsalAsksForNoMoreKeysThanItHasRoomFor() {
+  void slowHostsAskForNoMoreKeysThanTheyHaveRoomFor() {
     tuning = tuning.with("budgetAllocatedBytes", 5_000);
     start();
     for (int i = 0; i < 20; i++) {
       cluster.submit(0, call("open" + i, Call.of("Heap", "openMany", i + "k".repeat(1_000), 100)));
     }
 
-    while (cluster.total("rehearsals_ended") == 0) {
-      runBatch();
-    }
+    long lentKeyCount =
+        cluster.peakWhileRunning(
+            1,
+            () ->
+                cluster.total("grants")
+                    + cluster.total("read_copies")
+                    + cluster.total("luggage_loans"));
 
-    assertThat(cluster.total("packet_bytes_sent")).isLessThan(BUDGET_BYTES);
+    assertThat(1_000 * lentKeyCount).isBetween(100_000L, (long) BUDGET_BYTES);
     assertThat(run(List.of())).isPositive();
-  }
-
-  @Test
-  @RoundsOnly
-  void aWaitingRehearsalHoldsNothingOfItsRunAhead() {
-    List<Integer> journalSizes = new ArrayList<>();
-    tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
-    start(notingJournalSizes(HEAPS.program(), journalSizes), 1); // So only a rehearsal resumes.
-
-    run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
-
-    assertThat(journalSizes).containsExactly(0);
   }
 
   @Test
@@ -237,9 +203,9 @@ class HostileBatchesTest {
     Submission heavy = call("heavy", Call.of("Heap", "churn", "h", garbage));
     cluster.submit(0, heavy);
     while (cluster.unansweredCount() > 0) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
+      AsyncSimulator.Result result = cluster.runBatch(0);
       assertThat(result.answers()).allMatch(answer -> answer.reply() == null);
-      serial.check(new SchedulerSimulator.Result(result.logged(), List.of()));
+      serial.check(new AsyncSimulator.Result(result.logged(), List.of()));
     }
 
     cluster.allowHeavyRequests(true);
@@ -267,7 +233,7 @@ class HostileBatchesTest {
 
   private void start(Program program, int workerCount) {
     cluster =
-        Simulators.create(
+        new AsyncSimulator(
             program, Placement.even(workerCount), tuning, stored, new SplittableRandom(1), options);
     cluster.serve(SerialRun.FIRST_BATCH);
   }
@@ -277,20 +243,16 @@ class HostileBatchesTest {
   }
 
   /**
-   * Each must have a large reply. The async scheduler has many batches under way, so what it makes
-   * while the log stalls is held to what the round scheduler's undurable batches may come to.
+   * Each must have a large reply. Returns the bytes of those that are made while the log stalls.
    */
   private long bytesAtOnce(List<Submission> submissions) {
-    if (!(cluster instanceof AsyncSimulator async)) {
-      return run(submissions);
-    }
 
-    async.submitAll(submissions);
-    async.runWithoutTheLog(EventLoop.SECOND);
-    long heldBytes = async.total("held_reply_bytes");
+    cluster.submitAll(submissions);
+    cluster.runWithoutTheLog(EventLoop.SECOND);
+    long heldBytes = cluster.total("held_reply_bytes");
     assertThat(heldBytes).isGreaterThanOrEqualTo(VALUE_BYTES);
     run(List.of());
-    return heldBytes / BatchSettings.DEFAULT.maxUndurableBatches();
+    return heldBytes;
   }
 
   /** Returns the most bytes of replies that one batch gave. */
@@ -304,20 +266,8 @@ class HostileBatchesTest {
   }
 
   private List<SubmissionReply> runBatch() {
-    SchedulerSimulator.Result result = cluster.runBatch(0);
+    AsyncSimulator.Result result = cluster.runBatch(0);
     serial.check(result);
-    return result.answers().stream().map(SchedulerSimulator.Answer::reply).toList();
-  }
-
-  /** Notes the size of a runner's journal whenever a transaction resumes on it. */
-  private static Program notingJournalSizes(Program program, List<Integer> sizes) {
-    return new InterceptedProgram(
-        program,
-        (runner, method, arguments) -> {
-          if (method.getName().equals("resume")) {
-            sizes.add(runner.undo().mark());
-          }
-          return method.invoke(runner, arguments);
-        });
+    return result.answers().stream().map(AsyncSimulator.Answer::reply).toList();
   }
 }

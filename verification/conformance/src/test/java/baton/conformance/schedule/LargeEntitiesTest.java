@@ -3,7 +3,6 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.AsyncOnly;
 import baton.engine.batch.Batch;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.settings.SnapshotSettings;
@@ -12,7 +11,6 @@ import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
@@ -105,7 +103,7 @@ class LargeEntitiesTest {
               }
               """));
 
-  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
   private int shelvesRead;
   private final Map<StateKey, byte[]> stored =
       new HashMap<>() {
@@ -118,10 +116,10 @@ class LargeEntitiesTest {
       };
   private final SerialRun serial = new SerialRun(SHELVES);
   private Tuning tuning = Tuning.DEFAULT;
-  private SchedulerSimulator cluster;
+  private AsyncSimulator cluster;
   private int requestCount;
 
-  /** A lone worker runs it in a huddle, and each of two runs many shelves in one visit. */
+  /** A lone worker runs it on a host, and each of two runs many shelves in one visit. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aRequestThatDecodesManyLargeEntitiesRunsOutsideTheBatches(int workerCount) {
@@ -145,7 +143,6 @@ class LargeEntitiesTest {
   }
 
   @Test
-  @AsyncOnly
   void oneThatIsReadSomeDozenTimesIsNotCopiedToEachReadersHost() {
     start(4);
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
@@ -196,7 +193,7 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
     cluster.snapshot();
-    List<SchedulerSimulator.Logged> log = new ArrayList<>();
+    List<AsyncSimulator.Logged> log = new ArrayList<>();
 
     assertThat(abortOf(Call.of("Shelf", "loans", 500), log))
         .contains("LimitExceeded", "state to be searched");
@@ -205,7 +202,6 @@ class LargeEntitiesTest {
     log.forEach(batch -> assertThat(cluster.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
-  /** If another worker is larger, the round scheduler hands those that search too much back. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void overdueRequestsBehindSuchAnAbortAreAnswered(int lastBudgetTimes) {
@@ -222,8 +218,8 @@ class LargeEntitiesTest {
 
     List<SubmissionReply> replies = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
-      for (SchedulerSimulator.Answer answer : result.answers()) {
+      AsyncSimulator.Result result = cluster.runBatch(0);
+      for (AsyncSimulator.Answer answer : result.answers()) {
         if (answer.reply() instanceof SubmissionReply reply) {
           replies.add(reply);
           if (reply.status() == SubmissionReply.Status.ABORTED) {
@@ -235,15 +231,15 @@ class LargeEntitiesTest {
       }
     }
 
-    assertThat(replies).hasSize(lastBudgetTimes == 1 || Simulators.isAsync() ? 6 : 3);
+    assertThat(replies).hasSize(6);
     assertThat(replies).filteredOn(it -> it.status() != SubmissionReply.Status.ABORTED).hasSize(3);
   }
 
-  private String abortOf(Call call, List<SchedulerSimulator.Logged> log) {
+  private String abortOf(Call call, List<AsyncSimulator.Logged> log) {
     cluster.submit(0, serial.submissionOf(new Scenario.Request("aborts", call)));
-    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
+    List<AsyncSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
+      AsyncSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
@@ -298,9 +294,8 @@ class LargeEntitiesTest {
     for (int snapshots : new int[] {3, 10}) {
       for (int i = 0; i < snapshots; i++) {
         cluster.snapshot();
-        if (cluster instanceof AsyncSimulator async) { // Its hosts go by the clock.
-          async.runWithoutTheLog(SnapshotSettings.DEFAULT.snapshotMillis() * EventLoop.MILLI);
-        }
+        // Hosts go by the clock.
+        cluster.runWithoutTheLog(SnapshotSettings.DEFAULT.snapshotMillis() * EventLoop.MILLI);
       }
       shelvesRead = 0;
       askEachShelf();
@@ -308,20 +303,18 @@ class LargeEntitiesTest {
     }
   }
 
-  /** An owner of the async scheduler keeps nothing that it reads, so there it is what is lent. */
+  /** An owner keeps nothing that it reads, so this counts what is lent. */
   private int shelvesHeldAtOnce() {
-    if (!(cluster instanceof AsyncSimulator async)) {
-      cluster.runBatch(0);
-      return shelvesRead;
-    }
     long most = 0;
-    for (int step = 0; async.total("transactions") < SHELF_COUNT; step++) {
+    for (int step = 0; cluster.total("transactions") < SHELF_COUNT; step++) {
       assertThat(step).isLessThan(1_000_000);
-      async.runWithoutTheLog(20);
+      cluster.runWithoutTheLog(20);
       most =
           Math.max(
               most,
-              async.total("grants") + async.total("read_copies") - async.total("hosted_requests"));
+              cluster.total("grants")
+                  + cluster.total("read_copies")
+                  - cluster.total("hosted_requests"));
     }
     return (int) most;
   }
@@ -345,7 +338,7 @@ class LargeEntitiesTest {
 
   private void start(int workerCount) {
     cluster =
-        Simulators.create(
+        new AsyncSimulator(
             SHELVES.program(),
             Placement.even(workerCount),
             tuning,
@@ -356,9 +349,9 @@ class LargeEntitiesTest {
   }
 
   private long rehearsalsOf(Call call) {
-    long before = Simulators.heavyCount(cluster);
+    long before = cluster.total("heavy_requests");
     run(call);
-    return Simulators.heavyCount(cluster) - before;
+    return cluster.total("heavy_requests") - before;
   }
 
   /** The serial run checks the reply, so a stopped run cannot pass for an abort. */

@@ -2,36 +2,23 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.run.CrashMarker;
-import baton.engine.run.RehearsalLane;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.waits.HostWait;
 import baton.engine.waits.RequestTimes;
 import baton.simulator.async.AsyncSimulator;
-import baton.simulator.batch.InterceptedProgram;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
-import baton.steps.program.Program;
 import baton.testkit.Call;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,15 +77,15 @@ class LongRequestsTest {
               }
               """));
 
-  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
   private SerialRun serial;
-  private SchedulerSimulator cluster;
+  private AsyncSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
   @BeforeEach
   void open() {
-    start(Tuning.DEFAULT.with("maxRepeatedTurns", 250_000));
+    start(Tuning.DEFAULT);
   }
 
   private void start(Tuning tuning) {
@@ -108,7 +95,7 @@ class LongRequestsTest {
   private void start(Tuning tuning, int workerCount) {
     serial = new SerialRun(PAYROLLS);
     cluster =
-        Simulators.create(
+        new AsyncSimulator(
             PAYROLLS.program(),
             Placement.even(workerCount),
             tuning,
@@ -122,11 +109,8 @@ class LongRequestsTest {
 
   @Test
   void theClockGoesOnBetweenLongRequestsThatReadIt() {
-    if (cluster
-        instanceof AsyncSimulator) { // Each worker has a slow host, and those run side by side.
-      start(Tuning.DEFAULT, 1);
-      ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
-    }
+    start(Tuning.DEFAULT, 1); // Each worker has a slow host, and those run side by side.
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
     for (int n = 0; n < 10; n++) {
       submit(Call.of("Payroll", "stamp"));
     }
@@ -137,10 +121,9 @@ class LongRequestsTest {
   }
 
   @Test
-  @AsyncOnly
   void eachLongRequestThatReadsTheClockSeesTheTimeThatThoseBeforeItTook() {
     int runMillis = 200;
-    ((AsyncSimulator) cluster).letSlowRunsTake(runMillis * EventLoop.MILLI);
+    cluster.letSlowRunsTake(runMillis * EventLoop.MILLI);
     for (int n = 0; n < 10; n++) {
       submit(Call.on("Payroll", "p", "addTime"));
     }
@@ -154,15 +137,14 @@ class LongRequestsTest {
   }
 
   @Test
-  @AsyncOnly
   void aSlowRequestsReplySaysWhatItWaitedFor() {
     start(Tuning.DEFAULT, 1);
-    ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
     submit(Call.on("Payroll", "p", "forecast", 1));
     submit(Call.on("Payroll", "p", "addTime"));
-    ((AsyncSimulator) cluster).runWithoutTheLog(50 * EventLoop.MILLI);
+    cluster.runWithoutTheLog(50 * EventLoop.MILLI);
     submit(Call.on("Payroll", "p", "add"));
-    ((AsyncSimulator) cluster).runWithoutTheLog(2 * EventLoop.SECOND);
+    cluster.runWithoutTheLog(2 * EventLoop.SECOND);
 
     List<RequestTimes> times = runAll().stream().map(SubmissionReply::times).toList();
 
@@ -198,10 +180,9 @@ class LongRequestsTest {
 
   /** One read may be running, and the answer to another may be on its way. */
   @Test
-  @AsyncOnly
   void aWriterDoesNotWaitForTheWholeBacklogOfOlderLongReads() {
     start(Tuning.DEFAULT, 1);
-    ((AsyncSimulator) cluster).letSlowRunsTake(200 * EventLoop.MILLI);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
     for (int n = 0; n < 30; n++) {
       submit(Call.on("Payroll", "p", "forecast", n));
     }
@@ -241,8 +222,6 @@ class LongRequestsTest {
   void soItMayWhileEverLargerBatchesPassThePositionThatItAssumed() {
     submit(Call.of("Payroll", "openAudit"));
     runAll();
-    options.nanosPerLook = 1; // So that batches do not wait for the rehearsal's end.
-
     cluster.submit(0, wakeOf("Audit", "a"));
     IntConsumer traffic =
         batch -> {
@@ -259,120 +238,12 @@ class LongRequestsTest {
     cluster.submit(0, wakeOf("Payroll", "p"));
 
     assertThat(runAll()).singleElement().matches(LongRequestsTest::isCommitted);
-    assertThat(Simulators.heavyCount(cluster)).isOne();
+    assertThat(cluster.total("heavy_requests")).isOne();
   }
 
-  /** Or each change of generation would put one more run of it ahead of the one that counts. */
-  @Test
-  @RoundsOnly
-  void aRehearsalThatStillWaitsForItsThreadEndsWithItsGeneration() {
-    List<String> runnerCalls = new ArrayList<>();
-    Program watched =
-        new InterceptedProgram(
-            PAYROLLS.program(),
-            (runner, method, arguments) -> {
-              runnerCalls.add(method.getName());
-              return method.invoke(runner, arguments);
-            });
-    List<Supplier<Runnable>> jobs = new ArrayList<>();
-    RehearsalRunner lane =
-        new RehearsalRunner(
-            RehearsalLane.PLAIN,
-            watched,
-            CrashMarker.NONE,
-            null,
-            (_, job) -> jobs.add(job),
-            1 << 20,
-            1 << 20);
-    Submission.Call stamp = PAYROLLS.submission("stamp", Call.of("Payroll", "stamp"));
-    lane.rehearse(List.of(stamp), SerialRun.FIRST_BATCH, true, _ -> {});
-
-    lane.discard();
-
-    assertThat(jobs).isNotEmpty();
-    jobs.forEach(job -> job.get().run());
-    assertThat(runnerCalls).doesNotContain("start");
-  }
-
-  /**
-   * Expected to fail: this is in docs/known-issues.md. Two arrive for each that it can run, and
-   * most give up once five others have run.
-   */
-  @Test
-  @RoundsOnly
-  void knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp() {
-    ArrayDeque<Supplier<Runnable>> jobs = new ArrayDeque<>();
-    RehearsalRunner lane =
-        new RehearsalRunner(
-            RehearsalLane.PLAIN,
-            PAYROLLS.program(),
-            CrashMarker.NONE,
-            null,
-            (_, job) -> jobs.add(job),
-            1 << 20,
-            1);
-    List<Submission.Call> stamp = List.of(PAYROLLS.submission("id", Call.of("Payroll", "stamp")));
-    AtomicInteger now = new AtomicInteger();
-    List<Integer> answered = new ArrayList<>();
-    for (int number = 0; number < 120; number++) {
-      int own = number;
-      // One client in ten is patient.
-      BooleanSupplier hasGone = () -> own % 10 != 0 && now.get() - own / 2 > 5;
-      lane.rehearse(
-          stamp,
-          SerialRun.FIRST_BATCH,
-          true,
-          results -> {
-            if (!results.isEmpty() && !hasGone.getAsBoolean()) {
-              answered.add(own);
-            }
-          });
-      if (number % 2 == 1) {
-        now.incrementAndGet();
-        jobs.remove().get().run();
-      }
-    }
-
-    assertThat(answered).contains(1, 50);
-    assertThatThrownBy(
-            () ->
-                assertThat(answered)
-                    .filteredOn(own -> own > 40 && own % 10 != 0)
-                    .hasSizeGreaterThan(10))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Each walk finds its 30 keys one by one, among entities that change in every batch. */
-  @Test
-  @RoundsOnly
-  void overdueRequestsDoNotTakeABatchForEachOfTheirKeys() {
-    assertThat(batchesForWalks(5, 1)).isLessThan(40);
-  }
-
-  @Test
-  @RoundsOnly
-  void aQueueOfThemDoesNotTakeARoundTripForEachKey() {
-    start(Tuning.DEFAULT.with("strikesBeforeOverdue", 1));
-    batchesForWalks(20, 2);
-
-    assertThat(cluster.total("overdue_fetches")).isLessThan(40);
-  }
-
-  /** In docs/known-issues.md. Here each pause is over after about one round trip. */
-  @Test
-  @RoundsOnly
-  void knownIssueTheyStillWaitLongWhereRoundTripsAreSlow() {
-    options.nanosPerLook = 1;
-    int batchCount = batchesForWalks(5, 1);
-
-    assertThatThrownBy(() -> assertThat(batchCount).isLessThan(40))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** The bounds are the turns in as many batches as the round scheduler is allowed. */
+  /** Each walk finds its 30 keys one by one, among entities that keep changing. */
   @ParameterizedTest
   @CsvSource({"5, 300, 12000", "20, 600, 120000"})
-  @AsyncOnly
   void walksAmongBusyEntitiesAreNotOvertakenForLong(int count, int openTurns, int maxTurns) {
     submit(Call.of("Stone", "lay"));
     runAll();
@@ -384,30 +255,10 @@ class LongRequestsTest {
         submit(Call.of("Stone", "turn", turnCount++));
       }
       assertThat(turnCount).isLessThan(maxTurns);
-      for (SchedulerSimulator.Answer answer : runBatch()) {
+      for (AsyncSimulator.Answer answer : runBatch()) {
         walksLeft -= new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
       }
     }
-  }
-
-  /** An entity that several requests use in a batch counts as busy. */
-  private int batchesForWalks(int count, int turnsOfEachStone) {
-    submit(Call.of("Stone", "lay"));
-    runAll();
-    for (int n = 0; n < count; n++) {
-      submit(Call.of("Stone", "walk", n));
-    }
-    int batchCount = 0;
-    for (int walkCount = 0; walkCount < count; batchCount++) {
-      assertThat(batchCount).isLessThan(200);
-      for (int n = 0; n < 300 * turnsOfEachStone; n++) {
-        submit(Call.of("Stone", "turn", n));
-      }
-      for (SchedulerSimulator.Answer answer : runBatch()) {
-        walkCount += new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
-      }
-    }
-    return batchCount;
   }
 
   private static Submission wakeOf(String typeName, String key) {
@@ -417,7 +268,7 @@ class LongRequestsTest {
   private SubmissionReply runUntilAnswered(String id, int maxBatches, IntConsumer beforeBatch) {
     for (int batch = 0; batch < maxBatches; batch++) {
       beforeBatch.accept(batch);
-      for (SchedulerSimulator.Answer answer : runBatch()) {
+      for (AsyncSimulator.Answer answer : runBatch()) {
         if (answer.submission().name().equals(id)) {
           return answer.reply();
         }
@@ -442,8 +293,8 @@ class LongRequestsTest {
     return replies;
   }
 
-  private List<SchedulerSimulator.Answer> runBatch() {
-    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
+  private List<AsyncSimulator.Answer> runBatch() {
+    AsyncSimulator.Result result = cluster.runBatch(++timeMillis);
     serial.check(result);
     return result.answers();
   }

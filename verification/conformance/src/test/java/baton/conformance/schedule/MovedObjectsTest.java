@@ -42,7 +42,7 @@ class MovedObjectsTest {
                 "r" + number, Call.on("Shop", shop, workflow, "s" + random.nextInt(shops))));
       }
     }
-    runOnBoth(new Scenario("quotes", COPIES, requests), seed);
+    var _ = AsyncSeededRun.run(new Scenario("quotes", COPIES, requests), seed, null);
   }
 
   @ParameterizedTest
@@ -62,11 +62,6 @@ class MovedObjectsTest {
         requests.add(new Request("r" + number, call));
       }
     }
-    runOnBoth(new Scenario("freight", FREIGHT, requests), seed);
-  }
-
-  private static void runOnBoth(Scenario scenario, long seed) {
-    var _ = SeededRun.runSteadily(scenario, seed, null);
-    var _ = AsyncSeededRun.run(scenario, seed, null);
+    var _ = AsyncSeededRun.run(new Scenario("freight", FREIGHT, requests), seed, null);
   }
 }

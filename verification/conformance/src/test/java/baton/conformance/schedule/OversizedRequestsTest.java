@@ -10,7 +10,7 @@ import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.async.AsyncSimulator;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.nio.ByteBuffer;
@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,9 +132,9 @@ class OversizedRequestsTest {
               }
               """));
 
-  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
-  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
-  private SchedulerSimulator cluster;
+  private final List<AsyncSimulator.Logged> log = new ArrayList<>();
+  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private AsyncSimulator cluster;
 
   /** The first kind is large when stored, and the second only when decoded. */
   @ParameterizedTest
@@ -154,7 +153,7 @@ class OversizedRequestsTest {
         .isEqualTo(first);
     assertThat(textOf(run(0, "some", Call.of("Show", "sellAll", 20)))).isEqualTo("20");
     for (Tuning tuning : List.of(Tuning.DEFAULT, SMALL)) {
-      SchedulerSimulator other = newCluster(2, tuning);
+      AsyncSimulator other = newCluster(2, tuning);
       log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
       assertThat(stateOf(other).equals(stateOf(cluster))).as("the same state").isTrue();
     }
@@ -168,7 +167,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "broadcast", 450, 1, isText));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
+    AsyncSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -180,7 +179,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "relayed", 50, isInCallback));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
+    AsyncSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -207,11 +206,7 @@ class OversizedRequestsTest {
     options.lastTuning = tuning -> tuning.with("budgetBytes", 8 * BUDGET_BYTES);
     start(3, 0, 30_000);
 
-    // The round scheduler hands it back to its client, and the async one passes it on itself.
-    assertThat(
-            Optional.ofNullable(run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT)))
-                .map(OversizedRequestsTest::textOf))
-        .isEqualTo(Optional.of("100").filter(_ -> Simulators.isAsync()));
+    assertThat(textOf(run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT)))).isEqualTo("100");
     assertThat(textOf(run(2, "all", Call.of("Show", "sellAll", SHOW_COUNT)))).isEqualTo("100");
   }
 
@@ -230,7 +225,7 @@ class OversizedRequestsTest {
     assertThat(textOf(reply)).isEqualTo("0");
   }
 
-  /** Only its entity's owner submits a wake, so under rounds a larger worker is of no use to it. */
+  /** It aborts only if no worker is larger. */
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void aWakeAbortsAndReplaysSo(int lastBudgetTimes) {
@@ -243,7 +238,7 @@ class OversizedRequestsTest {
     for (int worker = 0; worker < 2; worker++) {
       SubmissionReply reply = wake(worker, "all");
       assertThat(reply).isNotNull();
-      if (Simulators.isAsync() && lastBudgetTimes > 1) {
+      if (lastBudgetTimes > 1) {
         assertThat(reply.status() == Status.COMMITTED)
             .as("only the first finds it due")
             .isEqualTo(worker == 0);
@@ -252,7 +247,7 @@ class OversizedRequestsTest {
       assertThat(reply.status()).isEqualTo(Status.ABORTED);
       assertThat(textOf(reply)).contains("baton.LimitExceeded");
     }
-    SchedulerSimulator other = newCluster(2, Tuning.DEFAULT);
+    AsyncSimulator other = newCluster(2, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -263,10 +258,10 @@ class OversizedRequestsTest {
     for (int audit = 0; audit < 10; audit++) {
       Submission call = SHOWS.submission("audit" + audit, Call.of("Show", "audit", SHOW_COUNT));
       cluster.submit(0, call);
-      List<SchedulerSimulator.Answer> answers = new ArrayList<>();
+      List<AsyncSimulator.Answer> answers = new ArrayList<>();
       while (answers.stream().noneMatch(it -> it.submission() == call)) {
         cluster.submit(1, SHOWS.submission("sale" + log.size(), Call.of("Show", "sellAll", 6)));
-        SchedulerSimulator.Result result = cluster.runBatch(0);
+        AsyncSimulator.Result result = cluster.runBatch(0);
         log.add(result.logged());
         answers.addAll(result.answers());
       }
@@ -277,7 +272,7 @@ class OversizedRequestsTest {
   /** Busy entities come unreserved, and batches go on between one owner's answer and the next. */
   @Test
   void norForOneThatItMadeUpFromBusyEntities() {
-    options.nanosPerLook = 1;
+
     cluster = newCluster(3, SMALL.with("strikesBeforeOverdue", 1));
     cluster.serve(SerialRun.FIRST_BATCH);
     for (int n = 0; n < SHOW_COUNT; n++) {
@@ -294,7 +289,7 @@ class OversizedRequestsTest {
       for (String id : List.of("sale" + batch, "resale" + batch)) {
         cluster.submit(1, SHOWS.submission(id, Call.of("Show", "sellAll", 6)));
       }
-      for (SchedulerSimulator.Answer answer : cluster.runBatch(0).answers()) {
+      for (AsyncSimulator.Answer answer : cluster.runBatch(0).answers()) {
         assertThat(answer.reply().status()).isEqualTo(Status.COMMITTED);
         openCount -= answer.submission().name().startsWith("inspect") ? 1 : 0;
       }
@@ -312,7 +307,7 @@ class OversizedRequestsTest {
       Call call = Call.of("Show", "reportBefore", closingMillis, SHOW_COUNT);
       cluster.submit(0, SHOWS.submission("report" + lead, call));
       while (cluster.unansweredCount() > 0) {
-        for (SchedulerSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
+        for (AsyncSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
           reply = answer.reply();
         }
       }
@@ -335,8 +330,8 @@ class OversizedRequestsTest {
     }
   }
 
-  private SchedulerSimulator newCluster(int workerCount, Tuning tuning) {
-    return Simulators.create(
+  private AsyncSimulator newCluster(int workerCount, Tuning tuning) {
+    return new AsyncSimulator(
         SHOWS.program(),
         Placement.even(workerCount),
         tuning,
@@ -352,16 +347,16 @@ class OversizedRequestsTest {
 
   private SubmissionReply run(int worker, Submission submission) {
     cluster.submit(worker, submission);
-    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
+    List<AsyncSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
+      AsyncSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
     return answers.getFirst().reply();
   }
 
-  private static Map<StateKey, ByteBuffer> stateOf(SchedulerSimulator simulator) {
+  private static Map<StateKey, ByteBuffer> stateOf(AsyncSimulator simulator) {
     Map<StateKey, ByteBuffer> state = new HashMap<>();
     simulator.snapshot().forEach((key, bytes) -> state.put(key, ByteBuffer.wrap(bytes)));
     return state;

@@ -11,8 +11,8 @@ import baton.engine.batch.Submission;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.scheduler.SchedulerSimulator;
-import baton.simulator.scheduler.SchedulerSimulator.Logged;
+import baton.simulator.async.AsyncSimulator;
+import baton.simulator.async.AsyncSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -74,7 +74,7 @@ class ReplayAcrossDeploysTest {
   @MethodSource("seeds")
   void fewSmallWorkersReplayWithinTheirBudgetsAfterEachDeploy(long seed) {
     random = new SplittableRandom(seed);
-    SchedulerSimulator first = serving(RELEASES.getFirst());
+    AsyncSimulator first = serving(RELEASES.getFirst());
     for (int number = 0; number < HALL_COUNT; number++) {
       first.submit(0, call(RELEASES.getFirst(), "open" + number, "open", "[" + number + "]"));
     }
@@ -90,7 +90,7 @@ class ReplayAcrossDeploysTest {
   /** What the replay stores is where the next cluster starts. */
   private void crashAndReplay(Program program) {
     Map<StateKey, byte[]> lastSnapshot = new HashMap<>(stored);
-    SchedulerSimulator cluster = serving(program);
+    AsyncSimulator cluster = serving(program);
     for (int count = 0; count < HALL_COUNT; count++) {
       // A third are only ever read, and so stay in their first layout.
       int[] halls = {random.nextInt(HALL_COUNT * 2 / 3), random.nextInt(HALL_COUNT)};
@@ -104,24 +104,20 @@ class ReplayAcrossDeploysTest {
     Map<StateKey, byte[]> expected = cluster.snapshot();
 
     Tuning small =
-        Tuning.DEFAULT
-            .with("budgetBytes", 8_192 << random.nextInt(3))
-            .with("cacheBytes", 0)
-            .with("loanCacheBytes", 0);
-    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+        Tuning.DEFAULT.with("budgetBytes", 8_192 << random.nextInt(3)).with("cacheBytes", 0);
+    AsyncSimulator.Options options = new AsyncSimulator.Options();
     options.maxUnstoredBytes = 8_192L << random.nextInt(6);
-    if (Simulators.isAsync()) {
-      SchedulerSimulator sideBySide =
-          Simulators.create(
-              program, Placement.even(3), small, new HashMap<>(lastSnapshot), random, options);
-      Simulators.replayAndCheck(sideBySide, log);
-      assertThat(sideBySide.snapshot()).usingRecursiveComparison().isEqualTo(expected);
-      options.knowsRunners = false;
-    }
-    SchedulerSimulator survivors =
-        Simulators.create(
+
+    AsyncSimulator sideBySide =
+        new AsyncSimulator(
+            program, Placement.even(3), small, new HashMap<>(lastSnapshot), random, options);
+    sideBySide.replayAndCheck(log);
+    assertThat(sideBySide.snapshot()).usingRecursiveComparison().isEqualTo(expected);
+    options.knowsRunners = false;
+    AsyncSimulator survivors =
+        new AsyncSimulator(
             program, Placement.even(1 + random.nextInt(3)), small, lastSnapshot, random, options);
-    Simulators.replayAndCheck(survivors, log);
+    survivors.replayAndCheck(log);
     stored = survivors.snapshot();
 
     assertThat(survivors.total("replay_slices")).isPositive();
@@ -129,20 +125,20 @@ class ReplayAcrossDeploysTest {
     expected.forEach((key, bytes) -> assertThat(stored.get(key)).as("%s", key).isEqualTo(bytes));
   }
 
-  private SchedulerSimulator serving(Program program) {
+  private AsyncSimulator serving(Program program) {
     Placement placement = Placement.even(4 + random.nextInt(8));
-    SchedulerSimulator cluster =
-        Simulators.create(
-            program, placement, Tuning.DEFAULT, stored, random, new SchedulerSimulator.Options());
+    AsyncSimulator cluster =
+        new AsyncSimulator(
+            program, placement, Tuning.DEFAULT, stored, random, new AsyncSimulator.Options());
     cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT));
     return cluster;
   }
 
   /** Returns the log, having checked each sale's reply against those before it. */
-  private List<Logged> runAll(SchedulerSimulator cluster) {
+  private List<Logged> runAll(AsyncSimulator cluster) {
     List<Logged> log = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
+      AsyncSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       result.answers().stream()
           .sorted(Comparator.comparingLong(answer -> answer.reply().position()))
@@ -151,7 +147,7 @@ class ReplayAcrossDeploysTest {
     return log;
   }
 
-  private void check(SchedulerSimulator.Answer answer) {
+  private void check(AsyncSimulator.Answer answer) {
     if (sales.get(((Submission.Call) answer.submission()).requestId()) instanceof int[] halls) {
       sold[halls[0]]++;
       assertThat(new String(answer.reply().body(), UTF_8))

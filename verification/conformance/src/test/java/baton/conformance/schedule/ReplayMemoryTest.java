@@ -8,8 +8,8 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.InterceptedProgram;
-import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.async.AsyncSimulator;
+import baton.simulator.cluster.InterceptedProgram;
 import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -40,10 +40,7 @@ class ReplayMemoryTest {
   private static final int SHOWS_IN_A_BUDGET = 4 * BUDGET_BYTES / (SEATS * Integer.BYTES);
 
   private static final Tuning SMALL =
-      Tuning.DEFAULT
-          .with("budgetBytes", BUDGET_BYTES)
-          .with("cacheBytes", BUDGET_BYTES / 2)
-          .with("loanCacheBytes", BUDGET_BYTES / 4);
+      Tuning.DEFAULT.with("budgetBytes", BUDGET_BYTES).with("cacheBytes", BUDGET_BYTES / 2);
 
   private static final String SHOW =
       """
@@ -87,10 +84,10 @@ class ReplayMemoryTest {
 
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(SHOWS);
-  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
+  private final List<AsyncSimulator.Logged> log = new ArrayList<>();
   private final Census census = new Census();
   private final Program counted = new InterceptedProgram(SHOWS.program(), census);
-  private SchedulerSimulator cluster;
+  private AsyncSimulator cluster;
   private int requestCount;
 
   @ParameterizedTest
@@ -118,16 +115,14 @@ class ReplayMemoryTest {
     log.clear();
     run(200, _ -> Call.of("Show", "sellTo", 0, buyer));
     assertThat(log).filteredOn(batch -> batch.callsInOrder().size() > 8).isNotEmpty();
-    assertThat(Simulators.isAsync() || log.size() < 3).isTrue();
 
-    SchedulerSimulator other = replayAndCompare(snapshot, workerCount);
+    AsyncSimulator other = replayAndCompare(snapshot, workerCount);
 
-    assertThat(other.acrossWorkers(Simulators.isAsync() ? "replay_slices" : "batches").getMax())
+    assertThat(other.acrossWorkers("replay_slices").getMax())
         .isGreaterThanOrEqualTo(200 / 8 / workerCount + 2);
-    if (Simulators.isAsync()) { // No slice has room for more than eight of the calls.
-      int splitCount = log.stream().mapToInt(batch -> (batch.callsInOrder().size() - 1) / 8).sum();
-      assertThat(other.total("replay_slices_within_batches")).isGreaterThanOrEqualTo(splitCount);
-    }
+    // No slice has room for more than eight of the calls.
+    int splitCount = log.stream().mapToInt(batch -> (batch.callsInOrder().size() - 1) / 8).sum();
+    assertThat(other.total("replay_slices_within_batches")).isGreaterThanOrEqualTo(splitCount);
   }
 
   /** With traces it is run once more, and what it has fetched by then is still its own need. */
@@ -143,7 +138,7 @@ class ReplayMemoryTest {
       log.add(cluster.runBatch(0).logged());
     }
 
-    SchedulerSimulator other =
+    AsyncSimulator other =
         newCluster(tracing, 1, SMALL.with("budgetBytes", 1_024), new HashMap<>());
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
@@ -168,7 +163,7 @@ class ReplayMemoryTest {
     log.clear();
     run(100, _ -> Call.of("Show", "sell", 0));
 
-    SchedulerSimulator other = newCluster(counted, 1, SMALL, snapshot);
+    AsyncSimulator other = newCluster(counted, 1, SMALL, snapshot);
     other.replay(log);
 
     assertThat(census.decodedCount).isOne();
@@ -187,12 +182,12 @@ class ReplayMemoryTest {
 
     Scenario.Request all = new Scenario.Request("all", Call.of("Show", "sellBack", links - 1));
     cluster.submit(0, serial.submissionOf(all));
-    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
+    List<AsyncSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
       answers.addAll(cluster.runBatch(0).answers());
     }
 
-    assertThat(answers).singleElement().extracting(SchedulerSimulator.Answer::reply).isNull();
+    assertThat(answers).singleElement().extracting(AsyncSimulator.Answer::reply).isNull();
   }
 
   /** Starting the call again at each link would take the square of its length. */
@@ -208,16 +203,16 @@ class ReplayMemoryTest {
     log.clear();
     run(1, _ -> Call.of("Show", "sellBack", links - 1));
 
-    SchedulerSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
+    AsyncSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
     other.replay(log);
 
     assertThat(other.total("entity_calls")).isLessThan(4L * links);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
   }
 
-  private SchedulerSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
-    SchedulerSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
-    Simulators.replayAndCheck(other, log);
+  private AsyncSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
+    AsyncSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
+    other.replayAndCheck(log);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
     return other;
   }
@@ -228,15 +223,15 @@ class ReplayMemoryTest {
     cluster.serve(SerialRun.FIRST_BATCH.movedTo(position, 0, SerialRun.FIRST_BATCH.idRules()));
   }
 
-  private static SchedulerSimulator newCluster(
+  private static AsyncSimulator newCluster(
       Program program, int workerCount, Tuning tuning, Map<StateKey, byte[]> state) {
-    return Simulators.create(
+    return new AsyncSimulator(
         program,
         Placement.even(workerCount),
         tuning,
         state,
         new SplittableRandom(1),
-        new SchedulerSimulator.Options());
+        new AsyncSimulator.Options());
   }
 
   private void run(int count, IntFunction<Call> calls) {
@@ -246,7 +241,7 @@ class ReplayMemoryTest {
             .map(serial::submissionOf)
             .toList());
     while (cluster.unansweredCount() > 0) {
-      SchedulerSimulator.Result result = cluster.runBatch(0);
+      AsyncSimulator.Result result = cluster.runBatch(0);
       serial.check(result);
       log.add(result.logged());
     }

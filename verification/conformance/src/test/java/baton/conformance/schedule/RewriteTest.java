@@ -6,22 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.RoundsOnly;
-import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
-import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.async.AsyncCluster;
 import baton.simulator.async.AsyncHistory;
 import baton.simulator.async.RandomAsyncTuning;
-import baton.simulator.batch.BatchSimulator;
-import baton.simulator.batch.RandomTuning;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
-import baton.simulator.scheduler.SchedulerSimulator.Logged;
-import baton.steps.Limits;
+import baton.simulator.cluster.RandomTuning;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -29,7 +22,6 @@ import baton.steps.upgrade.AcceptedLosses;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,12 +53,8 @@ class RewriteTest {
   private static final Program FIRST = Programs.load(FIRST_JAR);
   private static final Program DROPPED = withoutEmail();
 
-  private final Map<StateKey, byte[]> stored = new HashMap<>();
-  private final List<Logged> log = new ArrayList<>();
   private final List<Submission> unanswered = new ArrayList<>();
   private SplittableRandom random;
-  private BatchSimulator cluster;
-  private int batchesInSnapshot;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("baton.seeds", 40));
@@ -74,39 +62,7 @@ class RewriteTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  @RoundsOnly
   void noCrashKeepsADroppedValueOrLosesAnother(int seed) {
-    random = new SplittableRandom(seed);
-    IntStream.range(0, TILL_COUNT).forEach(till -> unanswered.add(call(FIRST, "open", till)));
-    recover(FIRST);
-    while (!unanswered.isEmpty()) {
-      runBatch();
-    }
-    cluster.snapshot();
-    batchesInSnapshot = log.size();
-
-    long[] expected = submitRewritesAmongOthers();
-    recover(DROPPED);
-    while (!unanswered.isEmpty()) {
-      if (random.nextInt(3) == 0) {
-        cluster.runPartOfBatch(0, random.nextInt(200));
-        crash();
-      }
-      runBatch();
-      if (random.nextInt(3) == 0) {
-        cluster.cut();
-        batchesInSnapshot = log.size();
-      }
-    }
-    crash();
-    cluster.snapshot();
-
-    checkTills(stored, expected);
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void norDoesOneOfTheAsyncScheduler(int seed) {
     EventLoop loop = new EventLoop(seed, null);
     random = loop.random;
     IntStream.range(0, TILL_COUNT).forEach(till -> unanswered.add(call(FIRST, "open", till)));
@@ -164,46 +120,6 @@ class RewriteTest {
     }
     Collections.shuffle(unanswered, random);
     return cents;
-  }
-
-  private void runBatch() {
-    assertThat(log).hasSizeLessThan(1_000);
-    SchedulerSimulator.Result result = cluster.runBatch(0);
-    log.add(result.logged());
-    for (SchedulerSimulator.Answer answer : result.answers()) {
-      if (answer.reply() == null) {
-        cluster.submitAll(List.of(answer.submission()));
-      } else {
-        assertThat(answer.reply().status()).isEqualTo(SubmissionReply.Status.COMMITTED);
-        unanswered.remove(answer.submission());
-      }
-    }
-  }
-
-  private void crash() {
-    cluster.applyCuts();
-    cluster.discard();
-    recover(DROPPED);
-  }
-
-  /** On another number of workers, with other limits. */
-  private void recover(Program program) {
-    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
-    options.maxSubBatchSize = 1 + random.nextInt(8);
-    cluster =
-        new BatchSimulator(
-            program,
-            Placement.even(1 + random.nextInt(5)),
-            RandomTuning.tighten(Tuning.DEFAULT, random),
-            stored,
-            random.split(),
-            options);
-    for (Logged logged : log.subList(batchesInSnapshot, log.size())) {
-      assertThat(cluster.replay(List.of(logged))).isEqualTo(logged.digest());
-    }
-    long position = log.isEmpty() ? 0 : log.getLast().endPosition();
-    cluster.serve(new Batch(position, 0, random.nextLong(), random.nextLong(), Limits.DEFAULT));
-    cluster.submitAll(unanswered);
   }
 
   private Submission call(Program program, String workflow, int... tills) {

@@ -3,17 +3,13 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
-import baton.conformance.schedule.Simulators.AsyncOnly;
-import baton.conformance.schedule.Simulators.RoundsOnly;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.simulator.async.AsyncSimulator;
-import baton.simulator.batch.BatchSimulator;
 import baton.simulator.cluster.EventLoop;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,7 +21,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
@@ -91,7 +86,7 @@ class SchedulerTest {
                 @Workflow public String number() { return new Relay("n" + ++count).key(); }
 
                 @Workflow public int firstFree(int from) {
-                  spin(300_000, false); // So that it is rehearsed.
+                  spin(300_000, false); // So that it is heavy.
                   while (find(Relay.class, "r" + from).isPresent()) from++;
                   return from;
                 }
@@ -105,10 +100,10 @@ class SchedulerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private Tuning tuning = Tuning.DEFAULT;
-  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
   private final SerialRun serial = new SerialRun(RELAYS);
-  private final List<Integer> roundCounts = new ArrayList<>();
-  private SchedulerSimulator cluster;
+  private int batchCount;
+  private AsyncSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
@@ -131,7 +126,7 @@ class SchedulerTest {
   }
 
   @Test
-  void codeThatLoopsOrThrowsOnlyDuringReconnaissanceLeavesNoTrace() {
+  void codeThatLoopsOrThrowsOnlyOnStatesThatNeverWereLeavesNoTrace() {
     start(8);
     open(2);
     // Opposite orders make each transaction overtake its neighbour on one of the two.
@@ -145,7 +140,7 @@ class SchedulerTest {
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(1, 12).mapToObj(n -> "" + n).toList());
     assertThat(RELAYS.describe(cluster.snapshot())).containsOnlyKeys("Relay/r0", "Relay/r1");
-    assertThat(Simulators.hostedCount(cluster)).isPositive();
+    assertThat(cluster.total("hosted_requests")).isPositive();
   }
 
   /** Every stand-in exists, so the search would go on to the limit, and claim each key. */
@@ -169,7 +164,7 @@ class SchedulerTest {
         IntStream.range(0, 1_000)
             .mapToObj(n -> chain("collect", IntStream.range(6 * n, 6 * n + 6))));
 
-    assertThat(Simulators.hostedCount(cluster)).isZero();
+    assertThat(cluster.total("hosted_requests")).isZero();
     LongSummaryStatistics replies = cluster.acrossWorkers("returns_received");
     assertThat(replies.getSum()).isGreaterThan(4_000);
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
@@ -177,17 +172,13 @@ class SchedulerTest {
 
   @Test
   void repliesOfUniformChainsSpreadOverTheWorkers() {
-    tuning = tuning.with("hoppingPercent", 0);
     start(32);
     open(20_000);
     run(Stream.generate(() -> chain("collect", random.ints(6, 0, 20_000))).limit(1_000));
 
     LongSummaryStatistics replies = cluster.acrossWorkers("returns_received");
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
-    if (!Simulators.isAsync()) {
-      assertThat(replies.getSum()).isGreaterThan(4_000);
-      return;
-    }
+
     assertThat(replies.getSum()).isGreaterThan(2_500);
     // A chain that met another has its five replies on its host.
     LongSummaryStatistics hosted = cluster.acrossWorkers("hosted_requests");
@@ -199,7 +190,6 @@ class SchedulerTest {
 
   @Test
   void repliesThatNeedNoStateSkipTheObjectsThatTheCallsWentThrough() {
-    tuning = tuning.with("hoppingPercent", 0);
     start(32);
     open(1_000);
     List<SubmissionReply> replies =
@@ -211,39 +201,18 @@ class SchedulerTest {
     assertThat(total("returns_received")).isZero();
   }
 
-  /** Chains that are cut short are rehearsed link by link, which only a few can afford. */
-  @ParameterizedTest
-  @CsvSource({"10, 10, 10", "300, 0, 64"})
-  @RoundsOnly
-  void slowRoundsCutChainsShortOnlyWhileTheyAreFew(int chainCount, long leastCut, long mostCut) {
-    int links = 30;
-    tuning = tuning.with("usualHops", tuning.maxHops()); // So that no other rule ends the hops.
-    start(8);
-    open(chainCount * links);
-    options.nanosPerPacket = tuning.budgetMillis() * 1_000_000L / 10;
-    run(
-        IntStream.range(0, chainCount)
-            .mapToObj(n -> chain("pass", IntStream.range(links * n, links * (n + 1)))));
-
-    assertThat(Simulators.hostedCount(cluster)).isBetween(leastCut, mostCut);
-  }
-
   @Test
   void aLoopOverManyKeysFindsThemAllInOneAttempt() {
     tuning = tuning.with("maxHops", 4);
     start(8);
     open(300);
     run(IntStream.range(0, 300).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
-    roundCounts.clear();
+
     List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
 
     assertThat(bodyOf(run(Stream.of(fresh(Call.of("Relay", "addToAll", keys)))).getFirst()))
         .isEqualTo("600");
-    if (Simulators.isAsync()) {
-      assertThat(total("struck_for_missing_object")).isZero();
-    } else {
-      assertThat(roundCounts).singleElement().matches(rounds -> rounds <= 10);
-    }
+    assertThat(total("struck_for_missing_object")).isZero();
   }
 
   @Test
@@ -251,14 +220,13 @@ class SchedulerTest {
     start(8);
     open(300);
     List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
-    long lentBefore = Simulators.isAsync() ? total("luggage_loans") : 0;
+    long lentBefore = total("luggage_loans");
     Call early = Call.on("Relay", "r299", "add");
     Stream.of(early, Call.of("Relay", "addToAll", keys), early)
         .forEach(call -> cluster.submit(0, fresh(call)));
 
     assertThat(finish()).hasSize(3);
-    assertThat(Simulators.isAsync() ? total("luggage_loans") - lentBefore : total("loans"))
-        .isGreaterThan(200);
+    assertThat(total("luggage_loans") - lentBefore).isGreaterThan(200);
     assertThat(total("returns_received")).isLessThanOrEqualTo(tuning.maxHops());
   }
 
@@ -267,17 +235,13 @@ class SchedulerTest {
     tuning = tuning.with("budgetBytes", 50_000);
     start(16);
     open(2_001);
-    long struckBefore = Simulators.isAsync() ? 0 : total("struck_for_no_room");
+
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
     assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
-    if (!Simulators.isAsync()) {
-      assertThat(total("struck_for_no_room")).isGreaterThan(struckBefore);
-    }
   }
 
   @Test
-  @AsyncOnly
   void theObjectsThatABusyOneDrawsToItsHostStayWithinTheBudget() {
     int budgetBytes = 50_000;
     tuning = tuning.with("budgetBytes", budgetBytes);
@@ -286,13 +250,13 @@ class SchedulerTest {
     run(
         IntStream.rangeClosed(1, 2_000)
             .mapToObj(n -> fresh(Call.on("Relay", "r" + n, "pad", 500))));
-    ((AsyncSimulator) cluster).runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
+    cluster.runWithoutTheLog(20 * EventLoop.SECOND); // All go home.
     run(Stream.generate(() -> fresh(Call.on("Relay", "r0", "add"))).limit(100));
     long waitsBefore = total("waits_for_room");
 
     cluster.submitAll(
         IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))).toList());
-    long mostLent = ((AsyncSimulator) cluster).peakWhileRunning(2_000, () -> total("lent_bytes"));
+    long mostLent = cluster.peakWhileRunning(2_000, () -> total("lent_bytes"));
     finish();
 
     // A host may have a budget and a half, and luggage another half, plus one object of each owner.
@@ -311,7 +275,7 @@ class SchedulerTest {
         fresh(
             Call.of(
                 "Relay", "addToAll", IntStream.range(0, 1_000).mapToObj(n -> "r" + n).toList())));
-    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
+    List<AsyncSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
       answers.addAll(cluster.runBatch(timeMillis).answers());
     }
@@ -327,31 +291,25 @@ class SchedulerTest {
     open(2_000);
     // With equal counts any relay could stand in for any other.
     run(random.ints(4_000, 0, 2_000).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
-    long runsBefore = Simulators.isAsync() ? runsWithoutEffect() : 0;
-    long startMicros = Simulators.isAsync() ? ((AsyncSimulator) cluster).nowMicros() : 0;
+    long runsBefore = runsWithoutEffect();
+    long startMicros = cluster.nowMicros();
     Submission chase = fresh(Call.on("Relay", "r0", "chase", 1_000, 2_000, usesTime));
     cluster.submit(0, chase);
     int othersAnswered = 0;
     for (boolean isAnswered = false; !isAnswered; ) {
       cluster.submit(1, fresh(Call.on("Relay", "r0", "add")));
       cluster.submit(2, fresh(Call.of("Relay", "open", "other" + requestCount)));
-      List<SchedulerSimulator.Answer> answers = runBatch();
+      List<AsyncSimulator.Answer> answers = runBatch();
       othersAnswered += answers.size();
       isAnswered = answers.stream().anyMatch(answer -> answer.submission() == chase);
     }
     finish();
 
     assertThat(othersAnswered).isGreaterThan(10);
-    if (!(cluster instanceof BatchSimulator rounds)) {
 
-      assertThat(runsWithoutEffect() - runsBefore).isBetween(1L, 18L);
-      // That is 9 attempts of 135 messages in a row, each with the links' mean delay.
-      assertThat(((AsyncSimulator) cluster).nowMicros() - startMicros).isLessThan(9 * 135 * 260);
-      return;
-    }
-    assertThat(total("overdue_requests")).isPositive();
-    assertThat(rounds.counters().getFirst().mostAttempts()).isLessThan(10);
-    assertThat(roundCounts).allMatch(count -> count <= tuning.maxHops() + 7);
+    assertThat(runsWithoutEffect() - runsBefore).isBetween(1L, 18L);
+    // That is 9 attempts of 135 messages in a row, each with the links' mean delay.
+    assertThat(cluster.nowMicros() - startMicros).isLessThan(9 * 135 * 260);
   }
 
   @Test
@@ -360,14 +318,14 @@ class SchedulerTest {
     open(1);
     run(Stream.of(fresh(Call.on("Relay", "r0", "spin", 1_000_000, true))));
 
-    assertThat(total(Simulators.isAsync() ? "struck_as_heavy" : "struck_as_over_budget")).isOne();
-    assertThat(Simulators.heavyCount(cluster)).isOne();
-    assertThat(Simulators.hostedCount(cluster)).isEqualTo(Simulators.isAsync() ? 1 : 0);
+    assertThat(total("struck_as_heavy")).isOne();
+    assertThat(cluster.total("heavy_requests")).isOne();
+    assertThat(cluster.total("hosted_requests")).isOne();
   }
 
   @Test
   void aKeyFromABusyCounterIsCreatedWithoutHavingBeenFound() {
-    tuning = tuning.with("minHops", 1).with("maxHops", 1);
+    tuning = tuning.with("maxHops", 1);
     start(8);
     open(1);
     run(Stream.of(fresh(Call.of("Relay", "open", "n40"))));
@@ -379,27 +337,6 @@ class SchedulerTest {
   }
 
   @Test
-  @RoundsOnly
-  void readsOfAHotObjectRunOnceForEachWorkerAndStayOutOfItsHuddle() {
-    start(4);
-    open(1);
-    long huddleRuns = Simulators.hostedCount(cluster);
-    long continuations = total("continuations_sent");
-    long records = total("transactions");
-
-    List<SubmissionReply> replies =
-        run(
-            IntStream.range(0, 60)
-                .mapToObj(n -> fresh(Call.on("Relay", "r0", n % 6 == 0 ? "add" : "peek"))));
-
-    assertThat(replies).filteredOn(reply -> reply.status() == Status.READ).hasSize(50);
-    assertThat(Simulators.hostedCount(cluster) - huddleRuns).isEqualTo(10);
-    assertThat(total("transactions") - records).isEqualTo(10);
-    assertThat(total("continuations_sent") - continuations).isLessThanOrEqualTo(10 + 4);
-  }
-
-  @Test
-  @AsyncOnly
   void readsOfAHotObjectRunOnceForEachWorker() {
     start(4);
     open(1);
@@ -416,15 +353,13 @@ class SchedulerTest {
   }
 
   @Test
-  @AsyncOnly
   void aReadSharesNoRunThatHasLeftItsOrigin() {
     start(4);
     open(1);
-    AsyncSimulator async = (AsyncSimulator) cluster;
 
     for (String method : List.of("peek", "add", "peek")) {
       cluster.submit(0, fresh(Call.on("Relay", "r0", method)));
-      async.runWithoutTheLog(20 * EventLoop.MILLI);
+      cluster.runWithoutTheLog(20 * EventLoop.MILLI);
     }
 
     assertThat(finish().stream().map(SchedulerTest::bodyOf)).containsExactly("0", "1", "1");
@@ -432,7 +367,7 @@ class SchedulerTest {
 
   private void start(int workerCount) {
     cluster =
-        Simulators.create(
+        new AsyncSimulator(
             RELAYS.program(),
             Placement.even(workerCount),
             tuning,
@@ -469,11 +404,10 @@ class SchedulerTest {
   }
 
   /** Every answer is checked against the serial run. */
-  private List<SchedulerSimulator.Answer> runBatch() {
-    assertThat(roundCounts).as("batches").hasSizeLessThan(5_000);
-    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
+  private List<AsyncSimulator.Answer> runBatch() {
+    assertThat(batchCount++).isLessThan(5_000);
+    AsyncSimulator.Result result = cluster.runBatch(++timeMillis);
     serial.check(result);
-    roundCounts.add(result.logged().rounds());
     return result.answers();
   }
 

@@ -7,7 +7,6 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.Arrays;
@@ -25,7 +24,7 @@ public final class AsyncHistory {
   public static final long FINGERPRINT_KEY = 0x5EED;
 
   private Program program;
-  private final TreeMap<Long, SchedulerSimulator.Logged> batches = new TreeMap<>();
+  private final TreeMap<Long, AsyncSimulator.Logged> batches = new TreeMap<>();
   private final Map<String, SubmissionReply> gapReplies = new HashMap<>();
 
   /** By first position, those of the batches that are reported and not yet listed. */
@@ -73,12 +72,12 @@ public final class AsyncHistory {
   }
 
   /** The settled batches from that position on, in order and with no gaps. */
-  public Collection<SchedulerSimulator.Logged> settledFrom(long position) {
+  public Collection<AsyncSimulator.Logged> settledFrom(long position) {
     return batches.subMap(position, settledPosition).values();
   }
 
   public boolean isCommitted(long position) {
-    return batches.floorEntry(position) instanceof Map.Entry<Long, SchedulerSimulator.Logged> below
+    return batches.floorEntry(position) instanceof Map.Entry<Long, AsyncSimulator.Logged> below
         && position < below.getValue().endPosition();
   }
 
@@ -109,8 +108,8 @@ public final class AsyncHistory {
                   Objects.requireNonNullElse(inputs.remove(listed.firstPosition()), new byte[0])));
       batches.put(
           listed.firstPosition(),
-          new SchedulerSimulator.Logged(
-              manifest.batchOf(listed), listed.endPosition(), parts, listed.digest(), 0));
+          new AsyncSimulator.Logged(
+              manifest.batchOf(listed), listed.endPosition(), parts, listed.digest()));
     }
     settledPosition = manifest.settledPosition();
     next = manifest.next();
@@ -148,7 +147,7 @@ public final class AsyncHistory {
   Batch recover() {
     Batch before =
         batches.floorEntry(settledPosition - 1)
-                instanceof Map.Entry<Long, SchedulerSimulator.Logged> last
+                instanceof Map.Entry<Long, AsyncSimulator.Logged> last
             ? last.getValue().batch()
             : next.movedTo(0, 0, next.idRules());
     while (settledPosition < next.firstPosition()) {
@@ -157,11 +156,10 @@ public final class AsyncHistory {
             Objects.requireNonNullElse(batches.ceilingKey(settledPosition), next.firstPosition());
         batches.put(
             settledPosition,
-            new SchedulerSimulator.Logged(
+            new AsyncSimulator.Logged(
                 before.movedTo(settledPosition, before.timeMillis(), before.idRules()),
                 end,
                 List.of(),
-                0,
                 0));
       }
       before = batches.get(settledPosition).batch();

@@ -3,9 +3,11 @@ package baton.simulator.async;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.Topology;
 import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
@@ -14,7 +16,6 @@ import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.SimulatedReplay;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,17 +23,48 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Lets a test drive one {@link AsyncCluster}, whose links are quick and which never crashes. */
-public final class AsyncSimulator implements SchedulerSimulator {
+public final class AsyncSimulator {
   private static final long MAX_WAIT_MICROS = 60 * EventLoop.SECOND;
 
   /** By this long after a batch has been settled, its answers have left their origins. */
   private static final long ANSWER_MICROS = 3 * EventLoop.MILLI;
+
+  /** A batch as the log would have it. */
+  public record Logged(Batch batch, long endPosition, List<BatchPart> parts, long digest) {
+    public List<BatchPart.LoggedCall> callsInOrder() {
+      return BatchPart.effectiveCalls(parts);
+    }
+  }
+
+  /** The reply is null if the request was refused. */
+  public record Answer(Submission submission, SubmissionReply reply) {}
+
+  public record Result(Logged logged, List<Answer> answers) {}
+
+  /** What a run may vary besides its tuning. */
+  public static final class Options {
+    /** Gets a line for each step that each worker takes, or is null. */
+    public Consumer<String> trace;
+
+    public long fingerprintKey;
+
+    /** A replay stops for a snapshot when a worker holds more changes than this. */
+    public long maxUnstoredBytes = Long.MAX_VALUE;
+
+    /** Whether a log that is replayed says who ran each batch. If not, one worker runs it all. */
+    public boolean knowsRunners = true;
+
+    /** Makes the last worker's tuning from that of the others. */
+    public UnaryOperator<Tuning> lastTuning = UnaryOperator.identity();
+  }
 
   private record Sent(Submission submission) implements ClientRequest {}
 
@@ -73,7 +105,7 @@ public final class AsyncSimulator implements SchedulerSimulator {
     loop = new EventLoop(random.nextLong(), options.trace);
   }
 
-  @Override
+  /** Runs logged batches again, as one, and returns their digest. Only before {@link #serve}. */
   public long replay(List<Logged> joined) {
     List<LoggedBatch> batches = joined.stream().map(this::inlined).toList();
     CutPoint start = new CutPoint(joined.getFirst().batch().firstPosition(), 0, 0, 0);
@@ -90,7 +122,13 @@ public final class AsyncSimulator implements SchedulerSimulator {
     return replay.reached().digest();
   }
 
-  @Override
+  /** Replays the batches as one, and throws unless they give the replies that they first did. */
+  public void replayAndCheck(List<Logged> log) {
+    if (replay(log) != log.stream().mapToLong(Logged::digest).sum()) {
+      throw new AssertionError("a replay gives other replies");
+    }
+  }
+
   public void serve(Batch first) {
     if (cluster != null) {
       cluster.end(false);
@@ -111,29 +149,26 @@ public final class AsyncSimulator implements SchedulerSimulator {
     cluster = new AsyncCluster(loop, history, setup, options.trace != null, this::answered);
   }
 
-  @Override
   public void allowHeavyRequests(boolean allowed) {
     cluster.allowHeavyRequests(allowed);
   }
 
-  @Override
   public void submit(int worker, Submission submission) {
     unansweredCount++;
     cluster.submit(worker, new Sent(submission));
   }
 
-  @Override
+  /** Deals them out to the workers in turn, which keeps them roughly in order. */
   public void submitAll(List<? extends Submission> submissions) {
     submissions.forEach(each -> submit(nextWorker++ % placement.workerCount(), each));
   }
 
-  @Override
   public int unansweredCount() {
     return unansweredCount;
   }
 
   /** A stored reply keeps its first position, so it comes with whichever batch is returned next. */
-  @Override
+  /** Returns the next batch, and its answers. Something must be unanswered. */
   public Result runBatch(long nowMillis) {
     timeMillis = nowMillis;
     if (returnedPosition == answeredPosition) {
@@ -183,7 +218,7 @@ public final class AsyncSimulator implements SchedulerSimulator {
     loop.runFor(micros);
   }
 
-  @Override
+  /** Brings the stores up to date, and returns all that they hold. */
   public Map<StateKey, byte[]> snapshot() {
     if (cluster != null && !history.isAllInSnapshot()) {
       cluster.cutSoon();
@@ -192,13 +227,17 @@ public final class AsyncSimulator implements SchedulerSimulator {
     return stored;
   }
 
-  @Override
+  /** Each worker's count, by the counter's name as a metric. */
   public LongSummaryStatistics acrossWorkers(String counter) {
     return cluster == null
         ? LongStream.of(loop.counters.getOrDefault(counter, 0L)).summaryStatistics()
         : IntStream.range(0, placement.workerCount())
             .mapToLong(worker -> cluster.totalsOf(worker).get(counter))
             .summaryStatistics();
+  }
+
+  public long total(String counter) {
+    return acrossWorkers(counter).getSum();
   }
 
   private void answered(RequestAnswer answer) {

@@ -14,7 +14,6 @@ import baton.engine.run.ValueSlot;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
-import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Outcome;
 import baton.steps.PendingSummary;
 import baton.steps.bytes.ByteWriter;
@@ -61,8 +60,8 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
 
   /** The listener gets each call's ID and reply. */
   void run(
-      Collection<SchedulerSimulator.Logged> batches, BiConsumer<String, SubmissionReply> listener) {
-    for (SchedulerSimulator.Logged logged : batches) {
+      Collection<AsyncSimulator.Logged> batches, BiConsumer<String, SubmissionReply> listener) {
+    for (AsyncSimulator.Logged logged : batches) {
       loggedKeys.clear();
       logged.parts().forEach(part -> loggedKeys.addAll(part.keys()));
       long digest = 0;

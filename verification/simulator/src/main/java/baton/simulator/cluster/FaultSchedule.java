@@ -5,11 +5,10 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.port.LifecycleEvent;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Decides when faults happen: at random times, or just as the cluster is in the middle of a
- * snapshot, a huddle, a commit, a replay or a change of members.
+ * snapshot, a host's batch, a commit, a replay or a change of members.
  */
 final class FaultSchedule {
   private final SimulatedCluster cluster;
@@ -52,7 +51,7 @@ final class FaultSchedule {
   private void arm() {
     switch (eventLoop.random.nextInt(8)) {
       case 0 -> awaitSnapshot();
-      case 1 -> awaitHuddle();
+      case 1 -> awaitHostedRun();
       case 2 -> awaitNotice(LifecycleEvent.REPLAYING, "faults_during_replay");
       case 3 ->
           awaitNotice(
@@ -90,24 +89,24 @@ final class FaultSchedule {
     strike(injector.pickVictim());
   }
 
-  private void awaitHuddle() {
+  private void awaitHostedRun() {
     SimulatedMachine victim = injector.pickVictim();
-    victim.process().ifPresent(process -> awaitHuddle(victim, process, huddlesOf(process)));
+    victim.process().ifPresent(process -> awaitHostedRun(victim, process, hostedCountOf(process)));
   }
 
-  private void awaitHuddle(SimulatedMachine victim, SimulatedProcess process, long huddlesBefore) {
+  private void awaitHostedRun(
+      SimulatedMachine victim, SimulatedProcess process, long hostedBefore) {
     process.afterMessage =
         () -> {
-          if (huddlesOf(process) > huddlesBefore) {
+          if (hostedCountOf(process) > hostedBefore) {
             process.afterMessage = () -> {};
-            eventLoop.after(0, () -> strikeCommitted(victim, "faults_during_huddles"));
+            eventLoop.after(0, () -> strikeCommitted(victim, "faults_during_hosted_runs"));
           }
         };
   }
 
-  private static long huddlesOf(SimulatedProcess process) {
-    Map<String, Long> counters = process.worker.status().counters();
-    return counters.getOrDefault("huddle_runs", 0L) + counters.getOrDefault("hosted_requests", 0L);
+  private static long hostedCountOf(SimulatedProcess process) {
+    return process.worker.status().counters().getOrDefault("hosted_requests", 0L);
   }
 
   private void strikeSoon(String counter) {

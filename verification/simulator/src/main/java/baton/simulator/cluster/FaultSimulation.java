@@ -6,8 +6,6 @@ import static baton.simulator.cluster.LogOracle.require;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.settings.Settings;
-import baton.simulator.batch.CrashExposure;
-import baton.simulator.batch.RandomTuning;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,8 +30,6 @@ public final class FaultSimulation {
 
   private static final int SEEDS_FOR_EACH_WITH_POISON_REQUESTS = 7;
 
-  private static final int SWITCHES_IN_A_SEED = 5;
-
   private final long seed;
   private final List<Program> releases;
   private final EventLoop eventLoop;
@@ -43,7 +39,6 @@ public final class FaultSimulation {
   private final SimulatedClients clients;
   private long neededBudgetBytes;
   private List<Submission.Call> possiblePoisonRequests = List.of();
-  private int switchCount;
 
   /**
    * @param workerCount zero to leave it to the seed
@@ -93,14 +88,9 @@ public final class FaultSimulation {
     for (int i = 0; i < workers; i++) {
       eventLoop.after(eventLoop.span(1, SECOND / 2), cluster.addMachine()::start);
     }
-    if (seed % 5
-        == 4) { // The async scheduler leaves the replay to a worker that is clearly larger.
+    if (seed % 5 == 4) { // The replay is left to a worker that is clearly larger.
       cluster.machines.getLast().settings =
-          () ->
-              cluster.settings.batches().asyncScheduler()
-                  ? cluster.settings.with(
-                      "budgetBytes", 2 * cluster.settings.tuning().budgetBytes())
-                  : cluster.settings;
+          () -> cluster.settings.with("budgetBytes", 2 * cluster.settings.tuning().budgetBytes());
     }
     cluster.machines.forEach(machine -> machine.disk.isPagedOut = seed % 5 == 3);
   }
@@ -117,16 +107,6 @@ public final class FaultSimulation {
             .with("cacheBytes", 0)
             .with("maxUncutBytes", 256);
     return this;
-  }
-
-  /** Before {@link #run}: chooses the scheduler of every worker. */
-  public void useAsyncScheduler(boolean isAsync) {
-    cluster.settings = cluster.settings.with("asyncScheduler", isAsync);
-  }
-
-  /** Before {@link #run}: has each scheduler replay what the other has logged, several times. */
-  public void switchSchedulers() {
-    switchCount = SWITCHES_IN_A_SEED;
   }
 
   /** Before {@link #run}: gives the workers a budget that a request of up to a megabyte fits. */
@@ -146,7 +126,7 @@ public final class FaultSimulation {
 
   /** Throws at any violation. Returns how often each rare thing happened. */
   public Map<String, Long> run() {
-    if (switchCount == 0 && eventLoop.chance(0.05)) {
+    if (eventLoop.chance(0.05)) {
       sufferHarmlessly();
     } else {
       if (!possiblePoisonRequests.isEmpty()) {
@@ -162,9 +142,9 @@ public final class FaultSimulation {
     new ReplayAudit(seed, eventLoop, oracle.fingerprintKey())
         .check(oracle.stretches(), releases, DiskAudit.owned(cluster, oracle));
     cluster.machines.forEach(SimulatedMachine::stop);
-    String overBudget = CrashExposure.REPLAYS_OVER_BUDGET;
     require(
-        eventLoop.counters.getOrDefault(overBudget, 0L) == 0, "a replay held more than its budget");
+        eventLoop.counters.getOrDefault("replays_over_budget", 0L) == 0,
+        "a replay held more than its budget");
     return eventLoop.counters;
   }
 
@@ -186,23 +166,9 @@ public final class FaultSimulation {
     clients.sendOver(micros);
     beneath.accept(micros);
     new FaultSchedule(cluster, injector, faults, micros).start();
-    for (int i = 0; i < switchCount; i++) {
-      eventLoop.after(eventLoop.random.nextLong(micros), this::restartWithTheOtherScheduler);
-    }
     eventLoop.runFor(micros);
     eventLoop.runFor(Math.max(0, injector.lastEnd() - eventLoop.now()));
     eventLoop.trace("fault", "no more");
-  }
-
-  private void restartWithTheOtherScheduler() {
-    eventLoop.trace("fault", "the other scheduler");
-    eventLoop.count(
-        oracle.isAllInSnapshot() ? "switches_without_replay" : "switches_with_replay", 1);
-    List<SimulatedMachine> running =
-        cluster.machines.stream().filter(machine -> machine.process().isPresent()).toList();
-    running.forEach(SimulatedMachine::stop);
-    useAsyncScheduler(!cluster.settings.batches().asyncScheduler());
-    running.forEach(SimulatedMachine::start);
   }
 
   /**
@@ -337,8 +303,7 @@ public final class FaultSimulation {
         Settings.DEFAULT
             .with("expectedWorkers", random.nextBoolean() ? workerCount : 1)
             .with("maxBatchSize", 2 << random.nextInt(7))
-            .with("maxQueueMillis", 50 << random.nextInt(7))
-            .with("maxUndurableBatches", 1 + random.nextInt(4));
+            .with("maxQueueMillis", 50 << random.nextInt(7));
     settings =
         settings.with(
             "maxInlineBytes",

@@ -64,7 +64,7 @@ final class PoisonedProgram {
       hasEntered |= result instanceof Cell;
     }
 
-    /** A run that is cut off by a budget has not ended, so the harm may come in a rehearsal. */
+    /** A run that is cut off by a budget has not ended, so the harm may come on a slow host. */
     void ended(Outcome outcome, Facts facts, Runner.Usage usage) {
       boolean isCutOff = usage.exceededLimit() && !facts.limits().equals(Limits.DEFAULT);
       boolean isLast =

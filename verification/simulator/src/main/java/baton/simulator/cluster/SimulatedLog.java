@@ -45,7 +45,7 @@ final class SimulatedLog {
   /** Lets a fault strike while a snapshot is being written. */
   Runnable stateObserver = () -> {};
 
-  /** Likewise between a sub-batch and its manifest. */
+  /** Likewise between a batch and its manifest. */
   Runnable inputObserver = () -> {};
 
   /** That of the median of the log nodes' clocks. */

@@ -20,7 +20,6 @@ import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.run.RehearsalLane;
 import baton.engine.state.StateKey;
-import baton.simulator.batch.CrashExposure;
 import baton.steps.PendingEffect;
 import java.util.ArrayDeque;
 import java.util.EnumMap;

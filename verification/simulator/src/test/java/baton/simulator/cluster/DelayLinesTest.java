@@ -18,7 +18,7 @@ class DelayLinesTest extends ClusterFixture {
 
   @BeforeEach
   void collectLines() {
-    cluster.settings = cluster.settings.with("asyncScheduler", true);
+
     cluster.delayObserver =
         (kind, detail) -> {
           if (kind == DelayKind.RUN) {

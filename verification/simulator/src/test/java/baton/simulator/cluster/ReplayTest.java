@@ -5,7 +5,6 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.port.LifecycleEvent;
-import baton.simulator.batch.InterceptedProgram;
 import baton.steps.Runner;
 import java.lang.reflect.Method;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,8 +123,7 @@ class ReplayTest extends ClusterFixture {
    */
   @Test
   void oneSmallWorkerCutsSnapshotsWithinBatchesAndGoesOnFromThem() {
-    form(
-        cluster.settings.batches().asyncScheduler() ? 1 : 5); // Its batches are each of one worker.
+    form(1); // A batch is of one worker.
     // In a burst, so that batches are large and most snapshots must fall within one.
     clients.sendOver(MILLI);
     eventLoop.runFor(5 * SECOND);
@@ -169,7 +167,7 @@ class ReplayTest extends ClusterFixture {
     assertThat(eventLoop.runUntil(() -> slow.nextMicros == 0, 5 * SECOND)).isTrue();
   }
 
-  /** It has many rounds, and stops for snapshots. */
+  /** It has many slices, and stops for snapshots. */
   private void beginReplayInSlices(int workerCount) {
     form(workerCount + 1);
     clients.sendOver(MILLI);

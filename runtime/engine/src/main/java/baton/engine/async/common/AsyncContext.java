@@ -13,7 +13,7 @@ import java.util.OptionalInt;
 /**
  * What every actor of a generation is built from. It is immutable.
  *
- * @param budgets of these settings, the async scheduler uses only the budgets and the cache's size
+ * @param budgets this worker's budgets, and the size of its cache
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
  * @param largerHost a slow host with clearly more memory than this worker has, if there is one

@@ -80,8 +80,6 @@ public record AsyncTuning(
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
     @Range(min = 1) int leaseMillis) {
-  /** A strike here takes one round trip, where one of the round scheduler takes a whole batch. */
-  private static final int STRIKES_FOR_ONE_IN_ROUNDS = 3;
 
   public static final AsyncTuning DEFAULT =
       new AsyncTuning(
@@ -118,11 +116,11 @@ public record AsyncTuning(
           /* firstLead= */ 1 << 10,
           /* leaseMillis= */ 500);
 
-  /** The defaults, with the settings that both schedulers have. */
+  /** The defaults, with those that are also settings. */
   public static AsyncTuning within(Tuning budgets) {
     return DEFAULT
-        .with("strikesBeforeOverdue", STRIKES_FOR_ONE_IN_ROUNDS * budgets.strikesBeforeOverdue())
-        .with("maxHops", Math.min(DEFAULT.maxHops(), budgets.maxHops()));
+        .with("strikesBeforeOverdue", budgets.strikesBeforeOverdue())
+        .with("maxHops", budgets.maxHops());
   }
 
   /** A copy with another value for the constant of that name. */

@@ -268,7 +268,7 @@ public final class BatchHost {
 
   private boolean hasRoomForReplies() {
     return replies.total()
-        <= Math.min(context.roomBytes(), context.budgets().rehearsedSubBatchBytes());
+        <= Math.min(context.roomBytes(), context.budgets().maxUnsettledReplyBytes());
   }
 
   private boolean hasWork() {

@@ -367,17 +367,6 @@ public final class AdmissionQueue {
     }
   }
 
-  /** Puts requests for which their batch had no room back at the front of their clients' queues. */
-  public void requeue(List<ClientRequest> requests) {
-    drainRate.gotBack(requests.size());
-    for (ClientRequest request : requests.reversed()) {
-      SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) request;
-      ArrayDeque<SubmissionGroup.QueuedSubmission> queue = queueOf(queued.group());
-      countIn(queue);
-      queue.addFirst(queued);
-    }
-  }
-
   public void answer(List<RequestAnswer> answers) {
     for (RequestAnswer answer : answers) {
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) answer.request();

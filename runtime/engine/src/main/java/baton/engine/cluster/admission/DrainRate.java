@@ -35,11 +35,6 @@ final class DrainRate {
     }
   }
 
-  void gotBack(int returnedCount) {
-    takenCount -= returnedCount;
-    hasLeftBacklog |= returnedCount > 0;
-  }
-
   /** The time until the next sub-batch says nothing of the rate. */
   void interrupted() {
     hasLeftBacklog = false;

@@ -4,8 +4,8 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.settings.AdmissionSettings;
 
 /**
- * How many submissions a cluster of some size takes at once. Each round waits for its busiest
- * worker, so no worker may fill a batch, or queue for one, with much more than an even share.
+ * How many submissions a cluster of some size takes at once. No worker may admit or queue much more
+ * than an even share, so that overload is refused where it arrives.
  *
  * @param batchCount in one batch, from all workers together
  * @param shareCount one worker's even share of a full batch
@@ -18,7 +18,7 @@ record Quotas(
   private static final int MIN_BATCH = 32_768;
   private static final int MAX_BATCH = 500_000;
 
-  /** Rounds cost more with more workers, so batches grow with the cluster to amortise that. */
+  /** A larger cluster takes more at once. */
   private static final int BATCH_FOR_EACH_WORKER = 2_560;
 
   private static final int MIN_SUB_BATCHES_IN_HELD_BYTES = 8;

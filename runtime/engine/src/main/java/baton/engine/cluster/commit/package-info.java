@@ -1,2 +1,2 @@
-/** How the leader commits batches that finish in any order, whichever scheduler ran them. */
+/** How the leader commits batches that finish in any order. */
 package baton.engine.cluster.commit;

@@ -50,7 +50,7 @@ enum SlownessSignal {
   },
 
   /**
-   * It is far from its peers, which every round of every batch pays for. A worker that has not
+   * It is far from its peers, which every request that visits it pays for. A worker that has not
    * measured is treated as the farthest, so that it cannot make another look slow.
    */
   SLOW_NETWORK(3, 3) {

@@ -1,6 +1,5 @@
 package baton.engine.cluster.layout;
 
-import baton.engine.settings.GridShape;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,6 +11,9 @@ import java.util.stream.IntStream;
 public final class BroadcastTree {
   public static final int LEADER = 0;
 
+  /** Up to this size, passing messages on costs more than the packets that it saves. */
+  private static final int MAX_WORKERS_IN_ONE_ROW = 24;
+
   private final int workerCount;
   private final int width;
   private final int groupSize;
@@ -19,7 +21,7 @@ public final class BroadcastTree {
   public BroadcastTree(int workerCount) {
     this.workerCount = workerCount;
     groupSize = (int) Math.ceil(Math.sqrt(workerCount));
-    width = GridShape.isOneRow(workerCount) ? workerCount : groupSize;
+    width = workerCount <= MAX_WORKERS_IN_ONE_ROW ? workerCount : groupSize;
   }
 
   /** Not for the leader, which has none. */
@@ -62,22 +64,9 @@ public final class BroadcastTree {
     return (worker / width + height / 2) % height * width + column;
   }
 
-  /**
-   * The worker that appends its sub-batches to the log. Every append is a sync on three brokers, so
-   * a batch gets about as many as the square root of the number of workers.
-   */
-  public int appenderOf(int worker) {
-    return worker - worker % groupSize;
-  }
-
-  /** How many workers share an appender. */
+  /** The side of a square that holds all workers. */
   public int groupSize() {
     return groupSize;
-  }
-
-  /** The number of its appender among the appenders. */
-  public int groupOf(int worker) {
-    return worker / groupSize;
   }
 
   /** Whether every worker speaks to the leader directly. */

@@ -2,7 +2,6 @@ package baton.engine.cluster.port;
 
 import baton.engine.batch.RequestAnswer;
 import baton.engine.run.RehearsalLane;
-import baton.engine.run.SpareThreads;
 import baton.steps.RequestLog;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,7 +10,7 @@ import java.util.OptionalLong;
  * The network, threads, clocks and randomness that the engine gets from its process. It is called
  * on the worker's thread, and none of it may block.
  */
-public interface Platform extends SpareThreads {
+public interface Platform {
   /**
    * Sends a frame to another worker, connecting first if need be. Frames to one address should keep
    * their order. They may be lost, as when a connection breaks or its bounded queue is full: the
@@ -32,7 +31,7 @@ public interface Platform extends SpareThreads {
   void convert(CodecLane lane, Job job);
 
   /**
-   * Likewise on a thread for replays alone. A rehearsal of an earlier generation may hold its lane
+   * Likewise on a thread for replays alone. A long run of an earlier generation may hold its lane
    * for long, and a recovery must not wait for that.
    */
   void replay(Job job);

@@ -21,7 +21,7 @@ public final class Streams {
 
   private Streams() {}
 
-  /** One of the streams for sub-batches. */
+  /** One of the streams for batches' input. */
   public static int input(int choice) {
     return FIRST_INPUT + Math.floorMod(choice, OBJECTIONS - FIRST_INPUT);
   }

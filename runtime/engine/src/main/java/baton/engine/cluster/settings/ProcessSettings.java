@@ -12,12 +12,7 @@ public record ProcessSettings(
         @Range(min = 1, max = 1 << 14)
         int maxEffectsInFlight,
     @Help(
-            "After a long round the engine thread polls, and does not sleep, for up to this "
-                + "many times as long. It pays where cores would otherwise be idle.")
-        @Range(min = 0, max = 100)
-        int busyPollFactor,
-    @Help(
-            "Under the async scheduler, a busy worker sends a frame at most this often, on average. More saves processor time, and lengthens each wait.")
+            "A busy worker sends a frame at most this often, on average. More saves processor time, and lengthens each wait.")
         @Range(min = 0, max = 10_000)
         int frameMicros,
     @Help(
@@ -27,13 +22,9 @@ public record ProcessSettings(
         int delayMillis) {
   public static final ProcessSettings DEFAULT =
       new ProcessSettings(
-          /* maxEffectsInFlight= */ 256,
-          /* busyPollFactor= */ 0,
-          /* frameMicros= */ 250,
-          /* delayMillis= */ 250);
+          /* maxEffectsInFlight= */ 256, /* frameMicros= */ 250, /* delayMillis= */ 250);
 
   public ProcessSettings {
-    RangeCheck.require(
-        ProcessSettings.class, maxEffectsInFlight, busyPollFactor, frameMicros, delayMillis);
+    RangeCheck.require(ProcessSettings.class, maxEffectsInFlight, frameMicros, delayMillis);
   }
 }

@@ -34,7 +34,7 @@ import java.util.TreeMap;
  * would fetch every other standby's changes along with its own.
  */
 public final class DeltaWriter {
-  /** A larger copy would hold up pings and rounds, so that standby is left to read the log. */
+  /** A larger copy would hold up pings and hops, so that standby is left to read the log. */
   private static final int MAX_COPY_BYTES = 16 << 20;
 
   /** What the log is taken to accept without delaying manifests. */

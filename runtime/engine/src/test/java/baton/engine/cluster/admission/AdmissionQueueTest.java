@@ -410,15 +410,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void whatFoundNoRoomKeepsItsPlace() {
-    admit(10);
-    List<ClientRequest> taken = admission.take(4);
-    admission.requeue(taken.subList(1, 4));
-
-    assertThat(admission.take(3)).isEqualTo(taken.subList(1, 4));
-  }
-
-  @Test
   void aCallWhoseRepliesOutgrowMemoryIsToldToRetryTheRest() {
     settings = settings.with("maxHeldBytes", 4 << 20);
     admission.generationBegan(settings.admission(), WORKERS);

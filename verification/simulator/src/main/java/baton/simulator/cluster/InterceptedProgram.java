@@ -1,4 +1,4 @@
-package baton.simulator.batch;
+package baton.simulator.cluster;
 
 import baton.abi.EntityType;
 import baton.steps.Host;

@@ -1,2 +1,0 @@
-/** What a scheduler counts, for the metrics, the console and the simulators. */
-package baton.engine.schedule.metrics;

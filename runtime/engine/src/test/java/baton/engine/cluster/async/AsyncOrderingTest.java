@@ -1,0 +1,128 @@
+package baton.engine.cluster.async;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.async.common.AsyncContext;
+import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.wire.AsyncMessage;
+import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Topology;
+import baton.engine.cluster.MemoryLog;
+import baton.engine.cluster.Samples;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.WorkerPorts;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.ClusterClock;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Telemetry;
+import baton.engine.cluster.support.WorkerClock;
+import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.settings.Tuning;
+import baton.steps.program.Program;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A reservation skips a million positions here, and no manifest reaches the log. */
+class AsyncOrderingTest {
+  private static final long LEAD = 1_000_000;
+
+  private final Platform zeros =
+      always(Platform.class, name -> name.equals("logMillis") ? OptionalLong.empty() : 0L);
+  private final MemberChannel channel =
+      always(
+          MemberChannel.class,
+          name ->
+              switch (name) {
+                case "self" -> 0;
+                case "tree" -> new BroadcastTree(1);
+                default -> Samples.roster(1, 1);
+              });
+  private final AsyncPackets packets =
+      new AsyncPackets(channel, Tuning.DEFAULT.maxWorkersWithoutHubs());
+  private final Topology topology = packets.topology();
+  private final AsyncOrdering ordering = newOrdering();
+
+  @Test
+  void skippedPositionsDoNotCallForASnapshot() {
+    skipAndPlace(99);
+    assertThat(ordering.progress().needsCut()).isFalse();
+
+    seal(1, 0);
+    assertThat(ordering.progress().needsCut()).isTrue();
+  }
+
+  @Test
+  void thoseBeforeASnapshotDoNotPutOffTheNext() {
+    skipAndPlace(10);
+    ordering.cut(1, _ -> {});
+    seal(99, 0);
+    ordering.snapshotted(LEAD + 10);
+    assertThat(ordering.progress().needsCut()).isFalse();
+
+    seal(1, 0);
+    assertThat(ordering.progress().needsCut()).isTrue();
+  }
+
+  private void skipAndPlace(int requestCount) {
+    seal(1, LEAD);
+    assertThat(ordering.progress().allowsCut()).isFalse();
+    ordering.closed(0, new AsyncControl.Closed(LEAD, List.of(), List.of(), 0, 0));
+    assertThat(ordering.progress().allowsCut()).as("the reservation is passed").isTrue();
+    seal(requestCount - 1, 0);
+  }
+
+  private void seal(int requestCount, long lead) {
+    AsyncOutbox host = new AsyncOutbox(topology, topology.host(0));
+    host.send(topology.sequencer(), new AsyncMessage.Seal(0, requestCount, lead));
+    host.take().forEach(ordering::receive);
+    ordering.advance();
+  }
+
+  private AsyncOrdering newOrdering() {
+    WorkerClock clock = new WorkerClock(zeros);
+    Telemetry telemetry = new Telemetry(zeros, Long.MAX_VALUE);
+    Program noClasses = always(Program.class, _ -> List.of());
+    AsyncOrdering leader =
+        new AsyncOrdering(
+            new SchedulerContext(
+                Settings.DEFAULT.with("maxUnsnapshotted", 200),
+                clock,
+                telemetry,
+                /* deferred= */ null,
+                new WorkerPorts(zeros, null, null, null),
+                new Jobs(clock, telemetry, zeros),
+                channel,
+                /* admission= */ null,
+                Snapshot.first(1, 1),
+                _ -> {}),
+            packets,
+            first ->
+                new AsyncContext(
+                    noClasses, topology, AsyncTuning.DEFAULT, Tuning.DEFAULT, first, 0),
+            /* replayHere= */ null,
+            /* controlLog= */ null,
+            new StreamOffsets(Snapshot.first(1, 1)),
+            ControlLogState.read(new MemoryLog()),
+            new ClusterClock(clock, telemetry));
+    leader.heard(0, new AsyncControl.MemoryBudget(1 << 20));
+    leader.replayed(new AsyncControl.Replayed(0, 0, 0, 0, true));
+    return leader;
+  }
+
+  /** Returns a fake whose answers depend only on the name of the method. */
+  private static <T> T always(Class<T> type, Function<String, Object> answers) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> answers.apply(method.getName())));
+  }
+}
