@@ -200,6 +200,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 133 | [What a shard spends on a request](133-what-a-shard-spends.md) |
 | 217 | [An owner's cache misses](217-an-owners-cache-misses.md) |
 | 218 | [A traveller goes straight to its host](218-straight-to-the-host.md) |
+| 250 | [A shard's work, while it is in the cache](250-a-shard-in-the-cache.md) |
+| 251 | [Luggage stays packed until its turn](251-luggage-stays-packed.md) |
 | 256 | [Where a sale waits](256-where-a-sale-waits.md) |
 | 257 | [When manifests are full](257-full-manifests.md) |
 | 258 | [The leader's traffic does not wait for a turn](258-urgent-traffic.md) |

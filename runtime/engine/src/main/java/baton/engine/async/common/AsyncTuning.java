@@ -19,7 +19,7 @@ import java.util.Map;
  * @param maxDetours a traveller that has stopped picks up this many objects on its way to its host
  * @param maxTrials how often a scout runs a request to find its keys
  * @param uselessGuesses scouts stop guessing the keys of a class after half this many in vain
- * @param patternSamples where keys are predicted, one request in this many is still scouted
+ * @param patternSamples where keys are predicted, at most one request in this many is scouted
  * @param hotUses an object is hot at this count of uses, which halves every second
  * @param sharedUses readers get copies of an object from this count of uses
  * @param usesForAWrite and if at most one in this many is a write. A write costs what so many save
