@@ -150,7 +150,8 @@ final class PacketRelay {
         continue;
       }
       int from = in.readBelow(workerCount);
-      Message.Packet packet = new Message.Packet(in.readBelow(Integer.MAX_VALUE), in.readBytes());
+      Message.Packet packet =
+          new Message.Packet(in.readBelow(Integer.MAX_VALUE), ByteSlice.readFrom(in));
       if (to == ALL) {
         spread(linkTo(neighbour).branches(from == neighbour), from, packet);
       }
