@@ -34,4 +34,7 @@ These are the second and third second of one seed each. In the last two rows, se
 
 So it saves about 19 ms for the same frames. The last row saves 7 more, but nearly doubles the leader's frames, and every request waits for that machine.
 
+From 12 workers on, the leader's host is also given no objects, so that the hottest group cannot land there. With round trips of 4 ms, 2,100 events and 200,000 requests a second, that took the leader from 51 MB a second to 47.
+The median stayed at 84 ms, and the p99 went from 149 and 135 to 147 and 129, which is within the noise. The hot event was elsewhere in both runs.
+
 The admission window's target rose from 100 to 200 ms with this change. On machines whose legs alone took 65 ms, it had held the rate to 265,000 a second.

@@ -140,7 +140,8 @@ final class Parting {
 
   private int nextOtherHost() {
     turn = turn % (topology.hostCount() - 1) + 1;
-    return topology.host(
-        Math.floorMod(outbox.self() - topology.host(0) - turn, topology.hostCount()));
+    int host =
+        topology.host(Math.floorMod(outbox.self() - topology.host(0) - turn, topology.hostCount()));
+    return host < topology.lowestHostInUse() ? nextOtherHost() : host;
   }
 }

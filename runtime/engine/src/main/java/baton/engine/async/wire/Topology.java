@@ -18,6 +18,8 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
   /** That of one that has one {@link AsyncMessage.Committed}. The sequencer is left out. */
   public static final int EVERY_ACTOR = -2;
 
+  private static final int MIN_HOSTS_TO_SPARE_ONE = 12;
+
   public Topology {
     if (slowHostCount < 1 || hostCount < slowHostCount || shards.workerCount() < hostCount) {
       throw new IllegalArgumentException("a host needs a shard, and a slow host needs a host");
@@ -45,9 +47,17 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
     return shardCount() + hostCount + index;
   }
 
-  /** The host beside that shard. */
+  /**
+   * No object is given to a lower host. Every request waits for the leader's machine, so its host
+   * stays idle where the others can spare it.
+   */
+  public int lowestHostInUse() {
+    return host(hostCount < MIN_HOSTS_TO_SPARE_ONE ? 0 : 1);
+  }
+
+  /** The host beside that shard, if that is in use. */
   public int homeHostOf(int shard) {
-    return host(shard * hostCount / shardCount());
+    return Math.max(lowestHostInUse(), host(shard * hostCount / shardCount()));
   }
 
   /** The slow host beside that host. */
