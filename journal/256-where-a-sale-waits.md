@@ -31,7 +31,7 @@ These are mean waits in ms, in one run each, before the changes of the next thre
 
 - **A post takes 1.5 to 1.8 times as long as its mean request.** Its p99 is set by one request in 10,000, which is mostly one that missed an object at its host.
 - **Half of the simulated wait was for paced turns.** Each of a dozen hand-overs took 2 to 4 ms, even between two threads of one worker. [The leader's traffic now skips them](258-urgent-traffic.md).
-- **The commit was the ceiling** of the rate. [Workers now append when manifests fill](257-full-manifests.md).
+- **The commit was the ceiling** of the rate. [The leader now appends what overflows a manifest](257-full-manifests.md).
 - With one of 16 simulated workers frozen for 400 ms, 79% of single calls were still answered (`--bulk 1 --freeze 400 --rate 50000`). A post of 100 nearly always needs the frozen one, and waits.
 
 ## Our wrong guesses

@@ -18,18 +18,24 @@ One log node had 41% of its time stolen. The deltas made it worse: all 16 reache
 | Larger manifests | At most twice as much, and a failover reads them. Not built |
 | Every worker always appends | Each reply waits for two appends, at any load |
 | One worker in each row appends for it | One more leg and one more role. It would shorten the waits of large clusters at their peak. Not built |
-| **Workers append for themselves while manifests are full** | Two appends only when one would queue |
+| Workers append for themselves while manifests are full | Built, last at 27051b62. It failed twice, as below |
+| **The leader appends what would overflow the next manifest** | There is no mode to get stuck in, and the appends are few and large. All small batches still pass through the leader, which is 37 MB a second at a million |
 
-`InlinePolicy` looks at 100 ms of manifests, and ends inlining if they were two thirds full on average. The cluster's appends are then paced to 800 a second, since the log takes about 3,000 at best.
-So a batch waits up to 20 ms for its append among 16 workers, and 80 among 64.
+Up to three of those appends are in flight, on different streams. The producer of input now lingers for 2 ms. Without that, an append's first record can leave alone, and the rest then wait for its answer.
+**This choice has not run on real machines.**
 
 Deltas are now spread as if the log took 50 MB a second, where that was 250, over at most two thirds of their period. A snapshot is committed that much later. We did not measure this apart.
 
 ## What failed
 
-The first rule let input back in as soon as it fell under 11 MB a second. On a set of machines whose log took 80 to 110 ms, that was always so, and yet manifests could not carry it.
-The leader changed its mind 16 times in 8 s, a backlog built up each time, and a batch waited 300 to 520 ms for its manifest. Now the input must also fit the manifests that the log really takes, for 300 ms.
+We first had the leader tell all workers to append for themselves, once 100 ms of manifests were two thirds full.
+
+**It flapped.** It let input back in as soon as that fell under 11 MB a second. On a set of machines whose log took 80 to 110 ms, that was always so, and yet manifests could not carry it.
+The leader changed its mind 16 times in 8 s, a backlog built up each time, and a batch waited 300 to 520 ms for its manifest.
+
+**Then it stuck.** We also required the input to fit the manifests that the log really took. But on the next set, at 200,000 a second, manifests took 23 to 46 ms while 16 workers appended, and 20 in a run where none did.
+So that condition seldom held, and a commit took 86 to 216 ms, against 38. One log node there had up to 54% of its time stolen, and new standbys were reading the log, so the appends may not be the whole cause.
 
 ## What is left
 
-One log node of that set had 56% of its time stolen. An append waits for every replica that is in sync, and a node stands aside only for a slow disk. We could not produce stolen time on purpose, so we added no rule for it.
+One log node in each of three sets had 41 to 56% of its time stolen. An append waits for every replica that is in sync, and a node stands aside only for a slow disk. We could not produce stolen time on purpose, so we added no rule for it.

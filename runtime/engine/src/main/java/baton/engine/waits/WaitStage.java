@@ -16,7 +16,7 @@ public enum WaitStage {
   RUN,
   /** From the result to the answer. The next two overlap it. */
   COMMIT,
-  /** Until a large batch's input is in the log. This counts batches, and not requests. */
+  /** Until input that is not in a manifest is in the log. This counts batches, and not requests. */
   APPEND,
   /** At the leader, until the batch's manifest is committed. */
   MANIFEST

@@ -63,7 +63,7 @@ final class KafkaClients implements AutoCloseable {
   private Lanes lanes(ProducerProfile urgent, ProducerProfile bulk, Runnable slow) {
     return new Lanes(
         new KafkaAppender(settings, urgent, slow),
-        new KafkaAppender(settings, urgent, slow),
+        new KafkaAppender(settings, urgent.lingering(), slow),
         new KafkaAppender(settings, bulk, slow));
   }
 

@@ -25,6 +25,12 @@ record ProducerProfile(
    */
   static final ProducerProfile BULK = new ProducerProfile(750, 1_500, 4_000, 2, 512 << 10, "none");
 
+  /** Or else the first record of an append leaves alone, and the others wait for its answer. */
+  ProducerProfile lingering() {
+    return new ProducerProfile(
+        lateMillis, requestMillis, deliveryMillis, BULK.lingerMillis, batchBytes, compression);
+  }
+
   /** For a log that is so slow that sending a record again would only make it slower. */
   ProducerProfile patient() {
     return new ProducerProfile(lateMillis, 5_000, 5_100, lingerMillis, batchBytes, compression);

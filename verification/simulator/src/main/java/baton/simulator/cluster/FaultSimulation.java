@@ -72,6 +72,9 @@ public final class FaultSimulation {
     if (seed % 11 == 6) { // Not drawn. By default only far larger clusters have hubs.
       cluster.settings = cluster.settings.with("maxWorkersWithoutHubs", 1);
     }
+    if (seed % 2 == 1) { // Not drawn. So little lets manifests overflow.
+      cluster.settings = cluster.settings.with("maxManifestInputBytes", 100);
+    }
     if (seed % 3 == 2) {
       // Not drawn either. After a fault, such workers replay in slices.
       cluster.settings = cluster.settings.with("budgetBytes", 16_384L << seed / 3 % 3);

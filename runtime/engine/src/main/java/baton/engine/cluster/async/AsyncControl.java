@@ -65,10 +65,6 @@ public sealed interface AsyncControl {
   @Tag(8)
   record ResumeReplay() implements AsyncControl {}
 
-  /** From the leader: whether small batches may go inside manifests from now on. */
-  @Tag(10)
-  record Inlining(@Tag(1) boolean isAllowed) implements AsyncControl {}
-
   /**
    * From the worker that coordinates it: the replay has ended at that {@link CutPoint}, or else
    * paused there.

@@ -5,7 +5,6 @@ import baton.engine.async.order.PositionSequencer;
 import baton.engine.async.wire.Envelope;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
-import baton.engine.cluster.commit.InlinePolicy;
 import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -56,7 +55,6 @@ final class AsyncOrdering implements Ordering {
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
   private final BatchDelays delays;
-  private final InlinePolicy inlining;
 
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
@@ -130,7 +128,6 @@ final class AsyncOrdering implements Ordering {
     announcement = new Periodic(clock);
     delays =
         new BatchDelays(context.telemetry(), context.channel().roster(), clock.monotonicNanos());
-    inlining = new InlinePolicy(settings.maxInlineBytes(), clock.monotonicNanos());
     Snapshot snapshot = context.snapshot();
     reached =
         new CutPoint(
@@ -308,6 +305,10 @@ final class AsyncOrdering implements Ordering {
     }
   }
 
+  void hedgeSlowAppends() {
+    manifests.tick();
+  }
+
   void fullOfChanges(boolean isFull) {
     fullCount += isFull ? 1 : -1;
   }
@@ -368,10 +369,6 @@ final class AsyncOrdering implements Ordering {
 
   private void committed(Manifest manifest) {
     delays.committed(manifest, clock.monotonicNanos());
-    if (inlining.committed(manifest, clock.monotonicNanos())) {
-      context.telemetry().count("inlining_changes", 1);
-      packets.sendToAll(new AsyncControl.Inlining(inlining.allowsInline()));
-    }
     sequencer.committed(
         manifest.settledPosition(),
         manifest.batches().stream().mapToLong(Manifest.Listed::firstPosition).toArray());

@@ -169,6 +169,9 @@ public final class AsyncScheduler implements Scheduler {
     if (actors != null) {
       actors.tick();
     }
+    if (ordering != null) {
+      ordering.hedgeSlowAppends();
+    }
   }
 
   @Override
@@ -304,7 +307,6 @@ public final class AsyncScheduler implements Scheduler {
       case AsyncControl.ResumeReplay() -> replay.resumeAfterCut();
       case AsyncControl.CutReplay() -> cut(overlay.cut());
       case AsyncControl.Closed closed -> ordering.closed(from, closed);
-      case AsyncControl.Inlining(boolean isAllowed) -> actors.allowInlining(isAllowed);
       case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
       case AsyncControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(isFull);
     }

@@ -147,10 +147,6 @@ final class MemberActors implements HostLane.Results {
     return nowNanos < hurriedUntilNanos;
   }
 
-  void allowInlining(boolean isAllowed) {
-    appender.allowInlining(isAllowed);
-  }
-
   void tick() {
     appender.tick();
     intake.tick(context.clock().monotonicNanos());

@@ -69,6 +69,7 @@ public final class CommitQueue {
   private Batch settled;
 
   private long settledDigest;
+  private long readyBytes;
   private long committedPosition;
   private boolean isInFlight;
 
@@ -86,6 +87,11 @@ public final class CommitQueue {
   /** Every position below it is committed. */
   public long settledPosition() {
     return committedPosition;
+  }
+
+  /** The room that the batches take which wait only for a manifest. */
+  long readyBytes() {
+    return readyBytes;
   }
 
   /** No position from this one on has been given out. */
@@ -174,6 +180,7 @@ public final class CommitQueue {
     long roomBytes = MAX_MANIFEST_BYTES;
     while (!ready.isEmpty() && (roomBytes -= bytesOf(ready.element())) >= 0) {
       Entry entry = ready.remove();
+      readyBytes -= bytesOf(entry);
       require(entry.stage == Stage.READY, entry.batch.firstPosition(), "is listed twice");
       entry.stage = Stage.LISTED;
       batches.add(entry.listed);
@@ -219,6 +226,7 @@ public final class CommitQueue {
       require(entry.stage == Stage.REPORTED, entry.batch.firstPosition(), "is ready twice");
       entry.stage = Stage.READY;
       ready.add(entry);
+      readyBytes += bytesOf(entry);
       for (Entry dependent : entry.dependents) {
         if (--dependent.awaitedSources == 0) {
           released.add(dependent);

@@ -20,9 +20,16 @@ import java.util.function.Consumer;
 /**
  * Records the manifests of a {@link CommitQueue} in the control log, for one generation. It also
  * keeps what a snapshot needs to know of them.
+ *
+ * <p>One manifest is in flight at a time, which would bound the cluster's rate. So the input that
+ * would overflow the next one is appended beside it. The gain is in journal page 257.
  */
 public final class ManifestWriter {
+  /** One for each of three log nodes. */
+  private static final int OVERFLOWS_IN_FLIGHT = 3;
+
   private final SchedulerContext context;
+  private final InputAppends overflow;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
   private final Consumer<Manifest> committed;
@@ -39,6 +46,9 @@ public final class ManifestWriter {
   private boolean hasEpoch;
   private long earliestTimeMillis = Long.MAX_VALUE;
   private long settledPosition;
+
+  /** What the latest manifest had no room for, and the input that has been kept inline since. */
+  private long inlineBytes;
 
   /** No recorded manifest names a position from this one on. */
   private long recordedEnd;
@@ -59,6 +69,7 @@ public final class ManifestWriter {
     this.controlLog = controlLog;
     this.streamOffsets = streamOffsets;
     this.committed = committed;
+    overflow = new InputAppends(context, 1, OVERFLOWS_IN_FLIGHT);
     unsnapshotted = new ArrayList<>(logState.batches());
     timeline = logState.timeline();
     Snapshot snapshot = context.snapshot();
@@ -112,9 +123,24 @@ public final class ManifestWriter {
       long digest,
       long memoryBytes,
       int runner) {
+    if (parts.size() == 1 && parts.getFirst() instanceof Payload.InlinePayload(byte[] input)) {
+      if (inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()) {
+        context.telemetry().count("overflowed_input_bytes", input.length);
+        overflow.add(
+            input,
+            blobRef ->
+                reported(firstPosition, sources, List.of(blobRef), digest, memoryBytes, runner));
+        return;
+      }
+      inlineBytes += input.length;
+    }
     parts.forEach(streamOffsets::note);
     queue.reported(firstPosition, sources, parts, digest, memoryBytes, runner);
     queue.nextManifest().ifPresent(this::recordInTime);
+  }
+
+  public void tick() {
+    overflow.tick();
   }
 
   /** Every position below it is committed, or was skipped by a restore. */
@@ -144,6 +170,7 @@ public final class ManifestWriter {
    * at most a microsecond for each new position, which still keeps it from gaining on the time.
    */
   private void recordInTime(Manifest manifest) {
+    inlineBytes = queue.readyBytes();
     long end = manifest.next().firstPosition();
     long aheadMicros = Math.min(end + 1 - 1_000 * context.clock().wallMillis(), end - recordedEnd);
     recordedEnd = end;

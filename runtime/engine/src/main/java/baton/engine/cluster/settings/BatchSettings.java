@@ -13,6 +13,7 @@ import baton.steps.Range;
  *     snapshot.
  * @param maxInlineBytes a batch of at most this size is logged in its manifest, with one append
  *     instead of two.
+ * @param maxManifestInputBytes the leader appends the small batches that exceed this in a manifest.
  * @param minPipelinedBytes when this much comes for a busy host at once, other threads encode it.
  * @param hedgeMillis a batch that the log has not taken after this long, and far longer than usual,
  *     is sent twice.
@@ -20,6 +21,7 @@ import baton.steps.Range;
 public record BatchSettings(
     @Range(min = 1) int maxUnsnapshotted,
     @Agreed @Range(min = 0, max = Log.MAX_RECORD_BYTES) int maxInlineBytes,
+    @Range(min = 0, max = Log.MAX_RECORD_BYTES / 2) int maxManifestInputBytes,
     @Range(min = 0) int minPipelinedBytes,
     @Range(min = 1) int hedgeMillis,
     @Help(
@@ -37,6 +39,7 @@ public record BatchSettings(
       new BatchSettings(
           /* maxUnsnapshotted= */ 2_000_000,
           /* maxInlineBytes= */ 32 << 10,
+          /* maxManifestInputBytes= */ 400 << 10,
           /* minPipelinedBytes= */ 32 << 10,
           /* hedgeMillis= */ 75,
           /* keepRepliesSeconds= */ 0,
@@ -47,6 +50,7 @@ public record BatchSettings(
         BatchSettings.class,
         maxUnsnapshotted,
         maxInlineBytes,
+        maxManifestInputBytes,
         minPipelinedBytes,
         hedgeMillis,
         keepRepliesSeconds,

@@ -1,0 +1,40 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FullManifestsTest extends ClusterFixture {
+  @Test
+  void inputThatOverflowsItsManifestIsAnsweredAndReplayed() {
+    cluster.settings =
+        cluster
+            .settings
+            .with("asyncScheduler", true)
+            .with("maxManifestInputBytes", 200)
+            .with("snapshotMillis", 60_000);
+    form(3);
+    cluster.appendMicros = SECOND;
+    clients.sendOver(SECOND);
+    assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
+    assertThat(total("overflowed_input_bytes") > 0)
+        .as(
+            "%d bytes were inline, and %d not",
+            total("inline_input_bytes"), total("appended_input_bytes"))
+        .isEqualTo(inlinesBatches);
+
+    cluster.appendMicros = 0;
+    restartAll();
+    clients.repeatAll();
+
+    assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 10 * SECOND)).isTrue();
+    assertThat(total("positions_replayed")).isPositive();
+  }
+
+  private long total(String counter) {
+    return cluster.processes().stream()
+        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+}
