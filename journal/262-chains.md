@@ -48,6 +48,8 @@ On real workers those 16 hops were still half of the wait of `loops`, so the lea
 - **"A long workflow should keep its position even if it often has to guess."** That holds for readers. In `chains`, which writes at every hop, 84% were then struck on the way, and a shard took 48 µs for each in place of 30.
 - **"Guessing is always cheaper than stopping."** Where nearly all objects are at one host, a traveller toured their stale values for nothing, and the promise check's traffic took 2.1 s in place of 1.3.
   One without a position now stops at an object that a host has.
+  Later, hosts came to keep whole lots of `provenance`, and travellers toured those too. So one that is already guessing stops there as well, and its scout makes no further trial.
+  That took 99 µs for each request in place of 153, but answered 48,300 a second in place of 53,200. With three times the lots and CPU at twice the cost, it answered 24,200 in place of 22,800.
 - **"Only long journeys miss the deadline."** On starved cores half of `raffle`'s stamps did, and were then run twice. A deadline is now at least three times its workflow's usual journey. We did not measure that alone.
 
 ## What is left

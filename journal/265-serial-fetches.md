@@ -30,4 +30,4 @@ We built the last two together, and did not measure each alone. These are thousa
 
 `raffle-long` is still half as fast as under rounds. In [the model](262-chains.md#each-change) a draw fetches each of its 1,000 tickets once, so the rest is the round trip itself.
 That wakes four sleeping threads, where rounds poll. We take that to be the cause, and have not shown it.
-The model gives `provenance` 33,000 to 53,000, and we do not know why real workers give less.
+The model gives `provenance` 24,000 too, with 30,000 lots and CPU at twice the cost. The shards are then fully busy, so the next gain is a cheaper hop.

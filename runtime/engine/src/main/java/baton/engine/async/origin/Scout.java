@@ -159,7 +159,14 @@ final class Scout {
     }
     if (request != null) {
       ScoutedKey key = request.keys.find(busy.type(), busy.key());
-      request.hasNews |= key.loan == null && hint.hasValue() && !context.types().isRecord(key.type);
+      // A few trials do not get far along a long chain, whose host mostly has the rest.
+      boolean isLeftToItsHost =
+          busy.isHeld() && request.score != null && request.score.length.isLong();
+      request.hasNews |=
+          key.loan == null
+              && hint.hasValue()
+              && !context.types().isRecord(key.type)
+              && !isLeftToItsHost;
       key.hint = key.isLuggage() ? null : hint; // Its own traveller may have been quicker.
       answered(request);
     }

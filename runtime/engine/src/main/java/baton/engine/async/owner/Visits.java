@@ -332,8 +332,8 @@ public final class Visits {
    * stop.
    */
   private boolean guess(Home home) {
-    // A host that has one object of a workflow which seldom stands mostly has the next one too.
-    boolean isBetterAtAHost = !ticket.hasPosition() && home.holder >= 0;
+    // Unless this is a rare conflict, a host that has one object mostly has the next ones too.
+    boolean isBetterAtAHost = home.holder >= 0 && (isGuessing || !ticket.hasPosition());
     if (itinerary != null || isBetterAtAHost || !owner.isPortable(home, isWide())) {
       return false;
     }
