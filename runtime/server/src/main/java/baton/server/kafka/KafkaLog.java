@@ -250,6 +250,13 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
         offsets[stream] = appendMark(stream, dateMillis);
       }
     }
+    // A mark may be stored twice, and then the first begins the file. A trim may have passed both.
+    long[] firsts = RecordDates.firstOffsetsFrom(dateMillis, admin(), settings);
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (firsts[stream] >= 0) {
+        offsets[stream] = Math.min(offsets[stream], firsts[stream]);
+      }
+    }
     return offsets;
   }
 

@@ -139,6 +139,17 @@ final class RecordDates {
         .toArray();
   }
 
+  /**
+   * For each stream, the offset of its first record of that date or later. It is negative if there
+   * is none.
+   */
+  static long[] firstOffsetsFrom(long dateMillis, Admin admin, KafkaSettings settings)
+      throws InterruptedException {
+    return find(admin, settings, OffsetSpec.forTimestamp(dateMillis)).stream()
+        .mapToLong(ListOffsetsResultInfo::offset)
+        .toArray();
+  }
+
   /** Kafka's answer for the code's stream, which is negative if there is no such record. */
   static long findInCode(Admin admin, KafkaSettings settings, OffsetSpec wanted)
       throws InterruptedException {
