@@ -47,6 +47,25 @@ Most of what is left ran during the freeze, when no snapshot can end. Stopping t
 **The price** is more appends, and up to five times as many deltas for a restore to read. Those are smaller than a fetch, so a new standby now reads nearly all of the state's streams, where it read about half.
 We worked that out, and did not measure it.
 
+**Their cost in sales is open.** On 16 noisy machines, one run each sold 164,000 a second with them and 251,000 without. But a slow worker was twice dismissed and let back during the first, and none during the second.
+
+## On 16 machines
+
+One run at 200,000 checkouts a second, on machines with up to half of their time stolen, struck three workers half a minute apart, and restarted none. Its audit passed.
+
+| | stall | in ms |
+| --- | --- | --- |
+| the hot host is killed | **0.41 s** | detection 27, claim 37, read 13, roster 32, restore 12, replay 233, first answer 46. The hottest lane's input took 34, and its calls 132 |
+| a slow worker is dismissed, and the leader is killed 1.4 s later | **12 s** | about 10,000 of restoring, and 1,911 of replay |
+| a worker freezes | **10.5 s** | detection 471, about 9,000 of restoring, and 562 of replay |
+
+The p99 rose from 0.3 s to 1.1 s after the first, and had not fallen 9 s later. **So only a single failure met the aim, and only for its silence.**
+
+The later two lost the only copies of some partitions, since new standbys had needed from 20 s to, with interruptions, 80. Each wanted about 90 MB, in small chunks of which each costs a whole fetch.
+That reading probably also held the p99 up. A new standby should get its partitions from their owner's disk, which is not built.
+
+The leader had twice caused such a loss itself, by dismissing a slow worker. It now puts that off for up to a minute while a standby lacks one of that worker's partitions (`StandbyCoverage`). That has run only in the simulator.
+
 ## Wrong guesses
 
 - **That lanes wait for each other's versions.** Without the pacing of frames the simulated replay took 287 ms. When a lane also ended its turn for each version that it passed on, it took 318. Neither was kept.

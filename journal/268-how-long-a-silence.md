@@ -14,11 +14,12 @@ Virtual machines with up to 25% of their time stolen pause for 100 to 300 ms. In
 Nobody was suspected at 800 ms. Those are upper bounds on silences, since another thread answers pings.
 
 Four workers that overloaded five cores for 42 s counted 18 silences of 100 ms or more, one of 200, and none of 300.
+16 machines, in 66 measured seconds at 200,000 a second or more, counted 107 of 100 ms, two of 200, and none of 300. They suspected only the worker that we froze, after about 0.5 s.
 
 | limit | false failovers | a freeze costs, with a recovery of 0.45 s |
 | --- | --- | --- |
-| 200 ms | one in those 42 s | 0.7 s |
-| 300 ms | at each of the longer pauses of such machines | 0.8 s |
+| 200 ms | one or two a minute | 0.7 s |
+| 300 ms | none seen, but no room for a pause of 300 ms | 0.8 s |
 | 500 ms | none seen, but only 8 ms to spare on cold workers | 1.0 s |
 | 800 ms | none seen | 1.3 s |
 | **500 to 800 ms, by the evidence** | none seen | 1.0 s while calm, and 1.1 after a pause of 300 ms |

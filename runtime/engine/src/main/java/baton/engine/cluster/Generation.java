@@ -252,7 +252,7 @@ final class Generation implements MemberChannel {
       }
       case WireFrame.OnDisk onDisk -> {
         failover.told(onDisk);
-        asLeader(leader -> leader.reconfigurator().told(onDisk));
+        asLeader(leader -> leader.told(onDisk));
       }
     }
   }

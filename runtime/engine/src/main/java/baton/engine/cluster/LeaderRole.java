@@ -4,6 +4,7 @@ import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.health.HealthMonitor;
+import baton.engine.cluster.health.StandbyCoverage;
 import baton.engine.cluster.health.StragglerDetector;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
@@ -40,6 +41,7 @@ final class LeaderRole {
   private final SnapshotCoordinator snapshotCoordinator;
   private final QuarantineCoordinator quarantine;
   private final Reconfigurator reconfigurator;
+  private final StandbyCoverage coverage;
   private final StragglerDetector stragglerDetector;
   private final Periodic handover;
   private final ClusterClock clusterClock;
@@ -93,9 +95,19 @@ final class LeaderRole {
             telemetry,
             frameSender,
             initialState.roster());
+    coverage =
+        new StandbyCoverage(
+            frameSender,
+            channel.roster(),
+            () -> going && snapshotCoordinator.latest().number() > 0);
     stragglerDetector =
         new StragglerDetector(
-            settings.membership(), clock, telemetry, channel, services.membership().dismissals());
+            settings.membership(),
+            clock,
+            telemetry,
+            channel,
+            services.membership().dismissals(),
+            coverage);
     handover = new Periodic(clock);
     this.clusterClock = clusterClock;
     clusterClock.leadFrom(ordering.firstTimeMillis());
@@ -124,6 +136,11 @@ final class LeaderRole {
         }
       }
     }
+  }
+
+  void told(WireFrame.OnDisk answer) {
+    reconfigurator.told(answer);
+    coverage.told(answer);
   }
 
   void warmed(WireFrame.WarmedUp report) {

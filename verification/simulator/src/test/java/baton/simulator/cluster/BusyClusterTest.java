@@ -5,9 +5,11 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Submission;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.waits.PauseStage;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster does under load to keep its pauses short. Here 200 requests a second are busy. */
@@ -74,6 +76,26 @@ class BusyClusterTest {
     assertThat(total("claim_won")).isOne();
     assertThat(early.disk.stepCount()).isGreaterThan(writeCount);
     assertThat(total("restored_bytes")).isPositive().isEqualTo(restoredBytes);
+  }
+
+  @Test
+  void aSlowWorkerStaysUntilItsPartitionsHaveStandbysAgain() {
+    serveFor(3 * SECOND);
+    cluster.log.takeDown(Streams.CATALOG, 5 * SECOND); // A restore needs the indexes there.
+    cluster.machines.stream()
+        .filter(machine -> machine.process().orElseThrow() == member(3))
+        .findFirst()
+        .orElseThrow()
+        .stop();
+    cluster.machines.stream()
+        .filter(machine -> machine.process().equals(Optional.of(follower())))
+        .findFirst()
+        .orElseThrow()
+        .burden(SimulatedProcess::holdUp, 0.8, 60 * SECOND);
+
+    assertThat(eventLoop.runUntil(() -> total("dismissed_as_slow") > 0, 15 * SECOND)).isTrue();
+    assertThat(total("slow_dismissals_put_off")).isPositive();
+    assertThat(total("restored_from_deltas")).isGreaterThanOrEqualTo(2);
   }
 
   private void serveFor(long micros) {

@@ -30,10 +30,16 @@ public final class StragglerDetector {
 
   private static final int MAX_DISMISSED_DIVISOR = 4;
 
+  /**
+   * A slow worker stays for at most this many windows because it has the only copy of something.
+   */
+  private static final int MAX_SPARED_WINDOWS = 60;
+
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final MemberChannel channel;
   private final Dismissals dismissals;
+  private final StandbyCoverage coverage;
   private final Periodic turn;
   private final Periodic probeTurn;
   private final long periodMillis;
@@ -51,11 +57,13 @@ public final class StragglerDetector {
       WorkerClock clock,
       Telemetry telemetry,
       MemberChannel channel,
-      Dismissals dismissals) {
+      Dismissals dismissals,
+      StandbyCoverage coverage) {
     this.clock = clock;
     this.telemetry = telemetry;
     this.channel = channel;
     this.dismissals = dismissals;
+    this.coverage = coverage;
     int workerCount = channel.roster().size();
     turn = new Periodic(clock);
     probeTurn = new Periodic(clock);
@@ -118,7 +126,9 @@ public final class StragglerDetector {
     Set<Integer> slow = new TreeSet<>();
     for (SlownessSignal signal : SlownessSignal.values()) {
       for (int worker : examine(measured, signal)) {
-        boolean isAllowed = dismissals.allows(channel.roster().member(worker));
+        boolean isSpared =
+            coverage.hasOnlyCopy(worker) && streaks[signal.ordinal()][worker] < MAX_SPARED_WINDOWS;
+        boolean isAllowed = !isSpared && dismissals.allows(channel.roster().member(worker));
         telemetry.count(isAllowed ? signal.counter() : "slow_dismissals_put_off", 1);
         if (isAllowed) {
           slow.add(worker);
@@ -145,6 +155,9 @@ public final class StragglerDetector {
             signal.matters(each.speed())
                 && signal.slowness(each.speed()) > signal.factor * sorted[(sorted.length - 1) / 2];
         streak[each.worker()] = shows ? streak[each.worker()] + 1 : 0;
+        if (shows) {
+          coverage.askAbout(each.worker());
+        }
       }
     }
     boolean isDue = measured.stream().anyMatch(each -> streak[each.worker()] >= signal.windowCount);
