@@ -36,6 +36,8 @@ The leader changed its mind 16 times in 8 s, a backlog built up each time, and a
 **Then it stuck.** We also required the input to fit the manifests that the log really took. But on the next set, at 200,000 a second, manifests took 23 to 46 ms while 16 workers appended, and 20 in a run where none did.
 So that condition seldom held, and a commit took 86 to 216 ms, against 38. One log node there had up to 54% of its time stolen, and new standbys were reading the log, so the appends may not be the whole cause.
 
+On the same machines, with 450,000 offered and one run each, plain inlining sold 301,000 a second with commits of 60 ms. A build with this mode, and with other changes, sold 251,000 with commits of 287.
+
 ## What is left
 
 One log node in each of three sets had 41 to 56% of its time stolen. An append waits for every replica that is in sync, and a node stands aside only for a slow disk. We could not produce stolen time on purpose, so we added no rule for it.

@@ -9,11 +9,8 @@ class FullManifestsTest extends ClusterFixture {
   @Test
   void inputThatOverflowsItsManifestIsAnsweredAndReplayed() {
     cluster.settings =
-        cluster
-            .settings
-            .with("asyncScheduler", true)
-            .with("maxManifestInputBytes", 200)
-            .with("snapshotMillis", 60_000);
+        cluster.settings.with("maxManifestInputBytes", 200).with("snapshotMillis", 60_000);
+
     form(3);
     cluster.appendMicros = SECOND;
     clients.sendOver(SECOND);
