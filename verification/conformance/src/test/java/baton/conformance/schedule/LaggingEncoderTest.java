@@ -100,7 +100,7 @@ class LaggingEncoderTest {
   }
 
   private void grantAbsent(String key, int handle, boolean isBusy) {
-    deliver(new AsyncMessage.Granted(absent(dial, key, handle), false, isBusy));
+    deliver(new AsyncMessage.Granted(absent(dial, key, handle), false, isBusy, /* weight= */ 0));
   }
 
   private static Loan absent(EntityType type, String key, int handle) {

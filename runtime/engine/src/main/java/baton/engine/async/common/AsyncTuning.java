@@ -107,7 +107,7 @@ public record AsyncTuning(
           /* sharePercent= */ 100,
           /* partingRequests= */ 24,
           /* minRemoteReads= */ 16,
-          /* maxMoves= */ 4,
+          /* maxMoves= */ 8,
           /* gatheringMillis= */ 128,
           /* gatheringWindows= */ 3,
           /* strikesBeforeChasing= */ 2,

@@ -438,7 +438,10 @@ public final class BatchHost {
    * unpack there.
    */
   private static boolean waitsInTheQueue(Parcel parcel, Demand demand) {
-    boolean willStay = demand == Demand.WEIGH || (demand == Demand.FOLLOW && parcel.anchor != null);
+    boolean willStay =
+        demand == Demand.WEIGH
+            || demand == Demand.PULL
+            || (demand == Demand.FOLLOW && parcel.anchor != null);
     return willStay && !parcel.hasQueued && parcel.remote == null && parcel.attemptCount == 0;
   }
 
@@ -547,7 +550,12 @@ public final class BatchHost {
         prefetcher.beforeRunning(ready.nextArrivals(HostPrefetcher.REQUESTS_IN_A_GROUP));
       }
       parcel.openLuggage(context.types());
-      if (parcel.isSureToMiss()) {
+      if (parcel.pins == null
+          && parcel.hasLostAnchor()
+          && parcel.join.moves() < tuning.maxMoves()) {
+        outbox.sendToOwner(parcel.anchor.key, parcel.afterAnchor());
+        leave(parcel);
+      } else if (parcel.isTooEarly()) {
         pinNeeds(parcel);
         reconsider(parcel);
       } else if (!convoys.holdsBack(parcel)) {
@@ -743,7 +751,7 @@ public final class BatchHost {
 
   private void strike(Parcel parcel) {
     if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
-      fetcher.unpack(parcel);
+      fetcher.unpackToWrite(parcel);
       parcel.isOverdue = true;
       remoteReads.forget(parcel);
       parcel.pins.forEach(ObjectPin::bar);
@@ -753,7 +761,7 @@ public final class BatchHost {
   private void forwardToSlowHost(Parcel parcel) {
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
     outbox.sendToOrigin(parcel.join.age(), new AsyncMessage.Heavy(parcel.join.age()));
-    fetcher.unpack(parcel);
+    fetcher.unpackToWrite(parcel);
     forward(
         parcel,
         isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self()));

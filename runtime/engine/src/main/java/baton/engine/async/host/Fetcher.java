@@ -71,7 +71,8 @@ final class Fetcher {
    */
   boolean askForAll(Parcel parcel, Demand demand, int weight) {
     boolean waitsForAnother = false;
-    for (int i = 0; i < parcel.pins.size(); i++) {
+    int count = demand != Demand.INSIST && parcel.awaitsFirstObject() ? 1 : parcel.pins.size();
+    for (int i = 0; i < count; i++) {
       ObjectPin pin = parcel.pins.get(i);
       if (pin.isServed()) {
         continue;
@@ -113,20 +114,31 @@ final class Fetcher {
 
   /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */
   void unpack(Parcel parcel) {
+    unpack(parcel, /* mayWriteAll= */ false);
+  }
+
+  /** Likewise before a long or an overdue run, which a mere copy would spoil. */
+  void unpackToWrite(Parcel parcel) {
+    unpack(parcel, /* mayWriteAll= */ true);
+  }
+
+  private void unpack(Parcel parcel, boolean mayWriteAll) {
     if (parcel.luggage.inOrder().isEmpty()) {
       return;
     }
     parcel.luggage.clear();
     for (Loan loan : parcel.join.luggage()) {
       counters.increment(AsyncCounter.UNPACKED_LUGGAGE);
+      // Should it have to come again, its owner knows best whether a copy will do.
+      boolean writes = mayWriteAll || context.types().isRecord(loan.type());
       parcel.awaitedClasses |= KeyTypes.bitOf(loan.type());
       if (residents.bytes() < maxBytes || loan.stored().length < minBytes) {
         outbox.sendToOwner(loan.key(), new AsyncMessage.Moved(loan.handle()));
-        ObjectPin.of(parcel, residents.arrive(loan, HostedSlot.Access.EXCLUSIVE), true);
+        ObjectPin.of(parcel, residents.arrive(loan, HostedSlot.Access.EXCLUSIVE), writes);
       } else {
         outbox.sendToOwner(
             loan.key(), new AsyncMessage.Returned(loan.handle(), false, loan.used(), null));
-        ObjectPin.of(parcel, residents.open(loan.type(), loan.key()), true);
+        ObjectPin.of(parcel, residents.open(loan.type(), loan.key()), writes);
         residents.wake(parcel);
       }
     }
@@ -138,6 +150,7 @@ final class Fetcher {
         granted.isCopy() ? HostedSlot.Access.COPY : HostedSlot.Access.EXCLUSIVE;
     Residence residence = residents.arrive(granted.loan(), access).residence;
     residence.isBusy = granted.isBusy();
+    residence.usesBeforeSweep = granted.weight();
     residence.wasFetched = true;
     noteSize(granted.loan().type(), granted.loan().stored().length);
   }
@@ -150,7 +163,7 @@ final class Fetcher {
       residents.endAsks(slot);
       for (ObjectPin pin : slot.residence.pins) {
         if (!pin.isServed()) {
-          pin.parcel.noteRefusal(refused);
+          pin.parcel.noteRefusal(pin, refused);
           residents.wake(pin.parcel);
         }
       }

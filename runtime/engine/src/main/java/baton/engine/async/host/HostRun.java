@@ -449,6 +449,9 @@ final class HostRun {
         slot.noteWrite(facts.position(), batch.epoch);
       }
     }
+    if (parcel.join.moves() > 0) {
+      policy.wasSentHere(facts.position());
+    }
     require(record == null || record.used >= facts.position(), "a call stamps its ID", record);
   }
 

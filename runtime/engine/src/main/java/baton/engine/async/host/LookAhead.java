@@ -22,6 +22,9 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
 
   private static final int MAX_BUDGETS = 8;
 
+  /** The queue may be for many counters, and these requests for only one of them. */
+  private static final int MAX_KEYS = 256;
+
   /** It gives up after this many runs without a new key. */
   private static final int MAX_FRUITLESS_RUNS = 512;
 
@@ -46,6 +49,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
   private int lastType;
 
   private int fruitlessCount;
+  private int keyCount;
 
   LookAhead(
       AsyncContext context,
@@ -76,6 +80,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     long runCount = Math.min(MAX_RUNS, 2 * (anchor.anchoredCount + anchor.recentUses()));
     long turnsLeft = MAX_BUDGETS * budget.loopTurns();
     long bytesLeft = context.roomBytes() / 2;
+    keyCount = 0;
     int run = 0;
     int endedCount = 0; // Once runs come to their ends, it has reached what is here.
 
@@ -83,6 +88,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
         run < runCount
             && endedCount < struck.size()
             && fruitlessCount < MAX_FRUITLESS_RUNS
+            && keyCount < MAX_KEYS
             && turnsLeft > 0
             && bytesLeft >= 0;
         run++) {
@@ -116,6 +122,7 @@ final class LookAhead implements StepExecutor.Scope<HostedSlot> {
     slot = slot != null ? slot : residents.find(type, key);
     if (slot == null && fetcher.guess(type, key)) {
       fruitlessCount = 0;
+      keyCount++;
     }
     return type.number() == lastType ? null : slot;
   }

@@ -14,6 +14,7 @@ import baton.engine.run.SlotTable;
 import baton.engine.waits.HostWait;
 import baton.steps.RequestLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A request at a host, with its luggage. */
@@ -73,7 +74,8 @@ public final class Parcel {
   /** The best host that owners have named for it since it was last looked at. */
   int betterHost = AsyncMessage.Refused.NOWHERE;
 
-  /** The weight of the object that is there. */
+  // The object that is there, which it then goes for first, and its weight.
+  ObjectPin betterPin;
   int betterWeight;
 
   /** Whether it must have its position before it runs. Only on a slow host may it run before. */
@@ -158,11 +160,30 @@ public final class Parcel {
     }
   }
 
-  /** Whether its anchor has left, or what it asked for on arrival has not come. */
-  boolean isSureToMiss() {
-    return pins == null
-        ? anchor != null && !anchor.allows(false)
-        : lastRun == 0 && missingCount > 0 && !hasWaited;
+  boolean hasLostAnchor() {
+    return anchor != null && !anchor.allows(false);
+  }
+
+  /** Whether what it asked for on arrival has not come by its turn. */
+  boolean isTooEarly() {
+    return lastRun == 0 && missingCount > 0 && !hasWaited;
+  }
+
+  /** Until its first object is here, it may yet go elsewhere, so it asks for no other. */
+  boolean awaitsFirstObject() {
+    return remote == null && !pins.isEmpty() && !pins.getFirst().isServed();
+  }
+
+  /** Returns it as a message for the owner of its anchor. It must have no pins. */
+  AsyncMessage.Join afterAnchor() {
+    return new AsyncMessage.Join(
+        join.age(),
+        join.submission(),
+        join.fingerprint(),
+        false,
+        join.moves() + 1,
+        join.luggage(),
+        join.needs());
   }
 
   void forgetKeptLuggage() {
@@ -187,6 +208,7 @@ public final class Parcel {
   AsyncMessage.Join onward(long maxNeedCount) {
     List<Need> needs =
         pins.stream()
+            .sorted(Comparator.comparing(pin -> pin != betterPin))
             .limit(maxNeedCount)
             .map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes))
             .toList();
@@ -210,6 +232,9 @@ public final class Parcel {
 
   /** That of the heaviest busy object which it has pinned and which is here, or else zero. */
   int weight() {
+    if (awaitsFirstObject()) {
+      return 0;
+    }
     int weight = 0;
     for (ObjectPin pin : pins) {
       if (pin.slot.allows(true) && pin.slot.residence.isBusy) {
@@ -219,12 +244,16 @@ public final class Parcel {
     return weight;
   }
 
-  void noteRefusal(AsyncMessage.Refused refused) {
+  void noteRefusal(ObjectPin pin, AsyncMessage.Refused refused) {
+    if (awaitsFirstObject() && pin != pins.getFirst()) {
+      return;
+    }
     boolean isBetter =
         betterHost == AsyncMessage.Refused.NOWHERE
             || Demand.WEIGH.yieldsTo(betterHost, betterWeight, refused.host(), refused.weight());
     if (isBetter && refused.host() != AsyncMessage.Refused.NOWHERE) {
       betterHost = refused.host();
+      betterPin = pin;
       betterWeight = refused.weight();
     }
   }

@@ -11,8 +11,8 @@ import java.util.List;
 
 /**
  * A heuristic: finds which busy objects were used together in a period. A host with more than its
- * share of the requests keeps its busiest group, and hands others to other hosts. Objects that meet
- * only move upwards, so without this all would end on the highest host.
+ * share of the requests keeps its busiest group, and hands others to other hosts. Groups that have
+ * once been tangled stay together otherwise.
  *
  * <p>Positions count the whole cluster's requests, so a host knows its share without any report.
  */
@@ -23,8 +23,9 @@ final class Parting {
 
     // Of the whole group, at its root.
     private long requestCount;
+    private long crossingCount;
     private long bytes;
-    private boolean isPinned;
+    private boolean isBarred;
     private int nextHost = STAYS;
 
     private Group root() {
@@ -41,6 +42,17 @@ final class Parting {
   private static final int CROWDED_PERCENT = 125;
   private static final int MAX_MOVED_BYTES = 2 << 20;
 
+  /**
+   * An object that is used this much less than a request's first does not join their groups. It
+   * could go to and fro.
+   */
+  private static final int MUCH_LIGHTER = 32;
+
+  /** A group may leave only if that happens to at most one of its requests in this many. */
+  private static final int REQUESTS_FOR_A_CROSSING = 8;
+
+  private static final int CROSSINGS_FOR_A_STRAY = 4;
+
   private final Topology topology;
   private final int minRequestCount;
   private final int sharePercent;
@@ -50,9 +62,10 @@ final class Parting {
   private final List<HostedSlot> members = new ArrayList<>();
   private final List<Group> groups = new ArrayList<>();
 
-  // The request that last used a busy object, and its group.
+  // The request that last used a busy object, its group, and the uses of its first such object.
   private long lastPosition = -1;
   private Group lastGroup;
+  private long firstUses;
 
   private long firstPosition;
   private long requestCount;
@@ -82,16 +95,31 @@ final class Parting {
       slot.residence.group = group;
     }
     if (position != lastPosition) {
+      firstUses = slot.residence.recentUses();
       lastPosition = position;
       lastGroup = group;
       group.requestCount++;
       requestCount++;
+    } else if (group != lastGroup && MUCH_LIGHTER * slot.residence.recentUses() < firstUses) {
+      group.crossingCount++;
+      lastGroup.crossingCount++;
     } else if (group != lastGroup) {
       Group larger = group.requestCount > lastGroup.requestCount ? group : lastGroup;
       larger.requestCount = group.requestCount + lastGroup.requestCount;
+      larger.crossingCount = group.crossingCount + lastGroup.crossingCount;
       group.parent = larger;
       lastGroup.parent = larger;
       lastGroup = larger;
+    }
+  }
+
+  /**
+   * The request at that position did not find its own way here, and would not find a group that had
+   * left.
+   */
+  void wasSentHere(long position) {
+    if (position == lastPosition) {
+      lastGroup.crossingCount += CROSSINGS_FOR_A_STRAY;
     }
   }
 
@@ -119,16 +147,20 @@ final class Parting {
     for (HostedSlot slot : members) {
       Group group = slot.residence.group.root();
       group.bytes += slot.sizeBytes();
-      group.isPinned |= !slot.residence.pins.isEmpty();
+      group.isBarred |= !slot.residence.bars.isEmpty();
       busiest = busiest == null || group.requestCount > busiest.requestCount ? group : busiest;
     }
     long countLeft = excessCount;
     long bytesLeft = MAX_MOVED_BYTES;
     for (Group group : groups) {
-      boolean mayGo = group.parent == group && group != busiest && !group.isPinned;
+      boolean mayGo =
+          group.parent == group
+              && group != busiest
+              && !group.isBarred
+              && REQUESTS_FOR_A_CROSSING * group.crossingCount <= group.requestCount;
       if (mayGo
           && group.requestCount >= minRequestCount
-          && group.requestCount / 2 <= countLeft
+          && 100 * group.requestCount <= CROWDED_PERCENT * countLeft
           && group.bytes <= bytesLeft) {
         counters.increment(AsyncCounter.GROUPS_HANDED_OVER);
         countLeft -= group.requestCount;

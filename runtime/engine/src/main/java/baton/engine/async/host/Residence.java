@@ -74,6 +74,9 @@ final class Residence {
   /** How many looks ahead from it have found nothing, in a row. */
   int fruitlessLooks;
 
+  /** Whether a request has changed it since it came. */
+  boolean wasWritten;
+
   /** Whether a scout has named it, so that it came for no counter. */
   boolean wasNamed;
 
@@ -105,7 +108,7 @@ final class Residence {
 
   /** See {@link Demand}. */
   int weight() {
-    return Math.clamp(recentUses() + pins.size(), 0, Integer.MAX_VALUE);
+    return Math.clamp(recentUses() + Math.max(pins.size(), anchoredCount), 0, Integer.MAX_VALUE);
   }
 
   boolean isRecalled() {

@@ -20,6 +20,9 @@ final class ResidentPolicy {
   /** An idle object stays one sweep longer for each of these, since it costs more to fetch. */
   private static final int BYTES_FOR_A_SWEEP = 256 << 10;
 
+  /** A copy is in no reader's way, and its object is seldom written. */
+  private static final int SWEEPS_FOR_A_COPY = 8;
+
   private static final int STEPS_IN_A_SWEEP = 32;
 
   /**
@@ -67,6 +70,7 @@ final class ResidentPolicy {
   void used(HostedSlot slot, long position, boolean hasWritten) {
     Residence residence = slot.residence;
     residence.useCount++;
+    residence.wasWritten |= hasWritten;
     residence.untoldUses++;
     residence.untoldWrites += hasWritten ? 1 : 0;
     residents.touch(slot);
@@ -81,7 +85,8 @@ final class ResidentPolicy {
     if (isSlow || context.types().isRecord(slot.type)) {
       return;
     }
-    if (residence.isBusy && slot.allows(true)) {
+    if (residence.isBusy && residence.wasWritten) { // Groups can share what they only read.
+
       parting.used(slot, position);
     }
     boolean isFirstUse = residence.useCount == 1 && residence.wasFetched && !residence.wasNamed;
@@ -107,6 +112,10 @@ final class ResidentPolicy {
         && residence.pins.isEmpty()
         && residence.recallAge == Residence.NOBODY
         && !keeping.keeps(slot);
+  }
+
+  void wasSentHere(long position) {
+    parting.wasSentHere(position);
   }
 
   /** A run has lacked it, and is the first to. */
@@ -233,7 +242,8 @@ final class ResidentPolicy {
     tellOwner(slot);
 
     residence.expectedSweeps = Math.max(0, residence.expectedSweeps - 1);
-    int patience = 1 + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
+    int patience =
+        (slot.allows(true) ? 1 : SWEEPS_FOR_A_COPY) + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
     if (residence.idleSweeps >= patience
         && residence.expectedSweeps == 0
         && residence.pins.isEmpty()) {
@@ -275,6 +285,7 @@ final class ResidentPolicy {
     if (isSlow || context.types().isRecord(slot.type)) {
       return false;
     } else if (residence.isBusy
+        || !slot.allows(true)
         || residence.useCount > 1
         || residence.isKept
         || residence.expectedSweeps > 0) {

@@ -98,6 +98,7 @@ final class Residents {
     Residence residence = slot.residence;
     residence.isBusy = false;
     residence.wasFetched = false;
+    residence.wasWritten = false;
     residence.isKept = false;
     touch(slot);
     residence.useCount = 0;
@@ -106,7 +107,7 @@ final class Residents {
     endAsks(slot);
     recount(slot);
     for (ObjectPin pin : residence.pins) {
-      if (!pin.isServed() || --pin.parcel.missingCount == 0) {
+      if (!pin.isServed() || --pin.parcel.missingCount == 0 || pin == pin.parcel.pins.getFirst()) {
         wake(pin.parcel);
       }
     }

@@ -17,7 +17,7 @@ final class Gathering {
   /**
    * Gathering hides whether it is still needed, so all origins begin anew after so many windows.
    */
-  private static final int WINDOWS_IN_A_TERM = 256;
+  private static final int WINDOWS_IN_A_TERM = 128;
 
   private final int windowMillis;
   private final int minStreak;
@@ -27,6 +27,7 @@ final class Gathering {
   private int favourite = NOWHERE;
 
   private int streak;
+  private long streakWindow;
 
   // In this window: the host that most moves lead to (Boyer and Moore's vote), and the requests
   // that began elsewhere.
@@ -35,6 +36,7 @@ final class Gathering {
   private int lead;
   private int moveCount;
   private int strayCount;
+  private int backlogCount;
 
   Gathering(int windowMillis, int minStreak) {
     this.windowMillis = windowMillis;
@@ -46,12 +48,17 @@ final class Gathering {
     return host;
   }
 
-  /** A request has run on that host. The time is the log's, which all origins share. */
-  void ran(int lastHost, boolean hasMoved, long timeMillis) {
+  /** A request has run on that host. The times are the log's, which all origins share. */
+  void ran(int lastHost, boolean hasMoved, long sentMillis, long timeMillis) {
     if (timeMillis / windowMillis != window) {
       endWindow(timeMillis / windowMillis);
     }
-    if (hasMoved) {
+    if (streak > 0
+        && sentMillis / windowMillis
+            < streakWindow) { // One move of a hot group sends on a whole queue.
+      backlogCount++;
+      return;
+    } else if (hasMoved) {
       candidate = lead == 0 ? lastHost : candidate;
       lead += lastHost == candidate ? 1 : -1;
     }
@@ -60,10 +67,11 @@ final class Gathering {
   }
 
   private void endWindow(long next) {
-    streak =
-        moveCount >= MIN_MOVES && 100L * moveCount >= (long) MOVED_PERCENT * strayCount
-            ? streak + 1
-            : 0;
+    if (moveCount >= MIN_MOVES && 100L * moveCount >= (long) MOVED_PERCENT * strayCount) {
+      streakWindow = streak++ == 0 ? next : streakWindow;
+    } else if (backlogCount == 0 || strayCount >= 2 * MIN_MOVES) {
+      streak = 0;
+    }
     if (next / WINDOWS_IN_A_TERM != window / WINDOWS_IN_A_TERM) {
       streak = host == NOWHERE ? 0 : Math.max(0, minStreak - 1);
       host = NOWHERE;

@@ -1,12 +1,11 @@
 package baton.engine.async.origin;
 
 import baton.engine.async.wire.AsyncMessage;
-import baton.engine.async.wire.Demand;
 import java.util.List;
 
 /**
  * A heuristic: which of its busy objects a request goes to. That object is its <em>anchor</em>. It
- * is the one on the highest host, since objects are pulled only upwards (see {@link Demand}).
+ * is the first that it reaches, since the later ones are often guesses, or belong to that one.
  */
 final class HostChoice {
   private HostChoice() {}
@@ -38,7 +37,9 @@ final class HostChoice {
    */
   static boolean isExpectedAt(int host, ScoutedKey key, boolean isGathered) {
     AsyncMessage.Busy busy = key.hint.busy;
-    return busy.isHeld() ? busy.host() == host : isGathered && !busy.isShared();
+    return busy.isHeld()
+        ? busy.host() == host && (busy.isLasting() || isGathered)
+        : isGathered && !busy.isShared();
   }
 
   /** Whether there is an anchor, and it will stay on the host that has it. */
@@ -52,7 +53,7 @@ final class HostChoice {
   }
 
   /** A hot or large object goes before one that is only out, and then one that a host has. */
-  private static long pullOf(AsyncMessage.Busy busy) {
-    return (busy.isLasting() ? 1L << Integer.SIZE : 0) + (busy.isHeld() ? busy.host() : 0);
+  private static int pullOf(AsyncMessage.Busy busy) {
+    return (busy.isLasting() ? 2 : 0) + (busy.isHeld() ? 1 : 0);
   }
 }

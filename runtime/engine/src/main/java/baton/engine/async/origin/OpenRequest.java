@@ -36,8 +36,16 @@ final class OpenRequest {
   /** Empty if its keys must be found by trials. */
   List<KeyPredictor.Prediction> predictions = List.of();
 
-  /** Whether it was sent where its workflow gathers, which counts as a move. */
+  /** Whether it was sent where its workflow gathers. */
   boolean isGathered;
+
+  /**
+   * A workflow that gathers skips the moves in which weights decide, since those have failed it.
+   */
+  int firstMoves;
+
+  /** The log's time when it was sent to a host. */
+  long sentMillis;
 
   /** Whether its traveller has come back. */
   boolean hasArrived;

@@ -175,8 +175,14 @@ final class Scout {
   /** The request has run on a host. */
   void ran(OpenRequest request, AsyncMessage.Result result) {
     if (request.score != null && !context.topology().isSlowHost(result.host())) {
-      request.score.gathering.ran(
-          result.host(), result.moves() > (request.isGathered ? 1 : 0), timeMillis);
+      int moveCount = result.moves() - request.firstMoves;
+      // One that was sent on again and again has no host of its own, and all origins agree on the
+      // highest.
+      int host =
+          moveCount > 1
+              ? context.topology().host(context.topology().hostCount() - 1)
+              : result.host();
+      request.score.gathering.ran(host, moveCount > 0, request.sentMillis, timeMillis);
     }
     keysLeft += request.countedKeyCount;
     counters.incrementIf(request.isPredicted(), AsyncCounter.PREDICTED_REQUESTS);
@@ -371,10 +377,10 @@ final class Scout {
 
   /** The anchor may be null. */
   private int chooseHost(OpenRequest request, ScoutedKey anchor) {
-    request.isGathered =
-        !HostChoice.hasHost(anchor)
-            && request.score != null
-            && request.score.gathering.host() != Gathering.NOWHERE;
+    request.sentMillis = timeMillis;
+    boolean gathers = request.score != null && request.score.gathering.host() != Gathering.NOWHERE;
+    request.firstMoves = gathers ? context.tuning().maxMoves() / 2 : 0;
+    request.isGathered = gathers && !HostChoice.hasHost(anchor);
     if (request.isGathered) {
       counters.increment(AsyncCounter.GATHERED_REQUESTS);
       return request.score.gathering.host();
@@ -408,7 +414,7 @@ final class Scout {
         request.submission(),
         request.fingerprint,
         isRouted,
-        request.isGathered ? 1 : 0,
+        request.firstMoves,
         luggage,
         needs);
   }

@@ -28,17 +28,34 @@ final class Heat {
   private static final int SLOT_LENGTH = 4;
 
   private final int[] slots;
+  private final long[] classUses;
+  private final long[] classWrites;
   private int period;
 
-  Heat(int slotBits) {
+  Heat(int slotBits, int typeCount) {
+    classUses = new long[typeCount];
+    classWrites = new long[typeCount];
     slots = new int[SLOT_LENGTH << slotBits];
   }
 
   void advance(long nowNanos) {
-    period = (int) (nowNanos >> NANOS_IN_A_PERIOD_BITS);
+    int next = (int) (nowNanos >> NANOS_IN_A_PERIOD_BITS);
+    for (int type = 0; next != period && type < classUses.length; type++) {
+      classUses[type] /= 2;
+      classWrites[type] /= 2;
+    }
+    period = next;
+  }
+
+  int period() {
+    return period;
   }
 
   void count(ValueSlot name, int uses, int writes) {
+    if (name.storedOrNull() != ValueSlot.ABSENT) {
+      classUses[name.type.number()] += uses;
+      classWrites[name.type.number()] += writes;
+    }
     int tag = tagOf(name);
     int at = cooled(tag);
     if (slots[at + TAG] != tag) {
@@ -66,6 +83,12 @@ final class Heat {
     int writes = countOf(name, WRITES);
     return writes <= countOf(name, USES) / usesForAWrite
         && writes <= MAX_SHARED_WRITES / (1 + name.sizeBytes() / BYTES_FOR_A_WRITE);
+  }
+
+  /** Whether objects of its class hardly ever change once they exist, as in a catalogue. */
+  boolean isReferenceData(ValueSlot name, int usesForAWrite) {
+    int type = name.type.number();
+    return classUses[type] / usesForAWrite / usesForAWrite > classWrites[type];
   }
 
   int placeOf(ValueSlot name) {

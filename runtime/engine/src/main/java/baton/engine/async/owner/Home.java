@@ -36,10 +36,13 @@ public final class Home extends ValueSlot {
   /** Where its requests should go: the last host that held it, unless that is a slow one. */
   int preferredHost;
 
-  /** What its present holder has said of it. See {@link baton.engine.async.wire.Demand}. */
+  /** What its holder last said of it. See {@link baton.engine.async.wire.Demand}. */
   int weight;
 
-  boolean wasPulledDown;
+  // How often it has moved to a lower host, in the last period that it did.
+  private byte downCount;
+  private byte downPeriod;
+  private int lastHost;
 
   /** The hosts that have a copy. Null until there has been one. */
   IntArrayList copies;
@@ -61,6 +64,18 @@ public final class Home extends ValueSlot {
     this.storedKey = storedKey;
 
     this.preferredHost = preferredHost;
+  }
+
+  int movesDownIn(int period) {
+    return downPeriod == (byte) period ? downCount : 0;
+  }
+
+  void noteMoveTo(int host, int period) {
+    if (host < lastHost) {
+      downCount = (byte) Math.min(Byte.MAX_VALUE, movesDownIn(period) + 1);
+      downPeriod = (byte) period;
+    }
+    lastHost = host;
   }
 
   boolean isLent() {

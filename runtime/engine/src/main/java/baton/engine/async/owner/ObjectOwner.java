@@ -15,6 +15,7 @@ import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Topology;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.pending.PendingIndex;
+import baton.engine.run.ValueSlot;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -35,6 +36,12 @@ public final class ObjectOwner {
   private static final int MAX_STALE_BYTES = 8 << 10;
 
   private static final int STALE_VALUES_IN_A_ROOM = 16;
+
+  /** An object moves down this often in about a second, at most. */
+  private static final int MAX_MOVES_DOWN = 5;
+
+  private static final long HOT_USES_TO_PULL_DOWN = 16;
+
   private static final int UNKNOWN = -1;
 
   private final Topology topology;
@@ -71,7 +78,7 @@ public final class ObjectOwner {
             overlay, pending, topology.homeHostOf(outbox.self()), tuning.largeBytes(), counters);
     lentBytes = new LentBytes(context);
     maxNeededStaleBytes = context.roomBytes() / STALE_VALUES_IN_A_ROOM;
-    heat = new Heat(tuning.heatSlotBits());
+    heat = new Heat(tuning.heatSlotBits(), types.count());
     inbox = new OwnerInbox(context, outbox.self(), homes, heat);
   }
 
@@ -205,7 +212,9 @@ public final class ObjectOwner {
   private void take(AsyncMessage.Take take, Home home) {
     countUses(home, take.uses(), take.writes());
     AsyncMessage answer =
-        home.isFree() && isPortable(home, false)
+        home.isFree()
+                && isPortable(home, false)
+                && (take.writes() > 0 || heat.usesOf(home) <= 1 || !isReferenceData(home))
             ? new AsyncMessage.Lent(take.age(), lendAsLuggage(home, take.age(), false))
             : busy(home, take.age(), take.needsStale());
     outbox.sendToOrigin(take.age(), answer);
@@ -237,8 +246,18 @@ public final class ObjectOwner {
 
   /** Any other object goes to its readers whole, since a copy would be in the next writer's way. */
   private boolean isShared(Home home) {
-    return (heat.isWorthCopying(home, tuning.sharedUses()) || home.hasCopies())
-        && heat.isSeldomWritten(home, tuning.usesForAWrite());
+    return isReferenceData(home)
+        || ((heat.isWorthCopying(home, tuning.sharedUses()) || home.hasCopies())
+            && heat.isSeldomWritten(home, tuning.usesForAWrite()));
+  }
+
+  /**
+   * As luggage it would tie together requests that only read it. The gain is in journal page 247.
+   */
+  private boolean isReferenceData(Home home) {
+    return heat.isReferenceData(home, tuning.usesForAWrite())
+        && !isBusy(home)
+        && home.storedOrNull() != ValueSlot.ABSENT;
   }
 
   private static boolean isWithAHost(Home home) {
@@ -280,13 +299,7 @@ public final class ObjectOwner {
       return;
     }
     boolean writes = ask.writes() || !(topology.isSlowHost(host) || isShared(home));
-    if (writes && pullsDown(host, ask, home)) {
-      counters.increment(AsyncCounter.PULLED_DOWN);
-      home.wasPulledDown = true;
-      home.preferredHost = host;
-      home.weight = ask.weight();
-      sendOtherWaitersTo(host, home);
-    }
+
     int elsewhere = writes ? betterHostFor(host, ask, home) : AsyncMessage.Refused.NOWHERE;
     if (elsewhere != AsyncMessage.Refused.NOWHERE || home.sizeBytes() > ask.maxBytes()) {
       refuse(host, home, elsewhere);
@@ -296,12 +309,19 @@ public final class ObjectOwner {
     if (home.waiters == null) {
       home.waiters = new ArrayList<>(2);
     }
+    boolean isHeavier =
+        writes && ask.demand() == Demand.WEIGH && isBusy(home) && ask.weight() > home.weight;
     if (writes && !isWithAHost(home) && !topology.isSlowHost(host)) {
       home.preferredHost = host;
+    } else if (isHeavier && host < hostOf(home)) {
+      counters.increment(AsyncCounter.PULLED_DOWN);
+      home.preferredHost = host;
+      sendOtherWaitersTo(host, home);
     }
     home.waiters.removeIf(
         other -> other.host() == host && other.writes() == writes && other.age() >= ask.age());
-    home.waiters.add(new Home.Waiter(host, writes, ask.age(), ask.demand() == Demand.INSIST));
+    home.waiters.add(
+        new Home.Waiter(host, writes, ask.age(), isHeavier || ask.demand() == Demand.INSIST));
     serve(home);
     if (!isOnItsWayTo(host, home, writes)) {
       outbox.send(host, new AsyncMessage.Delayed(home.type, home.key));
@@ -312,22 +332,35 @@ public final class ObjectOwner {
     counters.increment(AsyncCounter.REFUSED_ASKS);
     outbox.send(
         host,
-        new AsyncMessage.Refused(home.type, home.key, elsewhere, home.sizeBytes(), home.weight));
+        new AsyncMessage.Refused(
+            home.type, home.key, elsewhere, home.sizeBytes(), weightFor(host, home)));
   }
 
-  private boolean pullsDown(int host, AsyncMessage.Ask ask, Home home) {
-    return ask.demand() != Demand.INSIST
-        && !home.wasPulledDown
-        && isBusy(home)
-        && isWithAHost(home)
-        && host < hostOf(home)
-        && Demand.outweighs(ask.weight(), home.weight);
+  /**
+   * A new object's weight is not known yet, so only a heavy one draws it down. One that keeps going
+   * to and fro belongs to both hosts' groups, so the lower one must come up.
+   */
+  private int weightFor(int host, Home home) {
+    if (host >= hostOf(home)) {
+      return home.weight;
+    }
+    return home.movesDownIn(heat.period()) >= MAX_MOVES_DOWN
+        ? Integer.MAX_VALUE
+        : Math.clamp(HOT_USES_TO_PULL_DOWN * tuning.hotUses(), home.weight, Integer.MAX_VALUE);
   }
 
-  /** A busy object that no host has yet attracts only requests that have no other. */
+  /**
+   * A busy object that no host has yet attracts only requests that have no other, or much lighter
+   * ones.
+   */
   private int betterHostFor(int host, AsyncMessage.Ask ask, Home home) {
-    boolean attracts = isBusy(home) && (isWithAHost(home) || ask.demand() == Demand.FOLLOW);
-    return attracts && ask.demand().yieldsTo(host, ask.weight(), hostOf(home), home.weight)
+    boolean attracts =
+        isBusy(home)
+            && (isWithAHost(home)
+                || ask.demand() == Demand.FOLLOW
+                || Demand.outweighs(home.weight, ask.weight()));
+    return attracts
+            && ask.demand().yieldsTo(host, ask.weight(), hostOf(home), weightFor(host, home))
         ? hostOf(home)
         : AsyncMessage.Refused.NOWHERE;
   }
@@ -425,13 +458,18 @@ public final class ObjectOwner {
     }
     outbox.send(
         host,
-        new AsyncMessage.Granted(homes.withValue(home).loan(), !waiter.writes(), isBusy(home)));
+        new AsyncMessage.Granted(
+            homes.withValue(home).loan(),
+            !waiter.writes(),
+            isBusy(home),
+            isBusy(home) ? home.weight : 0));
     homes.dropIfLarge(home);
   }
 
   private void handTo(int host, Home home) {
+    home.noteMoveTo(host, heat.period());
     home.holder = host;
-    home.weight = host == home.preferredHost ? home.weight : 0;
+
     home.preferredHost = topology.isSlowHost(host) ? home.preferredHost : host;
     home.recalledAge = Long.MAX_VALUE;
     if (home.hasWaiters()) {

@@ -196,7 +196,7 @@ public final class AsyncCodec {
       case AsyncMessage.Granted m -> {
         out.writeByte(GRANTED);
         writeLoan(out, m.loan());
-        out.writeBoolean(m.isCopy()).writeBoolean(m.isBusy());
+        out.writeBoolean(m.isCopy()).writeBoolean(m.isBusy()).writeUnsigned(m.weight());
       }
       case AsyncMessage.Recall m ->
           out.writeByte(RECALL)
@@ -368,7 +368,8 @@ public final class AsyncCodec {
               readInt(in),
               in.readBoolean() ? HostWait.readFrom(in) : null);
       case JOIN -> readJoin(in);
-      case GRANTED -> new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean());
+      case GRANTED ->
+          new AsyncMessage.Granted(readLoan(in), in.readBoolean(), in.readBoolean(), readInt(in));
       case RECALL -> new AsyncMessage.Recall(in.readUnsigned(), readType(in), in.readString());
       case SEAL ->
           new AsyncMessage.Seal(

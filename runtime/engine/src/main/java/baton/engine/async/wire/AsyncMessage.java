@@ -187,7 +187,7 @@ public sealed interface AsyncMessage {
   }
 
   /** The answer to an {@link Ask}. A busy object is hot or large, and so worth keeping. */
-  record Granted(Loan loan, boolean isCopy, boolean isBusy) implements AsyncMessage {}
+  record Granted(Loan loan, boolean isCopy, boolean isBusy, int weight) implements AsyncMessage {}
 
   /**
    * The object does not come for that {@link Ask}.

@@ -4,10 +4,11 @@ package baton.engine.async.wire;
  * How strongly a host wants an object, the weakest first. Where its demand is too weak, the owner
  * names the host that the request should go to instead.
  *
- * <p>An object's <em>weight</em> is how much its host has lately used it. Of two busy objects that
- * meet, a much lighter one moves. Otherwise hosts rank by their addresses, and the lower one's
- * object moves up. An object is pulled down only once, so objects that are used together meet on
- * one host after a few moves, and no two hosts pull them back and forth.
+ * <p>An object's <em>weight</em> is how much its host has lately used it. A request goes to its
+ * first busy object, and lighter ones come to it there. If its own is the lighter, it moves, unless
+ * the two are alike and its host has the higher address. An object moves down only a few times a
+ * second. So groups that seldom meet stay apart, and those that often do end on the highest of
+ * their hosts.
  */
 public enum Demand {
   /** No request waits for it yet. It comes after all others, unless it is busy elsewhere. */
@@ -16,10 +17,7 @@ public enum Demand {
   LOCATE,
   /** The request has no busy object on this host, so it goes to any that is elsewhere. */
   FOLLOW,
-  /**
-   * The request has a busy object here, or was sent here. It goes only to a higher host or a much
-   * heavier object.
-   */
+  /** The request has a busy object here, or was sent here. Weights decide. */
   WEIGH,
 
   /** Weights have not brought its objects together, so it goes only to a higher host. */
@@ -37,7 +35,9 @@ public enum Demand {
   public boolean yieldsTo(int host, int weight, int objectsHost, int objectsWeight) {
     return switch (this) {
       case GUESS, FOLLOW -> objectsHost != host;
-      case WEIGH -> objectsHost > host || (objectsHost < host && outweighs(objectsWeight, weight));
+      case WEIGH ->
+          (objectsHost > host && objectsWeight >= weight)
+              || (objectsHost < host && (weight == 0 || outweighs(objectsWeight, weight)));
       case PULL -> objectsHost > host;
       case LOCATE, INSIST -> false;
     };

@@ -32,6 +32,14 @@ class GatheringTest {
   }
 
   @Test
+  void itIgnoresOneLongQueueThatHasMoved() {
+    for (int i = 0; i < 1_000; i++) {
+      gathering.ran(7, /* hasMoved= */ true, /* sentMillis= */ 0, i / 100);
+    }
+    assertThat(gathering.host()).isEqualTo(Gathering.NOWHERE);
+  }
+
+  @Test
   void itIgnoresMovesToManyHosts() {
     run(10, i -> i % HOST_COUNT, _ -> true);
     assertThat(gathering.host()).isEqualTo(Gathering.NOWHERE);
@@ -40,7 +48,7 @@ class GatheringTest {
   private void run(int windowCount, IntUnaryOperator hosts, IntPredicate hasMoved) {
     for (int window = 0; window < windowCount; window++, timeMillis++) {
       for (int i = 0; i < 100; i++) {
-        gathering.ran(hosts.applyAsInt(i), hasMoved.test(i), timeMillis);
+        gathering.ran(hosts.applyAsInt(i), hasMoved.test(i), timeMillis, timeMillis);
       }
     }
   }
