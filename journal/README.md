@@ -202,6 +202,10 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 218 | [A traveller goes straight to its host](218-straight-to-the-host.md) |
 | 250 | [A shard's work, while it is in the cache](250-a-shard-in-the-cache.md) |
 | 251 | [Luggage stays packed until its turn](251-luggage-stays-packed.md) |
+| 244 | [Why hot events collapsed](244-why-hot-events-collapsed.md) |
+| 245 | [A host's run queue](245-the-run-queue.md) |
+| 246 | [Workflows whose hot objects are always new](246-gathering.md) |
+| 247 | [Hot groups that seldom meet](247-groups-that-seldom-meet.md) |
 | 256 | [Where a sale waits](256-where-a-sale-waits.md) |
 | 257 | [When manifests are full](257-full-manifests.md) |
 | 258 | [The leader's traffic does not wait for a turn](258-urgent-traffic.md) |

@@ -16,3 +16,5 @@ git worktree add ../baton-0.2.1 85fa863e && ../baton-0.2.1/bin/baton --version
 BATON_LIB=../baton-0.2.1/target/lib KESTREL=../baton-0.2.1/examples/kestrel/src/main/java \
   journal/prototypes/gather/run-local.sh 3 --workload checkout --warmup 12 --seconds 5
 ```
+
+[model](model/Model.java) came later. It [runs the real actors in simulated time](../244-why-hot-events-collapsed.md), and needs the jars of the commit that last changed it.
