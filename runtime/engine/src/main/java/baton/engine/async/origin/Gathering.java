@@ -69,7 +69,7 @@ final class Gathering {
   private void endWindow(long next) {
     if (moveCount >= MIN_MOVES && 100L * moveCount >= (long) MOVED_PERCENT * strayCount) {
       streakWindow = streak++ == 0 ? next : streakWindow;
-    } else if (backlogCount == 0 || strayCount >= 2 * MIN_MOVES) {
+    } else if (strayCount >= backlogCount) {
       streak = 0;
     }
     if (next / WINDOWS_IN_A_TERM != window / WINDOWS_IN_A_TERM) {
@@ -83,5 +83,6 @@ final class Gathering {
     lead = Math.min(lead, MIN_MOVES);
     moveCount = 0;
     strayCount = 0;
+    backlogCount = 0;
   }
 }
