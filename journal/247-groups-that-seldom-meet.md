@@ -23,7 +23,7 @@ Each row adds to those above it, and is one run on eight workers. The gains cann
 | Unpacked luggage no longer counts as written, and a look ahead names 256 keys at most | 50 | 45% |
 | the same with no handing over | 59 | 61% |
 | A lighter object comes by age to whichever host asks, until it has moved down five times in a second | 111 | 20% |
-| as kept: only a heavy object pulls down, and a host keeps nearly its share | LASTRUN |
+| as kept: only a heavy object pulls down, and a host keeps nearly its share | 113 | 22% |
 
 ## What failed, and our wrong guesses
 
