@@ -29,8 +29,9 @@ Rates are thousands a second, in single runs of [the model](244-why-hot-events-c
 | Origins do not name what the host will have anyway | 137 | |
 | With [the next page](247-groups-that-seldom-meet.md) | 163 | 76 to 94 |
 | A workflow that gathers goes by rank, and not by weights | | 195, 217 |
+| As kept: a queue that was sent earlier does not count | 148, 128 | 143 |
 
-Real workers on the quiet host have not repeated the last two rows.
+Real workers on the quiet host have not repeated the last three rows. `metering` varies most, with 2 to 23 misses in 100 requests.
 
 ## What failed, and our wrong guesses
 
