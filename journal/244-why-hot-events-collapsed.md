@@ -11,7 +11,7 @@ journal/prototypes/model/run.sh all-hot 600000
 
 So we wrote [a model](prototypes/model/Model.java). It runs the real actors and `HostLane`s of many workers on one thread, and charges each step's measured CPU time to a simulated core. Turns are paced, and the log is a wait of 15 ms.
 Clients send posts of 100, and a wait is that of a post. It has no HTTP, disk, sockets or collector, and it still paces [the leader's traffic](258-urgent-traffic.md).
-For `tpcc` it gave 32,000 a second, as did real workers on a quiet host. For `tariff` it gave 491,000, where those gave 214,000.
+For `tpcc` it gave 32,000 a second, where real workers on a quiet host gave 32,000 cold and 48,000 warm. For `tariff` it gave 491,000, where those gave 214,000.
 
 Figures on this page and the next three are single runs of it, on six cores of a host with a load of 85 to 175. Rates of one build differ by up to 30%, so the counts mean more.
 

@@ -31,7 +31,7 @@ Rates are thousands a second, in single runs of [the model](244-why-hot-events-c
 | A workflow that gathers goes by rank, and not by weights | | 195, 217 |
 | As kept: a queue that was sent earlier does not count | 148, 128 | 143 |
 
-Real workers on the quiet host have not repeated the last three rows. `metering` varies most, with 2 to 23 misses in 100 requests.
+At the fifth row, real workers on the quiet host gave 89 for `signup`, which still loses, and 177 for `metering`. They have not repeated the later rows. `metering` varies most, with 2 to 23 misses in 100 requests.
 
 ## What failed, and our wrong guesses
 

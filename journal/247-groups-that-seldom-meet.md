@@ -6,7 +6,7 @@ journal/prototypes/model/run.sh @tpcc 800000 -Dscale=1 -Dlimit=12
 
 ## The problem
 
-On a quiet host, 0.2.1 ran 60,000 transactions of `tpcc` a second, and the async scheduler 32,000. [The model](244-why-hot-events-collapsed.md) gave the same 32,000, with all ten warehouses on one thread.
+On a quiet host, 0.2.1 ran 60,000 transactions of `tpcc` a second, and the async scheduler 32,000, or 63,000 and 48,000 once warm. [The model](244-why-hot-events-collapsed.md) gave the same 32,000, with all ten warehouses on one thread.
 An item that nobody writes was lent to one request at a time, and one remote line in a hundred could draw a whole warehouse to another host.
 
 ## What we tried
