@@ -84,7 +84,7 @@ start with those. The log used as much CPU in all as under rounds, for a thirtee
 
 The aim is 2.5 µs on the hot thread and 25 in all. On a quiet host of 32 cores, ten workers at 05e53d18 sold 311,000 and 331,000 a second, at 72 and 69 µs a sale with the log. The busiest engine thread and the hot thread were each about 85% busy.
 
-**On real workers.** [The suite and the faults](179-the-suite-on-the-async-scheduler.md) say what has passed. This is left:
+**On real workers.** [The suite and the faults](179-the-suite-on-the-async-scheduler.md) say what has passed. This was left, and [items 1 and 3 have since been done](233-the-fault-scenarios-on-the-async-scheduler.md):
 
 1. Run the fault scenarios that have not met it, such as `town`, `outages`, `log-trouble` and `hostile`. The scenario `replay`, `breakdown.py`, `phases.py` and three panels of the dashboard still read counters that only rounds have.
 2. Run 100,000 seeds of each simulator, and the whole long suite again with it as the default. `FaultCampaignTest`'s list of its rare paths has never been checked.

@@ -219,6 +219,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 266 | [Admitting less at once: wide requests, and cold starts](266-wide-requests-and-cold-starts.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 229 | [Tests as strict as under rounds](229-as-strict-as-under-rounds.md) |
+| 233 | [The fault scenarios on the async scheduler](233-the-fault-scenarios-on-the-async-scheduler.md) |
 | 230 | [Deleting the round scheduler](230-deleting-rounds.md) |
 | 272 | [Why a call was slow](272-why-a-call-was-slow.md) |
 | 180 | [Replay side by side](180-replay-side-by-side.md) |
