@@ -1,8 +1,9 @@
 # A scheduler in which no step waits for every worker
 
-**To repeat it:** `bin/baton simulate schedule --scheduler async --seeds 20000` (also with `--storm`, `--races`, `--reads`, `--pending`, `--runs`, `--callbacks` and `--steady`),
-`bin/baton simulate faults --scheduler async --seeds 2000`, `AsyncPlantedBugsTest`, and `bin/baton actors` for each thread's cost.
-[The architecture](../ARCHITECTURE.md#three-requests) walks three requests through it. **It is right as far as the simulators show, and [sells nearly twice what rounds do](141-both-schedulers-on-one-host.md). [It has since replaced them](230-deleting-rounds.md).**
+**To repeat it:** `bin/baton simulate schedule --seeds 20000` (also with `--storm`, `--races`, `--reads`, `--pending`, `--runs`, `--callbacks` and `--steady`),
+`bin/baton simulate faults --seeds 2000`, `AsyncPlantedBugsTest`, and `bin/baton actors` for each thread's cost.
+[The architecture](../ARCHITECTURE.md#five-requests) walks five requests through it. **It [sold nearly twice what rounds did](141-both-schedulers-on-one-host.md) on one host, has met [the fault scenarios](233-the-fault-scenarios-on-the-async-scheduler.md), and is now [the only scheduler](230-deleting-rounds.md).**
+This page records its first version. Before 2a87d7fc it had to be chosen, by `--scheduler async` or `--set asyncScheduler=true`, and both are gone.
 
 ## The problem
 
@@ -81,6 +82,16 @@ The two runs that ended passed their audits. We have not looked for the cause. S
 start with those. The log used as much CPU in all as under rounds, for a thirteenth of the sales, which suggests many tiny manifests.
 
 ## What is left
+
+The lists below are as we first wrote them. Later pages have taken up most items:
+
+| | since | still open |
+| --- | --- | --- |
+| real workers | [the fault scenarios](233-the-fault-scenarios-on-the-async-scheduler.md), [stricter tests](229-as-strict-as-under-rounds.md), [the deletion of rounds](230-deleting-rounds.md) | [long waits on a cold cluster](266-wide-requests-and-cold-starts.md) |
+| hot objects and mixes | [the collapse](244-why-hot-events-collapsed.md), [placement](247-groups-that-seldom-meet.md), [chains](262-chains.md), [long reads](264-remote-reads.md) | [the mixes on which rounds won](230-deleting-rounds.md#what-it-costs) |
+| cost | [shards](250-a-shard-in-the-cache.md), [hosts](251-luggage-stays-packed.md) | both aims below; several shards in a worker |
+| growth | [full manifests](257-full-manifests.md), [128 and 1,000 simulated workers](259-async-in-large-clusters.md) | real clusters of those sizes |
+| failures | [shorter pauses](267-the-stages-of-a-pause.md) | A failure still ends the generation, and new standbys fill slowly |
 
 The aim is 2.5 µs on the hot thread and 25 in all. On a quiet host of 32 cores, ten workers at 05e53d18 sold 311,000 and 331,000 a second, at 72 and 69 µs a sale with the log. The busiest engine thread and the hot thread were each about 85% busy.
 

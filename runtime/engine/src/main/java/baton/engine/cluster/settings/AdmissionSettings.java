@@ -17,8 +17,8 @@ import baton.steps.Range;
  */
 public record AdmissionSettings(
     @Help(
-            "The requests in one batch, from all workers together. Zero lets it grow with the"
-                + " cluster. Each worker's queue holds three times its share of this.")
+            "Each worker queues at most three times its share of this many requests, and runs at"
+                + " most four shares at once. Zero lets it grow with the cluster.")
         @Agreed
         @Range(min = 0, max = 1 << 24)
         int maxBatchSize,
