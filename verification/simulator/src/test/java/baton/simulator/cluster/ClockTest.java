@@ -58,7 +58,12 @@ class ClockTest extends ClusterFixture {
 
     eventLoop.runFor(18 * SECOND);
     assertThat(memberNames()).containsExactly(wrong.name());
-    assertThat(oracle.timeMillis()).isCloseTo(right.wallMillis(), within(3_000L));
+    // The clients send in bursts, so the time of their last batch may be seconds old.
+    List<SubmissionReply> replies = new ArrayList<>();
+    List<Submission> lookup = List.of(new Submission.Lookup("unused"));
+    wrong.process().orElseThrow().post(it -> it.submit(0, lookup, got -> replies.add(got[0])));
+    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), SECOND)).isTrue();
+    assertThat(oracle.timeMillis()).isCloseTo(right.wallMillis(), within(1_000L));
     assertThat(notices).contains(LifecycleEvent.DOUBTED_OWN_CLOCK);
   }
 
