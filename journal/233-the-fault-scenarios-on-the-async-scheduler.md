@@ -69,6 +69,7 @@ Up to four clusters shared eight cores with each other and with builds, on a hos
 | `replay` | likewise | `checkout` and `onsale` passed. We stopped it during `exchange`, whose driver had grown to 42 GB, so that has no verdict |
 | `pending-speed timers`, with a million pending and 20,000 a second | d785f8dd | passed. 0.88% were over 1 s late, all in the first second |
 | `holds --cuts` | b5bdea30 | passed: 16 faults, 237,993 requests |
+| `requests timers`, `bazaar` and `freight`; `pending-speed sales`, and `runs` with a million | b5bdea30 | passed |
 | the contract's judge, with 100,000 requests and nine faults | d785f8dd and shortly before | all ten workloads passed. Up to seven of the faults came after the load. `onsale-with-reports` had a median wait of 34 s, and `exchange` of 11 s, each beside two other clusters |
 | the 119 scripts | 405ccb3f | 109 held. The other ten follow |
 | small workers, and their replay | | **one failed, and one could not judge.** Both hold with the fix. A pair of runs between was void: the scripts took the JVM's echo of our option for heap dumps for a death |
@@ -76,6 +77,8 @@ Up to four clusters shared eight cores with each other and with builds, on a hos
 | a flipped bit in a log node's ID | | **failed** on cores where the cluster had taken 81 s just to start. It held at 0b7263c1, on four cores of its own |
 | an empty log disk; one of an earlier log; a replay that fills the heap | | **could not judge,** since a start, a catch-up or the load was too slow. Each held likewise |
 | two that run the check of the promises | | **could not judge,** as under rounds, since they cannot read a mark of the feed. We did not repeat them |
+
+We did not run `requests tpcc` or `transfers`, `replay social`, `pending-speed` at its full size, or that judge flat out.
 
 ## What the scheduler lacked for operators
 
