@@ -297,6 +297,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 223 | [A storm that took every copy of a record](223-a-storm-that-took-every-copy.md) |
 | 224 | [Two histories of the log](224-two-histories-of-the-log.md) |
 | 225 | [A resignation that crashed an empty log node](225-a-resignation-without-an-address.md) |
+| 274 | [Checking the promises under the async scheduler](274-checking-the-async-scheduler.md) |
+| 275 | [Second readings of changed tests](275-second-readings-of-changed-tests.md) |
 
 ## The ways in
 

@@ -4,7 +4,7 @@ Each run started a real cluster, with a process, a network namespace and a disk 
 nodes failed. The record was then judged against [the numbered promises](../../../benchmarks/faults/promises.md). The checker was written from the documents alone, and is
 not part of this repository. Whoever ran it wrote none of the fixes, and changed no plan or limit.
 
-The runs since 0.2.1 are listed in the journal, on pages [156](../../156-checking-the-promises-again.md), [222](../../222-checking-both-schedulers.md) and [223](../../223-a-storm-that-took-every-copy.md), which also tells of one change to the storms. Every earlier run is listed here. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
+The runs since 0.2.1 are listed in the journal, on pages [156](../../156-checking-the-promises-again.md), [222](../../222-checking-both-schedulers.md) and [223](../../223-a-storm-that-took-every-copy.md), which also tells of one change to the storms. Page [274](../../274-checking-the-async-scheduler.md) has the latest. Every earlier run is listed here. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
 No two runs shared a core, but other work kept the host's 32 cores busy, so no time here is a figure. The load is the host's average at a run's start and end.
 
 ## The final code
