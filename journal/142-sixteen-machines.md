@@ -6,3 +6,18 @@ One host of 32 cores sells [326,000 a second](141-both-schedulers-on-one-host.md
 nor what a sale waits for when each of its ten messages takes a millisecond. Under rounds, 16 machines sold no more than one host.
 
 **With 16 workers of four cores, what is the peak, what is the p99 at 200,000 a second, and which thread or link sets each?** Sixteen is the size that the targets and the prototypes' figures name.
+
+## The first answer
+
+Three log nodes of four cores and a driver of eight stood beside them. All are virtual machines that lose 0 to 41% of their time to other tenants, with round trips of 2 ms or more through a tunnel that takes half a core.
+This is one audited run at f3b39469, with `--scale 0.25 --seconds 15 --warmup 40 --in-flight 160000`.
+
+| offered | sold a second | p50 | p99 | to run | to commit | µs a sale, without the log |
+| --- | --- | --- | --- | --- | --- | --- |
+| 213,000 | 207,245 | 112 ms | 381 ms | 49 ms | 40 ms | 73 |
+| 400,000 | 375,591 | 144 ms | 261 ms | 57 ms | 49 ms | 50 |
+| 700,000 | 303,008 | overloaded | | 67 ms | 304 ms | 54 |
+
+At the peak the workers were half idle, and the commit was the limit. One host had pointed at the engine's thread. `onsale-long` answered 158,392 a second flat out, at a p99 of 3.1 s, with no check of its replies.
+
+**The next question: which stage makes the median of 112 ms, and do pauses of the collector or the pacing of frames set the p99?** One host has neither the tunnel nor the stolen time.
