@@ -21,3 +21,11 @@ This is one audited run at f3b39469, with `--scale 0.25 --seconds 15 --warmup 40
 At the peak the workers were half idle, and the commit was the limit. One host had pointed at the engine's thread. `onsale-long` answered 158,392 a second flat out, at a p99 of 3.1 s, with no check of its replies.
 
 **The next question: which stage makes the median of 112 ms, and do pauses of the collector or the pacing of frames set the p99?** One host has neither the tunnel nor the stolen time.
+
+## The second answer
+
+Another set of machines, with older processors and up to 34% stolen, at a96b01a2. At 213,000 offered, the median was 198 ms and the p99 395. A request travelled for 38 ms, waited 20 for positions, ran in 8 and waited 36 for its manifest.
+A post of 100 waits for its slowest, which took 193 ms. The collectors paused 30 times in ten seconds, for 419 ms in all, so they are not the cause. With `frameMicros=60` in place of 300 the tunnel took 85% of a core, and the p99 rose to 987 ms.
+At 550,000 offered it sold 264,860, since admission allowed only 100 ms of running, and the network alone took 65.
+
+**The next questions: what do the changes to the commit and to admission gain, does the kernel's congestion control slow the log, and how long does a real machine's loss stop sales?**
