@@ -29,3 +29,9 @@ A post of 100 waits for its slowest, which took 193 ms. The collectors paused 30
 At 550,000 offered it sold 264,860, since admission allowed only 100 ms of running, and the network alone took 65.
 
 **The next questions: what do the changes to the commit and to admission gain, does the kernel's congestion control slow the log, and how long does a real machine's loss stop sales?**
+
+## The third answer
+
+At 0b7263c1 a log node and two workers lost over half of their time to other tenants. At 213,000 offered, two runs sold 85,191 and 156,582 a second. An append took 80 to 110 ms, and a manifest 300 to 520.
+That showed a fault in the new rule for full manifests, which changed its mind twice a second on a slow log. It also showed that one slow log node of three sets everybody's pace. We gave that set back, with the questions open.
+From then on we measured stolen time first, and replaced each machine that lost over 15%.
