@@ -3,7 +3,15 @@ import { writeFile } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { BatonClient, Call, LosslessNumber, Read } from "baton-client";
-import { Auction, Counter, runs, Samples, type SamplesNumbers, type SamplesPayment } from "./generated.js";
+import {
+  Auction,
+  Counter,
+  runs,
+  Samples,
+  type SamplesCatalogue,
+  type SamplesNumbers,
+  type SamplesPayment,
+} from "./generated.js";
 
 const { BATON_URL = "", BATON_CALL_TOKEN: token, TOKEN_FILE = "", WORKER_PIDS = "" } = process.env;
 const urls = BATON_URL.split(",");
@@ -36,6 +44,19 @@ test("no number loses a digit, either way", async () => {
   // @ts-expect-error A long is a bigint.
   assert.throws(() => Samples.print({ cents: 2 ** 53, price }), /not an exact number/);
   await assert.rejects(baton.call(Samples.print({ cents: 1n, price: "1}]" })), { name: "Rejected" });
+});
+
+test("a field may be named like a keyword of JSON Schema", async () => {
+  // This compiles only if the type has exactly these fields.
+  const catalogue: Required<SamplesCatalogue> = {
+    items: [1n],
+    properties: "",
+    definitions: 2n,
+    deprecated: true,
+    anyOf: 3n,
+  };
+
+  assert.deepEqual(await baton.call(Samples.publish({ catalogue })), catalogue);
 });
 
 test("a call without generated types is exact too", async () => {

@@ -27,20 +27,21 @@ export async function moduleOf({ paths, components }: Description): Promise<stri
     if (route === "call" && post) add(className, writer.workflow(className, rest.length > 1, rest.at(-1) ?? "", post));
     if (route === "runs" && get) add("runs", writer.run(className, get));
   }
-  const types = await compile(
-    { ...objectOf(writer.types), $defs: components.schemas, components } as JSONSchema,
-    "$Types",
-    {
-      bannerComment: "",
-      $refOptions: { resolve: { external: false } },
-    },
-  );
+  const types = await compile(withDefinitions(objectOf(writer.types), components.schemas), "$Types", {
+    bannerComment: "",
+    $refOptions: { resolve: { external: false } },
+  });
   return [
     '// baton-types wrote this file. Generate it again when the application changes.\nimport * as $baton from "baton-client";\n',
     types,
     `${writer.forms.declarations()}\n`,
     ...Array.from(objects, ([name, members]) => `export const ${name} = {\n${members}};\n`),
   ].join("\n");
+}
+
+/** The named types go under `$defs`. Under any other key, `compile` would take their fields' names for keywords. */
+function withDefinitions(root: Schema, $defs: Record<string, Schema>): JSONSchema {
+  return JSON.parse(JSON.stringify({ ...root, $defs }).replaceAll('"#/components/schemas/', '"#/$defs/'));
 }
 
 function objectOf(properties: Record<string, Schema>): Schema {

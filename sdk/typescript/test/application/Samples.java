@@ -19,6 +19,10 @@ public final class Samples {
       Map<String, Long> totals,
       Numbers next) {}
 
+  /** Each name is also a keyword of JSON Schema. */
+  public record Catalogue(
+      List<Long> items, String properties, long definitions, boolean deprecated, long anyOf) {}
+
   public sealed interface Payment {}
 
   public record Card(long amount) implements Payment {}
@@ -83,6 +87,11 @@ public final class Samples {
   @Workflow
   public static Numbers echo(Numbers numbers) {
     return numbers;
+  }
+
+  @Workflow
+  public static Catalogue publish(Catalogue catalogue) {
+    return catalogue;
   }
 
   @Workflow
