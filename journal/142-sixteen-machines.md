@@ -24,7 +24,7 @@ At the peak the workers were half idle, and the commit was the limit. One host h
 
 ## The second answer
 
-Another set of machines, with older processors and up to 34% stolen, at a96b01a2. At 213,000 offered, the median was 198 ms and the p99 395. A request travelled for 38 ms, waited 20 for positions, ran in 8 and waited 36 for its manifest.
+Another set of machines, with older processors and up to 34% stolen, on a slightly later build. At 213,000 offered, the median was 198 ms and the p99 395. A request travelled for 38 ms, waited 20 for positions, ran in 8 and waited 36 for its manifest.
 A post of 100 waits for its slowest, which took 193 ms. The collectors paused 30 times in ten seconds, for 419 ms in all, so they are not the cause. With `frameMicros=60` in place of 300 the tunnel took 85% of a core, and the p99 rose to 987 ms.
 At 550,000 offered it sold 264,860, since admission allowed only 100 ms of running, and the network alone took 65.
 
@@ -35,3 +35,18 @@ At 550,000 offered it sold 264,860, since admission allowed only 100 ms of runni
 At 0b7263c1 a log node and two workers lost over half of their time to other tenants. At 213,000 offered, two runs sold 85,191 and 156,582 a second. An append took 80 to 110 ms, and a manifest 300 to 520.
 That showed a fault in the new rule for full manifests, which changed its mind twice a second on a slow log. It also showed that one slow log node of three sets everybody's pace. We gave that set back, with the questions open.
 From then on we measured stolen time first, and replaced each machine that lost over 15%.
+
+## The fourth answer
+
+That did not help, since stolen time comes and goes: a log node went from 5% to 54%. At 213,000 offered, two runs had medians of 3.8 and 1.8 s. We then ran three builds on that set, once each, at `--scale 0.02 --seconds 7`, with 450,000 offered.
+
+| | sold a second | to run | to commit |
+| --- | --- | --- | --- |
+| 405ccb3f, with the async scheduler | 301,097 | 98 ms | 60 ms |
+| each worker appends for itself once manifests fill; a slow worker was dismissed twice during this run | 163,976 | 156 ms | 204 ms |
+| the same, without snapshots by load | 250,638 | 97 ms | 287 ms |
+
+So our cure for full manifests was worse than none, and the simulator had not shown it. It is gone, and the leader now appends only what overflows. The question about congestion control is still open.
+
+At 200,000 offered, killing the hot host stopped sales for 0.41 s, but the p99 stayed at 1.1 s. Half a minute later we killed the leader, and after another we froze a worker. **Each of those stopped all sales for about 10 s,**
+since new standbys had not yet filled, so partitions lost their only copy. Every audit passed.

@@ -192,6 +192,8 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 120 | [One interface for the scheduler](120-the-schedulers-interface.md) |
 | 121 | [A scheduler in which no step waits for every worker](121-the-async-scheduler.md) |
 | 141 | [Both schedulers on one host](141-both-schedulers-on-one-host.md) |
+| 142 | [The async scheduler on sixteen machines](142-sixteen-machines.md) |
+| 143 | [Making the async scheduler the default](143-the-default-scheduler.md) |
 | 193 | [Why the async scheduler collapsed, and admission by time](193-admission-by-time.md) |
 | 194 | [The async scheduler's frames, threads and manifests](194-frames-threads-and-manifests.md) |
 | 195 | [Predicting keys from a request's arguments](195-predicted-keys.md) |
