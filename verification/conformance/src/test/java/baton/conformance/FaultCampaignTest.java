@@ -31,7 +31,7 @@ class FaultCampaignTest {
       cold_reads
       read_copies recalls copy_recalls rerouted_joins versions_held_back struck_for_missing_object
       struck_for_later_stamp struck_as_heavy overdue_attempts appends_hedged replay_slices
-      stretches_replayed_side_by_side stretches_replayed_again replay_slices_within_batches
+      stretches_replayed_side_by_side stretches_replayed_again
       crashes_met_by_stands crashes_met_by_struck_on_the_way crashes_met_by_struck_at_deadline
       crashes_met_by_duplicate_requests crashes_met_by_answers_out_of_order
       crashes_met_by_read_copies crashes_met_by_recalls crashes_met_by_copy_recalls
@@ -80,6 +80,18 @@ class FaultCampaignTest {
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
+  }
+
+  /**
+   * Only calls that are large beside the budget split a batch's replay, as those of indexes are.
+   */
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void thePromisesHoldWhenAReplaySplitsABatch() {
+    CampaignResults<String> report = new FaultCampaign().withIndexes().run(Seeds.first(2_000));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().get("replay_slices_within_batches")).isPositive();
   }
 
   @Test
