@@ -8,6 +8,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.Limits;
+import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,6 +34,7 @@ public final class AsyncHistory {
   private final ReportedSources sources = new ReportedSources();
   private Map<StateKey, byte[]> snapshot = new HashMap<>();
   private boolean isChecked = true;
+  private boolean hasDeployed;
   private long snapshotPosition;
   private long settledPosition;
   private Batch next = new Batch(0, 0, 0, 0, Limits.DEFAULT);
@@ -65,6 +67,7 @@ public final class AsyncHistory {
       throw new IllegalStateException("input is left to replay");
     }
     program = code;
+    hasDeployed = true;
   }
 
   public Program program() {
@@ -127,6 +130,8 @@ public final class AsyncHistory {
   /** The parts must come to exactly what a replay up to that position gives. */
   void commitSnapshot(long position, List<List<Change>> parts) {
     Map<StateKey, byte[]> replayed = isChecked ? replayTo(position) : null;
+    Map<StateKey, byte[]> before = isChecked ? new HashMap<>(snapshot) : null;
+    Collection<AsyncSimulator.Logged> since = batches.subMap(snapshotPosition, position).values();
     parts.forEach(part -> InOrderReplay.apply(part, snapshot));
     snapshotPosition = position;
     if (!isChecked) {
@@ -135,12 +140,36 @@ public final class AsyncHistory {
     // The pages of an index depend on the order of changes, so it is judged by what it lists.
     Stream.concat(replayed.keySet().stream(), snapshot.keySet().stream())
         .filter(key -> !key.isIndex() && !Arrays.equals(replayed.get(key), snapshot.get(key)))
+        .filter(key -> !mayKeepEarlierForm(key, before.get(key), replayed.get(key), since))
         .findAny()
         .ifPresent(
             key -> {
               throw new AssertionError(
                   "the snapshot at " + position + " differs from a replay in " + key);
             });
+  }
+
+  /**
+   * An entity that is changed and changed back may keep the bytes that an earlier version stored,
+   * since a host does not encode it in between. A rewrite must replace them.
+   */
+  private boolean mayKeepEarlierForm(
+      StateKey key, byte[] earlier, byte[] replayed, Collection<AsyncSimulator.Logged> since) {
+    byte[] rewrite = new InternalCall.Rewrite(key.typeName(), key.key()).toBytes();
+    return hasDeployed
+        && earlier != null
+        && replayed != null
+        && Arrays.equals(earlier, snapshot.get(key))
+        && since.stream()
+            .flatMap(batch -> batch.callsInOrder().stream())
+            .noneMatch(logged -> Arrays.equals(logged.call().call(), rewrite))
+        && program.entityTypes().stream()
+            .filter(type -> type.name().equals(key.typeName()))
+            .anyMatch(
+                type ->
+                    program
+                        .stateJson(type, key.key(), earlier)
+                        .equals(program.stateJson(type, key.key(), replayed)));
   }
 
   /** Voids what was given out and not committed, replays the rest, and returns where to go on. */
