@@ -48,7 +48,7 @@ export class BatonClient {
 
   /** Gives a run's state once it has ended, or once `waitMillis` have passed. That may be `Infinity`. */
   async stateOf<R>(run: Run<R>, { waitMillis = 0 }: { waitMillis?: number } = {}): Promise<RunState<R>> {
-    const path = pathOf("v1", "runs", run.className, run.key);
+    const path = pathOf("runs", run.className, run.key);
     const end = performance.now() + waitMillis;
     while (true) {
       const found = run.stateFrom(await this.#poll(path, end));
@@ -62,7 +62,7 @@ export class BatonClient {
       const worker = this.#cluster.pick();
       const waitMillis = Math.max(0, Math.min(end - performance.now(), RUN_WAIT_MILLIS));
       try {
-        const url = `${worker}${path}?wait=${(waitMillis / 1_000).toFixed(3)}`;
+        const url = `${worker}${path}wait=${(waitMillis / 1_000).toFixed(3)}`;
         const { status, json } = await this.#cluster.exchange(url, waitMillis + RUN_MARGIN_MILLIS);
         const envelope = envelopeOf(json);
         if (status === 200 && envelope.state !== undefined) return envelope;

@@ -65,10 +65,14 @@ function checkedUrl(url: string): string {
   return new URL(url).href.replace(/\/+$/, "");
 }
 
-/** Leaves out the segments that are undefined. `fetch` would resolve one of only dots, however it is escaped. */
-export function pathOf(...segments: (string | undefined)[]): string {
-  if (segments.includes(".") || segments.includes("..")) throw new TypeError('a URL cannot hold the key "." or ".."');
-  return segments.map((segment) => (segment === undefined ? "" : `/${encodeURIComponent(segment)}`)).join("");
+/**
+ * Gives a path that ends ready for a parameter, and leaves out the segments that are undefined.
+ * `fetch` would resolve a key of one or two dots, however it is escaped, so that goes in the query.
+ */
+export function pathOf(route: string, className: string, key: string | undefined, method?: string): string {
+  const isDots = key === "." || key === "..";
+  const segments = ["v1", route, className, isDots ? "" : key, method].filter((segment) => segment !== undefined);
+  return `/${segments.map(encodeURIComponent).join("/")}?${isDots ? `key=${key}&` : ""}`;
 }
 
 /** Node.js says only "fetch failed", and keeps the reason in the cause. */

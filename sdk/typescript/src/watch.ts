@@ -30,7 +30,7 @@ export function startWatch<R>(
   { onAborted, onConnection }: WatchOptions,
 ): Watch {
   const { className, key, method } = read.target;
-  const path = `${pathOf("v1", "watch", className, key, method)}?args=${encodeURIComponent(read.argumentsJson)}`;
+  const path = `${pathOf("watch", className, key, method)}args=${encodeURIComponent(read.argumentsJson)}`;
   const closing = new AbortController();
 
   async function deliver(): Promise<void> {

@@ -117,6 +117,24 @@ test("a watch reports exceptions, takes any text, and refuses a write", async ()
   assert.equal(await baton.call(Counter.value(key)), 0n);
 });
 
+test("an entity and a run are found under a key that a URL's path cannot hold", async () => {
+  for (const key of ["", ".", ".."]) {
+    const amount = BigInt(key.length);
+    await baton.call(Counter.open({ key }));
+    await baton.call(Counter.add(key, { amount }));
+    await baton.call(Auction.open({ key }));
+    await baton.call(Auction.bid(key, { cents: amount }));
+    const watch = baton.watch(Counter.value(key), (value) => {
+      assert.equal(value, amount);
+      watch.close();
+    });
+    await watch.ended;
+    const run = await baton.stateOf(runs.Auction(key), { waitMillis: Number.POSITIVE_INFINITY });
+
+    assert.equal(run.state === "done" && run.result, amount);
+  }
+});
+
 test("a limited token watches only what it names, and only until it is revoked", async () => {
   const limited = "7c1e0b5d9a3f4e62b8d07a51c94f3e26";
   const page = new BatonClient({ urls, token: limited });

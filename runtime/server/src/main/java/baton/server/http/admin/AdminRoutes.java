@@ -199,12 +199,9 @@ public final class AdminRoutes {
   }
 
   /** It takes a place in a batch, so it sees whatever has been acknowledged. */
-  /** A browser cannot put "." or ".." in a path, so the key may come in the query instead. */
   public void inspect(HttpExchange exchange, String className, String keyInPath) {
     String key =
-        keyInPath.isEmpty()
-            ? new Query(exchange.head.uri(), "key").text("key").orElse("")
-            : keyInPath;
+        keyInPath.isEmpty() ? new Query(exchange.head.uri(), "key").key(keyInPath) : keyInPath;
     typeNamed(calls.program(), className);
     calls.submit(
         exchange,

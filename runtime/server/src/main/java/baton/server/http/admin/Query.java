@@ -29,6 +29,14 @@ final class Query {
     return values.getOrDefault(name, List.of()).stream().filter(text -> !text.isEmpty()).findAny();
   }
 
+  /** A browser cannot put "." or ".." in a path, so the key may come in the query instead. */
+  String key(String keyInPath) {
+    if (!keyInPath.isEmpty() && values.containsKey("key")) {
+      throw Refusal.malformed("give the key in the path or in the query, and not in both");
+    }
+    return text("key").orElse(keyInPath);
+  }
+
   /** For a parameter that needs no value. */
   boolean isSet(String name) {
     String value = text(name).orElse("true");

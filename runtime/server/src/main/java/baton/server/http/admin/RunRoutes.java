@@ -33,14 +33,11 @@ public final class RunRoutes {
     this.calls = calls;
   }
 
-  public void read(HttpExchange exchange, String className, String key) {
+  public void read(HttpExchange exchange, String className, String keyInPath) {
     exchange.rights.requireRuns(className);
-    Duration patience =
-        new Query(exchange.head.uri(), "wait")
-            .text("wait")
-            .map(RunRoutes::patience)
-            .orElse(Duration.ZERO);
-    poll(exchange, className, key, patience);
+    Query query = new Query(exchange.head.uri(), "wait", "key");
+    Duration patience = query.text("wait").map(RunRoutes::patience).orElse(Duration.ZERO);
+    poll(exchange, className, query.key(keyInPath), patience);
   }
 
   public void cancel(HttpExchange exchange, String className, String key) {

@@ -32,10 +32,13 @@ public final class WatchRoutes {
   }
 
   /** The key is null for a static workflow. */
-  public void watch(HttpExchange exchange, String className, String key, String method) {
+  public void watch(HttpExchange exchange, String className, String keyInPath, String method) {
     exchange.id = null;
     exchange.rights.requireCall(className, method);
-    String arguments = argumentsIn(exchange.head.uri());
+    String uri = percentEncoded(exchange.head.uri());
+    Query query = keyInPath == null ? new Query(uri, "args") : new Query(uri, "args", "key");
+    String key = keyInPath == null ? null : query.key(keyInPath);
+    String arguments = query.text("args").orElse("[]");
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {
@@ -65,11 +68,11 @@ public final class WatchRoutes {
   }
 
   /** Netty would read bytes that are not percent-encoded as Latin-1, and so as other arguments. */
-  private static String argumentsIn(String uri) {
+  private static String percentEncoded(String uri) {
     String query = uri.replaceFirst("^[^?]*", "");
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(query)) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    return new Query(uri, "args").text("args").orElse("[]");
+    return uri;
   }
 }
