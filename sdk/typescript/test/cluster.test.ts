@@ -59,6 +59,12 @@ test("a field may be named like a keyword of JSON Schema", async () => {
   assert.deepEqual(await baton.call(Samples.publish({ catalogue })), catalogue);
 });
 
+test("an enum may have no constants", async () => {
+  const none: null[] | null = await baton.call(Samples.experiments());
+
+  assert.deepEqual(none, []);
+});
+
 test("a call without generated types is exact too", async () => {
   const numbers = { count: 1, cents: MAX_LONG, price: new LosslessNumber("0.12345678901234567890123") };
   const result = await baton.call(new Call({ className: "Samples", method: "echo" }, [numbers]));

@@ -50,6 +50,7 @@ export class FormWriter {
       schema.tsType = TYPES_OF_NUMBERS[kind];
       return JSON.stringify(kind);
     }
+    if (schema.enum?.length === 0) schema.tsType = "never";
     if (schema.$ref !== undefined) return this.#reference(schema.$ref.replace("#/components/schemas/", ""));
     if (schema.anyOf?.[0]) return this.formOf(schema.anyOf[0]); // The other choice is null.
     if (schema.properties) return this.#table("fields", Object.entries(schema.properties));

@@ -23,6 +23,8 @@ public final class Samples {
   public record Catalogue(
       List<Long> items, String properties, long definitions, boolean deprecated, long anyOf) {}
 
+  public enum Experiment {}
+
   public sealed interface Payment {}
 
   public record Card(long amount) implements Payment {}
@@ -92,6 +94,11 @@ public final class Samples {
   @Workflow
   public static Catalogue publish(Catalogue catalogue) {
     return catalogue;
+  }
+
+  @Workflow
+  public static List<Experiment> experiments() {
+    return List.of();
   }
 
   @Workflow
