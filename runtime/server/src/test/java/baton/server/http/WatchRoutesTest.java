@@ -82,6 +82,13 @@ class WatchRoutesTest extends ServerFixture {
   }
 
   @Test
+  void aSemicolonInTheQueryIsText() throws Exception {
+    BufferedReader events = watch("/v1/watch/Meter/of?args=%5B%22a;b%22%5D", 1, "1");
+
+    assertThat(next(events)).isEqualTo(event(1, "1"));
+  }
+
+  @Test
   void watchersThatDoNotReadHoldUpNobodyAndAreEvictedAtTheBound() throws Exception {
     BufferedReader quick = watch(SHOW, 0, "0");
     assertThat(next(quick)).isEqualTo(event(0, "0"));

@@ -14,7 +14,7 @@ final class Query {
 
   Query(String uri, String... known) {
     try {
-      values = new QueryStringDecoder(uri).parameters();
+      values = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri).parameters();
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
