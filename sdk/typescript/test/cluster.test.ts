@@ -8,6 +8,7 @@ import {
   Counter,
   runs,
   Samples,
+  type Samples_Error,
   type SamplesCatalogue,
   type SamplesNumbers,
   type SamplesPayment,
@@ -63,6 +64,12 @@ test("an enum may have no constants", async () => {
   const none: null[] | null = await baton.call(Samples.experiments());
 
   assert.deepEqual(none, []);
+});
+
+test("a type that needs its full name keeps all of it", async () => {
+  const error: Samples_Error = { code: 7n };
+
+  assert.deepEqual(await baton.call(Samples.lastError()), error);
 });
 
 test("a call without generated types is exact too", async () => {

@@ -40,7 +40,11 @@ export async function moduleOf({ paths, components }: Description): Promise<stri
 }
 
 /** The named types go under `$defs`. Under any other key, `compile` would take their fields' names for keywords. */
-function withDefinitions(root: Schema, $defs: Record<string, Schema>): JSONSchema {
+function withDefinitions(root: Schema, named: Record<string, Schema>): JSONSchema {
+  // Without a title, the last part of a name such as `shop.Error` would be dropped as a file's extension.
+  const $defs = Object.fromEntries(
+    Object.entries(named).map(([name, schema]) => [name, { ...schema, title: name.replaceAll(".", "_") }]),
+  );
   return JSON.parse(JSON.stringify({ ...root, $defs }).replaceAll('"#/components/schemas/', '"#/$defs/'));
 }
 

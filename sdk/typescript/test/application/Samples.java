@@ -102,6 +102,11 @@ public final class Samples {
   }
 
   @Workflow
+  public static Error lastError() {
+    return new Error(7);
+  }
+
+  @Workflow
   public static String print(long cents, BigDecimal price) {
     return cents + " " + price;
   }
