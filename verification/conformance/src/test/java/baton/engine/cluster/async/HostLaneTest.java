@@ -9,9 +9,11 @@ import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.host.HostEncoder;
+import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
-import baton.engine.async.wire.AsyncOutbox;
+import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
@@ -23,6 +25,7 @@ import baton.testkit.Call;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,42 +45,20 @@ class HostLaneTest implements HostLane.Results {
               }
               """));
 
+  private final Topology topology = new Topology(Placement.even(1), 1, 1);
+  private final AsyncContext context =
+      new AsyncContext(
+          SUMS.program(), topology, AsyncTuning.DEFAULT, Tuning.DEFAULT, SerialRun.FIRST_BATCH, 0);
   private final List<Job> jobs = new ArrayList<>();
+  private final List<String> sent = new ArrayList<>();
+  private long nowNanos;
 
   /** Or each change of generation would put one more run of it ahead of the one that counts. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0"})
   void aLongRequestThatStillWaitsForItsThreadEndsWithItsGeneration(boolean ends, int runCount) {
-    Topology topology = new Topology(Placement.even(1), 1, 1);
-    AsyncContext context =
-        new AsyncContext(
-            SUMS.program(),
-            topology,
-            AsyncTuning.DEFAULT,
-            Tuning.DEFAULT,
-            SerialRun.FIRST_BATCH,
-            0);
-    HostLane lane =
-        new HostLane(
-            context,
-            topology.slowHost(0),
-            platformThatOnlyQueuesJobs(),
-            RehearsalLane.RESERVING,
-            CrashMarker.NONE,
-            Long.MAX_VALUE,
-            this);
-    AsyncOutbox origin = new AsyncOutbox(topology, 0);
-    origin.send(
-        topology.slowHost(0),
-        new AsyncMessage.Join(
-            1,
-            SUMS.submission("", Call.of("Sums", "upTo", 300_000)),
-            0,
-            true,
-            0,
-            List.of(),
-            List.of()));
-    origin.take().forEach(lane::receive);
+    HostLane lane = laneOf(topology.slowHost(0), RehearsalLane.RESERVING, Long.MAX_VALUE);
+    lane.receive(new Envelope(0, topology.slowHost(0), AsyncCodec.encode(read(1, 300_000))));
     lane.advance(0, true);
 
     if (ends) {
@@ -87,6 +68,60 @@ class HostLaneTest implements HostLane.Results {
     assertThat(jobs).isNotEmpty();
     jobs.forEach(job -> job.run().run());
     assertThat(lane.counters().get(AsyncCounter.VISITS)).isEqualTo(runCount);
+  }
+
+  /** A mark that passed a batch's luggage would leave its writes out of the snapshot. */
+  @Test
+  void aHostsEnvelopesKeepTheirOrderWhenItsEncodersEndInAnother() {
+    HostLane lane = laneOf(topology.host(0), RehearsalLane.PLAIN, 1);
+    for (int age = 1; age <= 2; age++) {
+      lane.receive(toHost(0, read(age, 1)));
+      takeTurn(lane);
+    }
+
+    lane.receive(toHost(topology.sequencer(), placed(0)));
+    lane.receive(toHost(topology.sequencer(), placed(1)));
+    lane.receive(toHost(topology.sequencer(), new AsyncMessage.Cut(1)));
+    takeTurn(lane);
+
+    assertThat(sent).containsExactly("Seal", "Seal", "1 ran at 0", "2 ran at 1", "Mark");
+  }
+
+  /** Runs the jobs in order, and their events in the opposite one. */
+  private void takeTurn(HostLane lane) {
+    nowNanos += 100_000_000;
+    lane.beginTurn();
+    lane.advance(nowNanos, true);
+    List<Runnable> events = new ArrayList<>();
+    while (!jobs.isEmpty()) {
+      events.add(jobs.removeFirst().run());
+    }
+    events.reversed().forEach(Runnable::run);
+  }
+
+  private HostLane laneOf(int address, RehearsalLane thread, long minPipelinedBytes) {
+    return new HostLane(
+        context,
+        address,
+        platformThatOnlyQueuesJobs(),
+        thread,
+        CrashMarker.NONE,
+        minPipelinedBytes,
+        this);
+  }
+
+  private Envelope toHost(int from, AsyncMessage message) {
+    return new Envelope(from, topology.host(0), AsyncCodec.encode(message));
+  }
+
+  private static AsyncMessage read(long age, int end) {
+    return new AsyncMessage.Join(
+        age, SUMS.submission("", Call.of("Sums", "upTo", end)), 0, true, 0, List.of(), List.of());
+  }
+
+  /** Each batch has one request, so its number is its position. */
+  private static AsyncMessage placed(long number) {
+    return new AsyncMessage.Placed(number, number, 0, IdRules.NONE, 0);
   }
 
   private Platform platformThatOnlyQueuesJobs() {
@@ -99,7 +134,16 @@ class HostLaneTest implements HostLane.Results {
   }
 
   @Override
-  public void encoded(HostEncoder.Output output) {}
+  public void encoded(HostEncoder.Output output) {
+    for (Envelope envelope : output.envelopes()) {
+      for (AsyncMessage message : new AsyncCodec(context.types()).decode(envelope)) {
+        sent.add(
+            message instanceof AsyncMessage.Result result
+                ? result.age() + " ran at " + result.batchPosition()
+                : message.getClass().getSimpleName());
+      }
+    }
+  }
 
   @Override
   public void failed(VisitFailure failure) {
