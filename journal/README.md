@@ -214,6 +214,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 259 | [The async scheduler among 128 and 1,000 workers](259-async-in-large-clusters.md) |
 | 159 | [Attempts to break the commit and the async scheduler](159-attempts-on-the-async-scheduler.md) |
 | 237 | [Second attempts to break the async scheduler](237-second-attempts-on-the-async-scheduler.md) |
+| 276 | [Third attempts to break the async scheduler](276-third-attempts-on-the-async-scheduler.md) |
 | 262 | [Chains of cold objects](262-chains.md) |
 | 263 | [Read storms, and the lone read](263-read-storms.md) |
 | 264 | [Long and wide requests read hot objects where they are](264-remote-reads.md) |
