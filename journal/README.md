@@ -266,6 +266,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 268 | [How long a silence](268-how-long-a-silence.md) |
 | 269 | [Cold code at a failover](269-cold-code-at-a-failover.md) |
 | 270 | [Planned changes under load](270-planned-changes-under-load.md) |
+| 277 | [A reading of recovery and change](277-a-reading-of-recovery-and-change.md) |
 | 74 | [The time that the tests take](74-time-of-the-tests.md) |
 | 78 | [The names that can never change, and the cycles around them](78-frozen-names.md) |
 | 79 | [One fault harness, and where each earlier fault went](79-one-fault-harness.md) |
