@@ -5,7 +5,7 @@ A model that wrote none of that ran [the independent check](results/promise-chec
 
 ## The runs
 
-Every run is listed, in order. Each had a seed drawn at random, and a fresh build of the newest commit. They ran one at a time on eight cores of a host of 32, whose load was 55 to 137, so no time here is a figure.
+Every run is listed, in order. Each had a seed drawn at random, and a fresh build of the newest commit. They ran one at a time on eight cores of a host of 32, whose load was 38 to 137, so no time here is a figure.
 In each, every worker's `baton_hosted_requests_total` was above zero, which shows that the async scheduler ran. "Held" counts promises; a plan does not check the others.
 
 | commit | plan | seed | watchers | request IDs | kills and power losses | longest silence | held | broken |
@@ -18,11 +18,12 @@ In each, every worker's `baton_hosted_requests_total` was above zero, which show
 | d6701adb | [ballast](results/promise-checks/ballast-31927.txt) | 31927 | yes | 135,914 | 5 | 14.2 s | 56 | none |
 | 0807531e | [table](results/promise-checks/table-60560.txt) | 60560 | yes | 198,561 | 5 | 7.2 s | 69 | none |
 | cf4b0009 | [storm](results/promise-checks/storm-53892.txt) | 53892 | yes | 30,034 | 37 | 1.1 s | 56 | none |
+| 1b558880 | [default](results/promise-checks/default-56316.txt) | 56316 | yes | 284,961 | 21 | 34.4 s | 80 | none |
 
 The check read nothing that has gone, so no part of it was replaced. A storm's silence is measured only once its faults have ended.
 `lonely` and `minority` drew no endless loop, so they did not check P19.
 
-P11 and P13 [broke on shared cores last time](222-checking-both-schedulers.md#the-runs). In `default` 45113 the cold cluster was silent for 0.5 s, and a chain waited 14 s. That does not undo the failures on fewer cores.
+P11 and P13 [broke on shared cores last time](222-checking-both-schedulers.md#the-runs). In `default` 45113 the cold cluster was silent for 0.5 s, and a chain waited 14 s. In 56316 a walk waited 20 s, and that spell ran 921 requests a second against 3,294; we did not find out why. Neither run undoes the failures on fewer cores.
 
 The plans `smoke`, `zones`, `wide`, `busy`, `overload`, `logs`, `expiry`, `wipe`, `unwiped`, `beyond` and `rolling` did not run, for lack of time. No cluster had over five workers, so none reached what only large ones do.
 

@@ -12,6 +12,7 @@ A fault test may be replaced only if it is wrong, and by one as strict. A model 
 | `EscapedOrdersTest` moves one case to a test of its own | The test was right, and [the product changed](226-orders-that-are-passed-on.md#a-comparator-that-only-looked-stored) | **Weaker, on purpose.** The harmful edit is still refused. Nothing shows that the harmless one passes with the flag |
 | The campaign `--indexes` raises a budget that a request exceeds | Yes. The manual gives a 503 below 1 MB | Yes in other seeds. In such a seed it restarts every worker, which would also end an unrelated hang, and nothing bounds how many seeds that is |
 | `ClockTest` reads the time of a fresh batch | Yes | Stricter: 1 s, where it was 3 |
+| `FaultCampaignTest` requires a split replay of 2,000 added seeds with indexes | Yes. Five of eight other blocks of seeds never met one | Yes. No seed or limit changed, though two such blocks met it only 7 and 9 times |
 | [The tests that went with rounds](230-deleting-rounds.md#its-tests) | Yes | No numbered promise lost its only test. See below |
 
 **No plan now destroys every copy of a record.** P10 says that the cluster may then refuse to serve, but may not go on without the data. In `storm` 9981 that held because two workers stayed up, and a snapshot fell within the lost 0.6 s.
@@ -19,3 +20,4 @@ The guarantees admit that only workers can notice such a loss.
 
 **With rounds went the random test of replaying their logs.** Only two small logs of one worker were left. The simulator's audit now replays a quarter of its logs in the old form, and the long mixed campaign has its 2,000 seeds again.
 `LongRequestsTest` lost the tests that were expected to fail for two known issues, abandoned long reads and long chains under overload, although both are still listed. Nothing checks the mixes' counts of strikes.
+`FaultCampaignTest` keeps the seeds 3940 and 26,730 for two old bugs, but those numbers now mean other runs.
