@@ -9,7 +9,7 @@ A fault test may be replaced only if it is wrong, and by one as strict. A model 
 | `FeedAndBackupTest` allows a void position | Yes, since the contract allows gaps | Yes. It requires the serial state at the mark, with the call after the crash |
 | `StateSearchTest` has snapshots 3 s apart in one case | Yes, since the switch must have something to read | Yes. Only a reader that ran before and after the switch can object |
 | `SeatMapTest` allows one line in the browser's log | Yes. It is the client's look-up of the horizon | Yes. Any second line fails. The log is not read after the worker's freeze |
-| `EscapedOrdersTest` moves one case to a test of its own | The test was right, and [the product changed](226-orders-that-are-passed-on.md#a-comparator-that-only-looked-stored) | **Weaker, on purpose.** The harmful edit is still refused. Nothing shows that the harmless one passes with the flag |
+| `EscapedOrdersTest` moves one case to a test of its own | The test was right, and [the product changed](226-orders-that-are-passed-on.md#a-comparator-that-only-looked-stored) | **Weaker, on purpose.** The harmful edit is still refused. The test has since been made to show that the harmless one passes with the flag and keeps every answer, and that the flag covers one deploy only |
 | The campaign `--indexes` raises a budget that a request exceeds | Yes. The manual gives a 503 below 1 MB | Yes in other seeds. In such a seed it restarts every worker, which would also end an unrelated hang, and nothing bounds how many seeds that is |
 | `ClockTest` reads the time of a fresh batch | Yes | Stricter: 1 s, where it was 3 |
 | `FaultCampaignTest` requires a split replay of 2,000 added seeds with indexes | Yes. Five of eight other blocks of seeds never met one | Yes. No seed or limit changed, though two such blocks met it only 7 and 9 times |

@@ -6,6 +6,7 @@ import static baton.compiler.state.StoredValuesTest.assertAccepted;
 import static baton.compiler.state.StoredValuesTest.edited;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,9 +64,20 @@ class EscapedOrdersTest {
             CLASSES + TREE + "record V(K k) {}",
             "Tree<V>",
             "tree(Comparator.comparing(v -> v.k().rank()), new V(new K(1)), new V(new K(2)))",
-            "held.has(new V(new K(1)))");
+            "List.of(held.has(new V(new K(1))), held.has(new V(new K(2))), held.has(new V(new K(3))))");
+    String sameOrder = edited(source, "return n; => return 2 * n;");
+    Deploys deploys = opened(source);
 
-    assertThat(opened(source).deploy(edited(source, FLIP)))
+    for (String edit : List.of(edited(source, FLIP), sameOrder)) {
+      assertThat(deploys.deploy(edit))
+          .singleElement()
+          .asString()
+          .contains("--drop Main.Item.binarySearch");
+    }
+    assertAccepted(deploys, sameOrder, "Main.Item.binarySearch");
+    assertThat(deploys.read("show", "[]")).contains("[true, true, false]");
+    assertThat(deploys.deploy(edited(source, FLIP)))
+        .as("the flag covers one deploy only")
         .singleElement()
         .asString()
         .contains("--drop Main.Item.binarySearch");
