@@ -303,6 +303,7 @@ A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An
 | 225 | [A resignation that crashed an empty log node](225-a-resignation-without-an-address.md) |
 | 274 | [Checking the promises under the async scheduler](274-checking-the-async-scheduler.md) |
 | 275 | [Second readings of changed tests](275-second-readings-of-changed-tests.md) |
+| 290 | [An entity that is changed back](290-an-entity-that-is-changed-back.md) |
 
 ## The ways in
 

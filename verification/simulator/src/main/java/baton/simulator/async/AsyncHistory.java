@@ -1,5 +1,8 @@
 package baton.simulator.async;
 
+import baton.Entity;
+import baton.abi.EntityType;
+import baton.abi.codec.CompiledEntity;
 import baton.engine.async.common.BatchReport;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
@@ -8,6 +11,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.Limits;
+import baton.steps.Runner;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.Arrays;
@@ -127,7 +131,10 @@ public final class AsyncHistory {
     }
   }
 
-  /** The parts must come to exactly what a replay up to that position gives. */
+  /**
+   * The parts must come to the bytes that a replay up to that position gives, or to an earlier form
+   * of them.
+   */
   void commitSnapshot(long position, List<List<Change>> parts) {
     Map<StateKey, byte[]> replayed = isChecked ? replayTo(position) : null;
     Map<StateKey, byte[]> before = isChecked ? new HashMap<>(snapshot) : null;
@@ -165,11 +172,15 @@ public final class AsyncHistory {
             .noneMatch(logged -> Arrays.equals(logged.call().call(), rewrite))
         && program.entityTypes().stream()
             .filter(type -> type.name().equals(key.typeName()))
-            .anyMatch(
-                type ->
-                    program
-                        .stateJson(type, key.key(), earlier)
-                        .equals(program.stateJson(type, key.key(), replayed)));
+            .anyMatch(type -> Arrays.equals(rewritten(type, key.key(), earlier), replayed));
+  }
+
+  /** The bytes in which the present version stores that entity. */
+  private byte[] rewritten(EntityType type, String key, byte[] earlier) {
+    Runner runner = program.newRunner(null);
+    Entity entity = runner.decode(type, key, earlier);
+    ((CompiledEntity) entity).batonEarlierForm = null;
+    return runner.encode(entity);
   }
 
   /** Voids what was given out and not committed, replays the rest, and returns where to go on. */

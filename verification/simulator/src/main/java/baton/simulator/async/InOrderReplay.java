@@ -30,7 +30,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Runs logged batches on a map of stored forms, with the compiled code and no scheduler. A crashed
- * generation is recovered that way, and each snapshot must equal it byte for byte.
+ * generation is recovered that way, and each snapshot is compared with it in {@link AsyncHistory}.
  */
 final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
   private final Map<StateKey, byte[]> state;
