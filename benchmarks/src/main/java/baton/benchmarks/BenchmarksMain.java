@@ -9,6 +9,7 @@ import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.LargeCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
+import baton.benchmarks.interfaces.InterfacesCommand;
 import baton.benchmarks.mix.MixCommand;
 import baton.benchmarks.survey.SurveyCommand;
 import baton.command.UsageException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       MeasureCommand.class,
       CodecsCommand.class,
       HopsCommand.class,
+      InterfacesCommand.class,
       LargeCommand.class,
       SurveyCommand.class
     })

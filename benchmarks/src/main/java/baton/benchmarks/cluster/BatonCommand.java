@@ -28,19 +28,32 @@ public final class BatonCommand {
 
   /** Throws, with the command's output, unless it succeeds. */
   public static void run(List<String> arguments) throws IOException {
-    // Not a pipe, which the nodes that it leaves running could hold open.
-    Path output = Files.createTempFile("baton-command", ".log");
+    outputOf(command(arguments));
+  }
+
+  /** Returns any program's standard output. Throws, with all that it said, unless it succeeds. */
+  public static String outputOf(ProcessBuilder program) throws IOException {
+    // Not pipes, which the nodes that it leaves running could hold open.
+    Path output = Files.createTempFile("baton-command", ".out");
+    Path errors = Files.createTempFile("baton-command", ".err");
+    String name = String.join(" ", program.command());
     try {
-      if (command(arguments).redirectOutput(output.toFile()).start().waitFor() != 0) {
-        String said = new String(Files.readAllBytes(output), UTF_8).strip();
-        throw new IOException("baton " + String.join(" ", arguments) + " failed:\n" + said);
+      program.redirectErrorStream(false).redirectError(errors.toFile());
+      if (program.redirectOutput(output.toFile()).start().waitFor() != 0) {
+        throw new IOException(name + " failed:\n" + (textOf(output) + textOf(errors)).strip());
       }
+      return textOf(output);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted during baton " + arguments.getFirst());
+      throw new InterruptedIOException("Interrupted during " + name);
     } finally {
       Files.delete(output);
+      Files.delete(errors);
     }
+  }
+
+  private static String textOf(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8);
   }
 
   public static Path home() {

@@ -10,21 +10,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Makes a large application of a small one, by numbering the packages and classes of each copy. */
-final class RenamedCopies {
+public final class RenamedCopies {
   private static final Pattern DECLARED_NAME =
       Pattern.compile(
           "(?<=\\bpackage )\\w+(?=[.;])|(?<=\\b(class|record|enum|interface) )[A-Z]\\w*");
 
   private RenamedCopies() {}
 
-  /** The sources of enough copies to have so many lines, by their paths. */
-  static Map<String, String> of(Path sourceRoot, int lines) throws IOException {
+  /** The sources as they are, by their paths. */
+  public static Map<String, String> read(Path sourceRoot) throws IOException {
     Map<String, String> originals = new TreeMap<>();
     try (Stream<Path> files = Files.walk(sourceRoot)) {
       for (Path file : files.filter(each -> each.toString().endsWith(".java")).toList()) {
         originals.put(sourceRoot.relativize(file).toString(), Files.readString(file));
       }
     }
+    return originals;
+  }
+
+  /** The sources of enough copies to have so many lines, by their paths. */
+  public static Map<String, String> of(Path sourceRoot, int lines) throws IOException {
+    Map<String, String> originals = read(sourceRoot);
     String all = String.join("", originals.values());
     if (all.isEmpty()) {
       throw new IOException(sourceRoot + " has no Java sources.");
