@@ -147,6 +147,7 @@ final class Generation implements MemberChannel {
                         roster, agreedSettings, memberRole.latestSnapshot())));
     services.admission().generationBegan(settings.admission(), roster.size());
     services.localStore().suspendOthers();
+    services.localStore().heardOf(roster);
     services.localStore().want(assignment().owned(), assignment().standby());
     services.localStore().followIn(roster.generation(), memberRole.latestSnapshot());
     failover.watch(links, tree);

@@ -108,6 +108,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       case WireFrame.NotLeading(long itsGeneration) ->
           asOutsider(outsider -> outsider.notLeading(itsGeneration));
       case WireFrame.WarmUp warm -> warm(from, warm);
+      case WireFrame.Fill fill -> services.localStore().receive(from, fill.message());
       case WireFrame.FinishSearch question -> deployer.finishSearch(from, question);
       case WireFrame.SearchReport report when leaderElect != null -> leaderElect.told(report);
       case WireFrame.SearchReport _ -> {}

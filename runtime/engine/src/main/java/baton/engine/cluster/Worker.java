@@ -20,6 +20,7 @@ import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.FillLink;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
@@ -85,6 +86,9 @@ public final class Worker {
             newJobs,
             ports.log(),
             ports.disk(),
+            new FillLink(
+                (address, message) -> frameSender.send(address, new WireFrame.Fill(message)),
+                platform::secretRandom),
             this::progressed);
     programCache = new ProgramCache(newJobs, ports.log(), ports.programLoader(), this::progressed);
     deployer =

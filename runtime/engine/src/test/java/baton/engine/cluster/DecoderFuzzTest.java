@@ -14,6 +14,7 @@ import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.DiskMetadata;
+import baton.engine.cluster.storage.FillMessage;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.wire.HealthReport;
@@ -59,6 +60,8 @@ class DecoderFuzzTest {
                 3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
             new WireFrame.Suspect(3, 1, List.of(0, 2), true),
             new WireFrame.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
+            new WireFrame.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),
+            new WireFrame.Fill(new FillMessage.Part(7, 8, 2, 3, 4, List.of(new byte[9]), true)),
             new WireFrame.EnterGeneration(
                 Samples.roster(3, 2),
                 new AgreedSettings(List.of(new AgreedSettings.Value("a", "1"))),

@@ -280,6 +280,7 @@ class DeletionTest {
               () -> new Jobs(clock, telemetry, platform),
               flakyLog(),
               disk,
+              /* fillLink= */ null,
               () -> {});
       localStore.want(allPartitions(), new BitSet());
       localStore.follow(owner.snapshots.get(random.nextInt(owner.snapshots.size())));

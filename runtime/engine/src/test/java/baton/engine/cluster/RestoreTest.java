@@ -74,6 +74,7 @@ class RestoreTest {
             () -> new Jobs(clock, telemetry, platform),
             new FlakyLog(),
             new EmptyDisk(),
+            /* fillLink= */ null,
             () -> {});
     localStore.want(partitions, new BitSet());
     localStore.follow(snapshot);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -54,8 +55,8 @@ public final class HashDisk implements Disk, Closeable {
   private final Paging paging;
   private final ExpiringBytes expiring;
   private final long fileBytes;
+  private final List<OldestFirst> scans = new CopyOnWriteArrayList<>();
   private volatile long horizonMillis;
-  private volatile OldestFirst scan;
   private volatile Instant lastFullCompaction;
   private FatalException failure;
 
@@ -176,7 +177,8 @@ public final class HashDisk implements Disk, Closeable {
   @Override
   public Scan scan(BitSet partitions) {
     OldestFirst begun = new OldestFirst(partitions);
-    scan = begun;
+    scans.removeIf(each -> each.isOver);
+    scans.add(begun);
     return begun;
   }
 
@@ -287,9 +289,7 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private void compact(long maxBytes) throws IOException {
-    OldestFirst running = scan;
-    long limit = Math.min(segments.start() + maxBytes, segments.end() - fileBytes);
-    limit = running == null ? limit : Math.min(limit, running.neededFrom());
+    long limit = behindScans(Math.min(segments.start() + maxBytes, segments.end() - fileBytes));
     while (segments.start() < limit && isMostlyWaste()) {
       compactUpTo(Math.min(limit, segments.start() + STEP_BYTES));
     }
@@ -297,15 +297,15 @@ public final class HashDisk implements Disk, Closeable {
 
   /** Returns whether any is left. */
   private synchronized boolean compactAStepTowards(long end) {
-    OldestFirst running = scan;
-    long limit =
-        Math.min(
-            Math.min(end, segments.start() + STEP_BYTES),
-            running == null ? end : running.neededFrom());
+    long limit = behindScans(Math.min(end, segments.start() + STEP_BYTES));
     if (segments.start() < limit) {
       guard(() -> compactUpTo(limit));
     }
     return segments.start() < end;
+  }
+
+  private long behindScans(long address) {
+    return scans.stream().mapToLong(OldestFirst::neededFrom).reduce(address, Math::min);
   }
 
   private boolean isMostlyWaste() {
@@ -406,9 +406,6 @@ public final class HashDisk implements Disk, Closeable {
         if (isOver || next >= end) {
           isOver = true;
           return List.of();
-        }
-        if (scan != this) {
-          throw new IllegalStateException("a scan began before the one before it was over");
         }
         try {
           Expansion step = new Expansion(partitions);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.values.RunnerThread;
+import baton.simulator.cluster.FillSimulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,7 +52,9 @@ class AsyncPlantedBugsTest {
           "TALLIES",
           60,
           "POLLS",
-          100);
+          100,
+          "FILLS",
+          300);
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
@@ -120,7 +123,11 @@ class AsyncPlantedBugsTest {
       int first = Integer.getInteger("baton.first-seed", 0);
       for (int seed = first; seed < first + seedCount; seed++) {
         try {
-          AsyncCampaign.valueOf(campaign).run(seed, null);
+          if (campaign.equals("FILLS")) {
+            new FillSimulation(seed).run();
+          } else {
+            AsyncCampaign.valueOf(campaign).run(seed, null);
+          }
         } catch (AssertionError | RuntimeException caught) {
           return "seed " + seed + ", " + caught.toString().lines().findFirst().orElseThrow();
         }

@@ -5,6 +5,7 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Carries frames in order between machines, unless it is told to misbehave. */
 final class SimulatedNetwork {
@@ -29,6 +30,9 @@ final class SimulatedNetwork {
    * overtaken.
    */
   double flakiness;
+
+  /** Picks frames that never arrive. */
+  Predicate<byte[]> loses = _ -> false;
 
   SimulatedNetwork(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -64,7 +68,7 @@ final class SimulatedNetwork {
     Path path = path(from, to);
     from.traffic.accept(frame.length);
     to.traffic.accept(frame.length);
-    if (eventLoop.now() < path.cutUntil && !path.holds) {
+    if ((eventLoop.now() < path.cutUntil && !path.holds) || loses.test(frame)) {
       return;
     }
     long delay =

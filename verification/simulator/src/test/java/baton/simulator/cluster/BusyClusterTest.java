@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.wire.WireFrame;
 import baton.engine.waits.PauseStage;
 import java.util.List;
 import java.util.Optional;
@@ -68,19 +69,22 @@ class BusyClusterTest {
     early.start();
     late.start();
     eventLoop.runFor(3 * SECOND);
-    long restoredBytes = total("restored_bytes");
+    long restoredBytes = total("restored_bytes") + total("filled_bytes");
     int writeCount = early.disk.stepCount();
 
     eventLoop.runFor(5 * SECOND);
 
     assertThat(total("claim_won")).isOne();
     assertThat(early.disk.stepCount()).isGreaterThan(writeCount);
-    assertThat(total("restored_bytes")).isPositive().isEqualTo(restoredBytes);
+    assertThat(total("restored_bytes") + total("filled_bytes"))
+        .isPositive()
+        .isEqualTo(restoredBytes);
   }
 
   @Test
   void aSlowWorkerStaysUntilItsPartitionsHaveStandbysAgain() {
     serveFor(3 * SECOND);
+    cluster.network.loses = frame -> WireFrame.CODEC.holds(frame, WireFrame.Fill.class);
     cluster.log.takeDown(Streams.CATALOG, 5 * SECOND); // A restore needs the indexes there.
     cluster.machines.stream()
         .filter(machine -> machine.process().orElseThrow() == member(3))
@@ -96,6 +100,21 @@ class BusyClusterTest {
     assertThat(eventLoop.runUntil(() -> total("dismissed_as_slow") > 0, 15 * SECOND)).isTrue();
     assertThat(total("slow_dismissals_put_off")).isPositive();
     assertThat(total("restored_from_deltas")).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void newStandbysComeFromOneScanOfEachOwnerAndNeedNothingFromTheLog() {
+    serveFor(3 * SECOND);
+    SimulatedProcess victim = member(3);
+    cluster.machines.stream()
+        .filter(machine -> machine.process().orElseThrow() == victim)
+        .forEach(SimulatedMachine::stop);
+
+    eventLoop.runFor(5 * SECOND);
+
+    assertThat(total("restored_from_owners")).isEqualTo(3);
+    assertThat(total("fill_scans")).isEqualTo(3);
+    assertThat(total("restored_bytes") + total("fill_deltas_from_the_log")).isZero();
   }
 
   private void serveFor(long micros) {

@@ -371,7 +371,7 @@ class WitnessTest {
     deleteTheStore();
     Log log = cluster.log.connect(() -> false, () -> {});
     Witness check =
-        new LocalSnapshotStore(1 << 20, null, null, () -> null, log, witness.disk, () -> {})
+        new LocalSnapshotStore(1 << 20, null, null, () -> null, log, witness.disk, null, () -> {})
             .witness();
 
     check.readLog("worker");

@@ -272,6 +272,7 @@ public final class Joiner {
     timeouts = Timeouts.of(settings, roster.size());
     if (joinProbe == null && roster.generation() == generation) {
       leadersSettings = itsSettings;
+      localStore.heardOf(roster);
       joinProbe = new JoinProbe(self, clock, platform, frameSender, roster);
       joinProbe.nextRound();
     }

@@ -42,7 +42,7 @@ public interface Disk extends Store {
     write(List.of(change));
   }
 
-  /** Does not block. The scan before it must have ended or been cancelled. */
+  /** Does not block. Several scans may be under way at once. */
   Scan scan(BitSet partitions);
 
   /**

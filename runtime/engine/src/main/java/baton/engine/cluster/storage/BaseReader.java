@@ -66,10 +66,6 @@ public final class BaseReader {
       return;
     }
     readBytes += change.sizeBytes();
-    if (change.isCold()) {
-      packerOfPartition[change.partition()].addCold(change);
-    } else {
-      packerOfPartition[change.partition()].addHot(change);
-    }
+    packerOfPartition[change.partition()].add(change);
   }
 }

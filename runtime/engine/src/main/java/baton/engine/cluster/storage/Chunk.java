@@ -130,6 +130,15 @@ public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int
       this.blockListener = blockListener;
     }
 
+    /** For a change that a disk has given, and so is marked as cold if it lay in a block. */
+    void add(Change change) {
+      if (change.isCold()) {
+        addCold(change);
+      } else {
+        addHot(change);
+      }
+    }
+
     public void addHot(Change change) {
       change.writeTo(hot);
       count(change);

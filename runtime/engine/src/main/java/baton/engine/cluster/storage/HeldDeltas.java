@@ -2,8 +2,11 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.Snapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -65,6 +68,27 @@ final class HeldDeltas {
     return deltas.stream()
         .filter(it -> Long.valueOf(it.generation()).equals(generationOfCommitted.get(it.number())))
         .toList();
+  }
+
+  /**
+   * The committed deltas that take those partitions from one snapshot to a later one, in order.
+   * Empty if any is missing.
+   */
+  Optional<List<HeldDelta>> covering(BitSet partitions, long after, long last) {
+    List<HeldDelta> found =
+        committed().stream()
+            .filter(it -> it.number() > after && it.number() <= last)
+            .filter(it -> it.partitions().intersects(partitions))
+            .sorted(Comparator.comparingLong(HeldDelta::number))
+            .toList();
+    // No two deltas of one snapshot share a partition, so counting them is enough.
+    long coveredCount =
+        found.stream()
+            .mapToLong(it -> partitions.stream().filter(it.partitions()::get).count())
+            .sum();
+    return coveredCount == (last - after) * partitions.cardinality()
+        ? Optional.of(found)
+        : Optional.empty();
   }
 
   private void dropOldest(long latestNumber) {

@@ -3,6 +3,7 @@ package baton.engine.cluster.storage;
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.PartitionRanges;
 import baton.engine.cluster.port.Disk;
@@ -22,8 +23,9 @@ import java.util.function.Supplier;
 /**
  * Keeps the partitions that this worker owns, or is the standby of, at the latest committed
  * snapshot on its disk. It applies deltas from memory where it has them, and otherwise restores
- * from the log. It outlives generations, and is the only writer of the disk. No two of its jobs
- * touch the same partition.
+ * from the log. A partition of which it has nothing comes from its owner, if that is another
+ * worker. It outlives generations, and is the only writer of the disk. No two of its jobs touch the
+ * same partition.
  */
 public final class LocalSnapshotStore {
   /** How long a standby waits for its copy of a delta before it turns to the log. */
@@ -45,6 +47,8 @@ public final class LocalSnapshotStore {
 
   private final RestoreRunner restoringOwned;
   private final RestoreRunner restoringOthers;
+  private final FillReceiver fills;
+  private final FillSource fillSource;
   private BitSet owned = new BitSet();
   private BitSet wanted = new BitSet();
   private Snapshot target;
@@ -64,6 +68,7 @@ public final class LocalSnapshotStore {
       Supplier<Jobs> newJobs,
       Log log,
       Disk disk,
+      FillLink fillLink,
       Runnable progressed) {
     this.clock = clock;
     this.telemetry = telemetry;
@@ -94,6 +99,18 @@ public final class LocalSnapshotStore {
             jobs,
             this::restored,
             this::dropped);
+    FillWriter writer = new FillWriter(maxUncutBytes, telemetry, log, disk, witness, held);
+    fills = new FillReceiver(clock, telemetry, jobs, fillLink, writer, () -> target, this::filled);
+    fillSource =
+        new FillSource(
+            maxUncutBytes,
+            clock,
+            telemetry,
+            disk,
+            jobs,
+            fillLink,
+            () -> target,
+            this::lowestWatermark);
   }
 
   public Witness witness() {
@@ -113,12 +130,28 @@ public final class LocalSnapshotStore {
     }
   }
 
+  /** Says whom to ask for the partitions of which this disk has nothing. */
+  public void heardOf(Roster roster) {
+    fills.placed(roster.assignments());
+  }
+
+  public void receive(String from, FillMessage message) {
+    if (watermarks != null) {
+      switch (message) {
+        case FillMessage.Request request -> fillSource.asked(from, request);
+        case FillMessage.Part part -> fills.received(from, part);
+      }
+    }
+  }
+
   /** Owned partitions are restored first, since the cluster waits for them. */
   public void want(BitSet owned, BitSet others) {
     this.owned = owned;
     wanted = (BitSet) owned.clone();
     wanted.or(others);
     held.dropUncompressed();
+    fillSource.own(owned);
+    fills.want(owned, wanted);
     restoringOthers.makeWayFor(owned);
     if (wanted.isEmpty()) {
       restoringOwned.forgetTrouble();
@@ -247,6 +280,8 @@ public final class LocalSnapshotStore {
     restoringOwned.tick(restore -> isWorthResuming(restore, owned));
     restoringOthers.tick(
         restore -> !areOthersSuspended() && isWorthResuming(restore, without(wanted, owned)));
+    fills.tick();
+    fillSource.tick(!areOthersSuspended());
     if (mayHaveWork) {
       advance();
     }
@@ -302,7 +337,32 @@ public final class LocalSnapshotStore {
     if (clock.now() - targetSince < GRACE_MILLIS) {
       others.and(watermarks.between(0, target.number() - 1));
     }
+    others.andNot(fill(without(others, watermarks.between(1, Long.MAX_VALUE))));
     restore(restoringOthers, areOthersSuspended() ? new BitSet() : others);
+  }
+
+  /**
+   * Returns those that their owners will supply. It asks even during a recovery, so that each owner
+   * has all requests by the time that it may scan.
+   */
+  private BitSet fill(BitSet empty) {
+    BitSet offered = fills.offered(empty);
+    if (!offered.isEmpty()) {
+      BitSet started = fills.start(offered);
+      inUse.or(started);
+      unfinished.or(started);
+    }
+    return offered;
+  }
+
+  private void filled(BitSet partitions, long watermark) {
+    if (watermark == 0) {
+      inUse.andNot(partitions);
+      mayHaveWork = true;
+    } else {
+      reached(partitions, watermark);
+      finished();
+    }
   }
 
   private BitSet readyFor(HeldDelta delta) {
@@ -415,6 +475,7 @@ public final class LocalSnapshotStore {
    */
   private void watermarkAndTidy() {
     BitSet useless = useless();
+    fillSource.stopServing(without(useless, unfinished));
     unfinished.andNot(useless);
     watermarks.set(useless, 0);
     inUse.or(useless);

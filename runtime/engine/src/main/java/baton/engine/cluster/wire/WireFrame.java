@@ -9,6 +9,7 @@ import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.storage.FillMessage;
 import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
@@ -106,6 +107,10 @@ public sealed interface WireFrame {
       @Tag(3) BitSet partitions,
       @Tag(4) List<byte[]> chunks)
       implements InGeneration {}
+
+  /** Part of a copy from an owner's disk, to a new standby or a worker that gains partitions. */
+  @Tag(27)
+  record Fill(@Tag(1) FillMessage message) implements WireFrame {}
 
   /** The latest from the sender's whole subtree, for its parent. */
   @Tag(11)
