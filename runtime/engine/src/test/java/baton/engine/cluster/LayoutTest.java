@@ -74,6 +74,20 @@ class LayoutTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,2", "8,4"})
+  void theFewPartitionsThatTwoWorkersSharedGoToFewTakers(int second, int takerCount) {
+    Roster before = Samples.roster(0, 16);
+    List<ClusterMember> survivors = new ArrayList<>(before.members());
+    survivors.removeAll(List.of(before.member(0), before.member(second)));
+    BitSet lost = before.assignments().getFirst().kept();
+    lost.and(before.assignments().get(second).kept());
+
+    assertThat(PlacementPlanner.afterFailure(Optional.of(before), survivors))
+        .filteredOn(assignment -> assignment.owned().intersects(lost))
+        .hasSize(takerCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"3,1", "9,1", "9,3", "10,4", "129,1", "129,43"})
   void theLossOfAZoneLeavesAStandbyOfEachOfItsPartitionsAndIsSharedEvenly(int count, int inARow) {
     List<ClusterMember> members =

@@ -54,8 +54,11 @@ final class KafkaReader implements AutoCloseable {
     this.timeout = timeout;
     this.replicas = replicas;
     this.late = late;
-    var bytes = new ByteArrayDeserializer();
-    consumer = new KafkaConsumer<>(settings.forConsumer(timeout.requestMillis), bytes, bytes);
+    consumer =
+        new KafkaConsumer<>(
+            settings.forConsumer(timeout.requestMillis),
+            new ByteArrayDeserializer(),
+            (_, value) -> pauseAfter(value));
     BaseOffsets.guard(consumer, KafkaSettings.FETCH_BYTES);
     partitions =
         IntStream.range(0, Streams.COUNT)
@@ -124,6 +127,7 @@ final class KafkaReader implements AutoCloseable {
    */
   private List<Entry> recordsAt(TopicPartition partition, long offset) {
     consumer.seek(partition, offset);
+    consumer.resume(List.of(partition));
     List<Entry> entries = new ArrayList<>();
     try {
       for (ConsumerRecord<byte[], byte[]> record : poll()) {
@@ -140,6 +144,16 @@ final class KafkaReader implements AutoCloseable {
           damaged.getMessage());
     }
     return entries.isEmpty() ? replicas.fetch(partition.partition(), offset) : entries;
+  }
+
+  /**
+   * A poll that has records asks for the next ones before it returns, unless its stream is paused.
+   * Most reads do not want those, and they would double the log nodes' traffic. Only the
+   * deserializer runs early enough to pause it.
+   */
+  private byte[] pauseAfter(byte[] value) {
+    consumer.pause(consumer.assignment());
+    return value;
   }
 
   /** Connects to the leader of every stream. */

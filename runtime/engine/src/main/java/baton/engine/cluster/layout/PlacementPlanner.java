@@ -33,6 +33,9 @@ public final class PlacementPlanner {
 
   private static final int COLD_SHARE_DIVISOR = 8;
 
+  /** A base packs at least this share of a worker's partitions into the same chunks. */
+  private static final int MIN_FETCHED_SHARE_DIVISOR = 32;
+
   private final List<ClusterMember> members;
   private final int[] owners;
   private final int[] standbys;
@@ -263,15 +266,19 @@ public final class PlacementPlanner {
   /**
    * A partition that has lost both copies must come from the log, and everybody waits for the
    * worker that has the most to fetch. So all fetch alike, and the least loaded take any extra one.
+   * But neighbouring partitions share their records there, and each of their takers reads all of
+   * those. So a few partitions go to only a few workers.
    */
   private void shareOrphansEqually() {
     int[] orphans =
         IntStream.range(0, Partitions.COUNT).filter(each -> owners[each] == NOBODY).toArray();
     int[] loads = loads();
+    int minShare = Math.max(1, Partitions.COUNT / members.size() / MIN_FETCHED_SHARE_DIVISOR);
     List<Integer> takers =
         IntStream.range(0, loads.length)
             .boxed()
             .sorted(Comparator.comparingInt(worker -> loads[worker]))
+            .limit(Math.max(1, orphans.length / minShare))
             .toList();
     int next = 0;
     for (int place = 0; place < takers.size(); place++) {
