@@ -301,6 +301,30 @@ class EvictionTest extends ClusterFixture {
     assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
   }
 
+  /** It keeps up for that long after each return, and is always prompt as an outsider. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 35})
+  void aWorkerThatIsSlowOnlyAsAMemberStaysOutLongerEachTime(int healthySeconds) {
+    form(5);
+    SimulatedMachine victim = machineOf(3);
+    List<Integer> exitSeconds = new ArrayList<>();
+    int memberSeconds = 0;
+    for (int second = 0; second < 400; second++) {
+      if (!memberNames().contains(victim.name())) {
+        if (memberSeconds > 0) {
+          exitSeconds.add(second);
+        }
+        memberSeconds = 0;
+      } else if (memberSeconds++ >= healthySeconds) {
+        victim.burden(SimulatedProcess::holdUp, 0.8, SECOND);
+      }
+      eventLoop.runFor(SECOND);
+    }
+
+    assertThat(exitSeconds).hasSize(3);
+    assertThat(exitSeconds.getLast() - exitSeconds.getFirst()).isGreaterThan(100);
+  }
+
   @Test
   void aWorkerWithASlowDiskGoes() {
     form(3);

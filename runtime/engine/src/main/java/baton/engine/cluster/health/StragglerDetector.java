@@ -13,6 +13,7 @@ import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -123,6 +124,9 @@ public final class StragglerDetector {
 
   private List<Integer> slow(List<HealthReport> all) {
     List<HealthReport> measured = all.stream().filter(each -> each.speed().window() > 0).toList();
+    if (measured.isEmpty()) {
+      return List.of();
+    }
     Set<Integer> slow = new TreeSet<>();
     for (SlownessSignal signal : SlownessSignal.values()) {
       for (int worker : examine(measured, signal)) {
@@ -132,6 +136,7 @@ public final class StragglerDetector {
         telemetry.count(isAllowed ? signal.counter() : "slow_dismissals_put_off", 1);
         if (isAllowed) {
           slow.add(worker);
+          explain(measured, signal, worker);
         }
       }
     }
@@ -146,14 +151,12 @@ public final class StragglerDetector {
    * one window short.
    */
   private List<Integer> examine(List<HealthReport> measured, SlownessSignal signal) {
-    double[] sorted =
-        measured.stream().mapToDouble(each -> signal.slowness(each.speed())).sorted().toArray();
+    double median = medianOf(measured, signal);
     int[] streak = streaks[signal.ordinal()];
     for (HealthReport each : measured) {
       if (each.speed().window() > judgedWindows[each.worker()]) {
         boolean shows =
-            signal.matters(each.speed())
-                && signal.slowness(each.speed()) > signal.factor * sorted[(sorted.length - 1) / 2];
+            signal.matters(each.speed()) && signal.slowness(each.speed()) > signal.factor * median;
         streak[each.worker()] = shows ? streak[each.worker()] + 1 : 0;
         if (shows) {
           coverage.askAbout(each.worker());
@@ -165,6 +168,26 @@ public final class StragglerDetector {
         .map(HealthReport::worker)
         .filter(worker -> isDue && streak[worker] >= signal.windowCount - 1)
         .toList();
+  }
+
+  private static double medianOf(List<HealthReport> measured, SlownessSignal signal) {
+    double[] sorted =
+        measured.stream().mapToDouble(each -> signal.slowness(each.speed())).sorted().toArray();
+    return sorted[(sorted.length - 1) / 2];
+  }
+
+  private void explain(List<HealthReport> measured, SlownessSignal signal, int worker) {
+    HealthReport report =
+        measured.stream().filter(each -> each.worker() == worker).findFirst().orElseThrow();
+    telemetry.notice(
+        LifecycleEvent.FOUND_STRAGGLER,
+        String.format(
+            Locale.ROOT,
+            "%s, by %s: %.1f, where the median is %.1f",
+            channel.roster().member(worker).name(),
+            signal.name().toLowerCase(Locale.ROOT),
+            signal.slowness(report.speed()),
+            medianOf(measured, signal)));
   }
 
   private void dismiss(List<Integer> workers, LifecycleEvent why) {

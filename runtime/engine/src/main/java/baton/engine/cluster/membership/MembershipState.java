@@ -21,7 +21,12 @@ public final class MembershipState {
    * The first wait of a worker that was dismissed as slow. It is longer, since only another try as
    * a member shows whether it has recovered, and that may slow everyone again.
    */
-  private static final long FIRST_SLOW_PENALTY_MILLIS = 4_000;
+  private static final long FIRST_SLOW_PENALTY_MILLIS = 20_000;
+
+  private static final long MAX_SLOW_PENALTY_MILLIS = 900_000;
+
+  /** A starved worker may keep up for as long as the load is light, or its own share is small. */
+  private static final long SLOWNESS_FORGIVEN_AFTER_MILLIS = 300_000;
 
   private static final long FIRST_PROBATION_MILLIS = 10_000;
 
@@ -115,6 +120,8 @@ public final class MembershipState {
     exitedAt = clock.now();
     if (clock.now() - admittedAt >= FORGIVEN_AFTER_MILLIS) {
       recentExits = 0;
+    }
+    if (clock.now() - admittedAt >= SLOWNESS_FORGIVEN_AFTER_MILLIS) {
       recentSlowExits = 0;
     }
     recentExits++;
@@ -149,7 +156,8 @@ public final class MembershipState {
    */
   long penaltyMillis() {
     if (wasDismissed() && recentSlowExits > 0) {
-      return quadrupled(FIRST_SLOW_PENALTY_MILLIS, recentSlowExits - 1);
+      return Math.min(
+          quadrupled(FIRST_SLOW_PENALTY_MILLIS, recentSlowExits - 1), MAX_SLOW_PENALTY_MILLIS);
     }
     return recentExits < 2 ? 0 : FIRST_PENALTY_MILLIS << Math.min(recentExits - 2, MAX_DOUBLINGS);
   }

@@ -19,6 +19,7 @@ public enum LifecycleEvent {
   SUSPECTED_SILENT,
   SUSPECTED_SLOW,
   SUSPECTED_GONE,
+  FOUND_STRAGGLER,
   @Tag(1)
   DISMISSED_AS_SLOW,
   @Tag(2)
