@@ -158,6 +158,21 @@ class EachCommandTest {
     Path export = folder.resolve("export");
     assertThat(Commands.run("export", "--log", data, "-o", export).status()).isZero();
     assertThat(export.toFile().list()).containsExactlyInAnyOrder("Member.jsonl", "Tally.jsonl");
+    assertExportCanChooseClasses(data, export);
+  }
+
+  private void assertExportCanChooseClasses(Path data, Path whole) throws Exception {
+    for (String name : List.of("Member", "Tally")) {
+      Path chosen = folder.resolve("only-" + name);
+      assertThat(
+              Commands.run("export", "--log", data, "-o", chosen, "--class=Tally,Nobody").errors())
+          .contains("--class takes some of Member,Tally, but was given 'Tally,Nobody'");
+      assertThat(Commands.run("export", "--log", data, "-o", chosen, "--class", name).status())
+          .isZero();
+      assertThat(chosen.toFile().list()).containsExactly(name + ".jsonl");
+      assertThat(Files.readAllLines(chosen.resolve(name + ".jsonl")))
+          .containsExactlyInAnyOrderElementsOf(Files.readAllLines(whole.resolve(name + ".jsonl")));
+    }
   }
 
   private int joined() {

@@ -20,15 +20,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Writes every entity at one snapshot, in a file for each class. The base and the deltas are merged
- * in a store on disk, so the state may be far larger than the heap.
+ * Writes entities as they were at one snapshot, in a file for each class. The base and the deltas
+ * are merged in a store on disk, so the state may be far larger than the heap.
  */
 public final class Export {
   private static final String SUFFIX = ".jsonl";
@@ -46,20 +50,32 @@ public final class Export {
 
   private Export() {}
 
+  /** The classes that can be exported, in the order of their names. */
+  public static Set<String> classesOf(Program program) {
+    return new TreeSet<>(program.declaredTypes().stream().map(EntityType::name).toList());
+  }
+
   /**
    * The folder must be empty. No file has its final name until all are whole.
    *
+   * @param classes the simple names of the entity classes to write
    * @param allowsUnreadable whether entities that cannot be decoded go to the file {@link
    *     #UNREADABLE}, instead of making it fail
    * @return the number of entities in each file
    */
   public static SortedMap<String, Long> write(
-      LogReader log, LogHead head, Path folder, boolean allowsUnreadable) throws IOException {
+      LogReader log, LogHead head, Set<String> classes, Path folder, boolean allowsUnreadable)
+      throws IOException {
+    Program program = log.program(head.code());
+    Set<String> leftOut = new HashSet<>(classesOf(program));
+    leftOut.removeAll(classes);
+    Predicate<StateKey> isWanted =
+        key -> FeedLines.isShown(key) && !leftOut.contains(key.typeName());
     Path scratch = folder.resolve("merging");
     SortedMap<String, Long> counts;
     try (HashDisk store = HashDisk.open(scratch, Runtime.getRuntime().maxMemory() / 4)) {
-      merge(new RetainedSnapshots(log, head.snapshot()), store);
-      counts = writeDrafts(store, log.program(head.code()), folder, allowsUnreadable);
+      merge(new RetainedSnapshots(log, head.snapshot()), isWanted, store);
+      counts = writeDrafts(store, program, classes, folder, allowsUnreadable);
     } finally {
       try (Stream<Path> files = Files.walk(scratch)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -73,13 +89,14 @@ public final class Export {
     return counts;
   }
 
-  private static void merge(RetainedSnapshots snapshots, HashDisk store) {
+  private static void merge(
+      RetainedSnapshots snapshots, Predicate<StateKey> isWanted, HashDisk store) {
     snapshots.forEachIndex(
         index -> {
           for (SnapshotPart part : index.parts()) {
             List<Change> changes = snapshots.changes(index, part);
             changes.removeIf(
-                change -> change.isRequest() || !FeedLines.isShown(StateKey.decode(change.key())));
+                change -> change.isRequest() || !isWanted.test(StateKey.decode(change.key())));
             store.write(changes);
           }
         });
@@ -87,14 +104,15 @@ public final class Export {
 
   /** Leaves nothing behind if it is {@link Incomplete}, so that the folder can be used again. */
   static SortedMap<String, Long> writeDrafts(
-      HashDisk store, Program program, Path folder, boolean allowsUnreadable) throws IOException {
+      HashDisk store, Program program, Set<String> classes, Path folder, boolean allowsUnreadable)
+      throws IOException {
     FeedLines lines = new FeedLines(program);
     SortedMap<String, Long> counts = new TreeMap<>();
     Map<String, OutputStream> files = new HashMap<>();
     try {
-      for (EntityType type : program.declaredTypes()) {
-        counts.put(type.name(), 0L);
-        files.put(type.name(), newDraft(folder, type.name()));
+      for (String name : classes) {
+        counts.put(name, 0L);
+        files.put(name, newDraft(folder, name));
       }
       Disk.Scan scan = store.scan(Feed.shard(0, 1));
       List<Change> found = new ArrayList<>();

@@ -67,12 +67,13 @@ class ExportTest {
               new Change(BAD.encode(), new byte[] {1, 2, 3}),
               new Change(new StateKey("Till", "good").encode(), new byte[] {1})));
 
-      assertThatThrownBy(() -> Export.writeDrafts(store, TILLS, folder, false))
+      assertThatThrownBy(
+              () -> Export.writeDrafts(store, TILLS, Export.classesOf(TILLS), folder, false))
           .isInstanceOf(Export.Incomplete.class)
           .hasMessageContaining("Till/bad");
       assertThat(folder).isEmptyDirectory();
 
-      assertThat(Export.writeDrafts(store, TILLS, folder, true))
+      assertThat(Export.writeDrafts(store, TILLS, Export.classesOf(TILLS), folder, true))
           .isEqualTo(Map.of("Till", 1L, Export.UNREADABLE, 1L));
     }
     assertThat(folder.resolve("Till.draft")).content().contains("good").doesNotContain("bad");

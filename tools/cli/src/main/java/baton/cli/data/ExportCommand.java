@@ -6,11 +6,13 @@ import baton.server.archive.LogReader;
 import baton.server.archive.Mark;
 import baton.server.feed.Export;
 import baton.server.files.PrivateFolders;
+import baton.steps.program.Program;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -33,6 +35,13 @@ public final class ExportCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "A new or empty folder.")
   Path folder;
+
+  @Option(
+      names = "--class",
+      split = ",",
+      paramLabel = "Class",
+      description = "Export only the entities of exactly these classes. Default: all.")
+  Set<String> chosenClasses;
 
   @Option(
       names = "--allow-incomplete",
@@ -76,12 +85,24 @@ public final class ExportCommand implements Callable<Integer> {
           "The last snapshot was cut in a replay that has not ended, and may differ from what was acknowledged; try again once the workers serve.");
     }
     try {
-      Export.write(reader, head, folder, allowsUnreadable)
+      Export.write(reader, head, classesIn(reader.program(head.code())), folder, allowsUnreadable)
           .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
     } catch (Export.Incomplete incomplete) {
       throw new UsageException(
           incomplete.getMessage() + "; give --allow-unreadable to export the other entities.");
     }
     return head.markAt(head.snapshot().position() - 1);
+  }
+
+  private Set<String> classesIn(Program program) {
+    Set<String> all = Export.classesOf(program);
+    if (chosenClasses == null) {
+      return all;
+    } else if (chosenClasses.isEmpty() || !all.containsAll(chosenClasses)) {
+      throw new UsageException(
+          "--class takes some of %s, but was given '%s'."
+              .formatted(String.join(",", all), String.join(",", chosenClasses)));
+    }
+    return chosenClasses;
   }
 }
