@@ -28,12 +28,23 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a compiled program. An {@link AssertionError} from it means a fault in Baton itself. */
 public final class CompiledTestkit extends Testkit {
   private record Progress(RunStatus.State state, int resumptions) {}
+
+  /** Starting a thread takes longer than most calls do. */
+  private static final Executor DEEP_STACKS =
+      Executors.newCachedThreadPool(
+          body -> {
+            Thread thread = new RunnerThread("testkit", body);
+            thread.setDaemon(true);
+            return thread;
+          });
 
   private final Program program;
   private final Mode mode;
@@ -215,9 +226,7 @@ public final class CompiledTestkit extends Testkit {
     if (Thread.currentThread() instanceof RunnerThread) {
       return WorkerDefaults.during(task);
     }
-    return CompletableFuture.supplyAsync(
-            () -> WorkerDefaults.during(task), body -> new RunnerThread("testkit", body).start())
-        .join();
+    return CompletableFuture.supplyAsync(() -> WorkerDefaults.during(task), DEEP_STACKS).join();
   }
 
   /** What the last transaction logged, whether it committed or aborted. */

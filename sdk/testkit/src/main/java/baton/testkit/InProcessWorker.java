@@ -86,6 +86,7 @@ final class InProcessWorker implements Host {
 
   private Place load(EntityName name, byte[] state) {
     Place place = new Place(name);
+    place.settled = state;
     place.entity = state == null ? null : decode(name, state);
     return place;
   }
@@ -133,6 +134,14 @@ final class InProcessWorker implements Host {
     entered.clear();
   }
 
+  /** Decoding need not keep every detail of the stored form, so a second decoding may decide. */
+  private boolean isSettled(EntityName name, Place place) {
+    byte[] now = encode(place);
+    return Arrays.equals(place.settled, now)
+        || (place.settled == cluster.stored().get(name)
+            && Arrays.equals(encode(load(name, place.settled)), now));
+  }
+
   /** Whatever has no stretch of journal left must be, byte for byte, as it was. */
   void finish(boolean unload) {
     toAudit.forEach(
@@ -140,7 +149,7 @@ final class InProcessWorker implements Host {
           if (!place.stretches.isEmpty()) {
             place.settled = null;
             place.stretches.clear();
-          } else if (!Arrays.equals(place.settled, encode(place))) {
+          } else if (!isSettled(name, place)) {
             throw new AssertionError(name + " changed, but the journal does not undo the change");
           }
         });
