@@ -8,6 +8,7 @@ import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** Loads compiled applications into this process. */
 final class LoadedPrograms implements ProgramLoader {
@@ -19,8 +20,9 @@ final class LoadedPrograms implements ProgramLoader {
   }
 
   @Override
-  public List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
-    return Compatibility.checkEarlier(load(earlierCode), load(nextCode));
+  public Function<byte[], List<String>> obstaclesTo(byte[] nextCode, BitSet storedKinds) {
+    Program next = load(nextCode);
+    return earlierCode -> Compatibility.checkEarlier(load(earlierCode), next);
   }
 
   @Override

@@ -65,6 +65,14 @@ public final class JarLoader extends ResourceLoader {
     clearAssertionStatus();
   }
 
+  /** Loads the classes anew, from a jar that is like the original's but for those entries. */
+  public JarLoader(JarLoader original, Map<String, byte[]> replacements) {
+    super(NAME, JarLoader.class.getClassLoader());
+    entries.putAll(original.entries);
+    entries.putAll(replacements);
+    clearAssertionStatus();
+  }
+
   /** Null if there is no such entry. */
   public byte[] entry(String name) {
     return entries.get(name);

@@ -61,7 +61,8 @@ public final class Compatibility {
   public static Review review(
       byte[] presentJar, byte[] newJar, BitSet storedKinds, AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
-    CompiledProgram compiled = CompiledProgram.load(newJar, false);
+    JarLoader unpacked = new JarLoader(newJar);
+    CompiledProgram compiled = CompiledProgram.load(unpacked, false);
     if (compiled.isOfEarlierCompiler()) {
       return refusal(
           "An earlier version of Baton compiled this jar. Deploy its sources or classes instead.",
@@ -76,12 +77,12 @@ public final class Compatibility {
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
     CompiledProgram next =
         CompiledProgram.load(
-            new JarLoader(newJar)
-                .with(
-                    inherited(
-                        retired,
-                        WaitChanges.withoutDropped(present.codecs(), consent),
-                        versionOf(present).history())),
+            new JarLoader(
+                unpacked,
+                inherited(
+                    retired,
+                    WaitChanges.withoutDropped(present.codecs(), consent),
+                    versionOf(present).history())),
             false);
     DeployChanges changes =
         new DeployChanges(
@@ -131,7 +132,7 @@ public final class Compatibility {
                 changes.obstacles())
             .flatMap(List::stream)
             .toList(),
-        new JarLoader(newJar).with(added),
+        unpacked.with(added),
         search,
         warnings);
   }

@@ -82,7 +82,12 @@ public final class CompiledProgram implements Program {
 
   /** Loads the jar, and runs its static initialisers. Other modules use {@code Programs}. */
   public static CompiledProgram load(byte[] jar, boolean isTracing) {
-    return FunctionCaptures.recording(() -> new CompiledProgram(new JarLoader(jar), isTracing));
+    return load(new JarLoader(jar), isTracing);
+  }
+
+  /** The loader must have loaded no class yet. */
+  static CompiledProgram load(JarLoader loader, boolean isTracing) {
+    return FunctionCaptures.recording(() -> new CompiledProgram(loader, isTracing));
   }
 
   private CompiledProgram(JarLoader loader, boolean isTracing) {

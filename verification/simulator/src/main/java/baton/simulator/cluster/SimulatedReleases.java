@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
 record SimulatedReleases(List<Program> programs, Runnable onComparison) implements ProgramLoader {
@@ -59,7 +60,11 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
   }
 
   @Override
-  public List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
+  public Function<byte[], List<String>> obstaclesTo(byte[] nextCode, BitSet storedKinds) {
+    return earlierCode -> obstacles(earlierCode, nextCode, storedKinds);
+  }
+
+  private List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
     onComparison.run();
     boolean strands =
         Arrays.equals(nextCode, INCOMPATIBLE)

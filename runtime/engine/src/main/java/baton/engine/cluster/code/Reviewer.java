@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Does the reviews of one {@link Deployment}. Comparing every earlier version and searching the
@@ -129,9 +130,18 @@ final class Reviewer {
       comparedCount = 0;
     }
     List<DeployedCode.Ancestor> ancestors = present.ancestors().reversed();
+    if (comparedCount >= ancestors.size()) {
+      return Optional.empty();
+    }
+    Function<byte[], List<String>> obstacles;
+    try {
+      obstacles = programLoader.obstaclesTo(reviewed, storedKinds);
+    } catch (RuntimeException e) {
+      return Optional.of(cannotLoad(e));
+    }
     for (; comparedCount < ancestors.size(); comparedCount++, stepCount++) {
       byte[] earlier = Blobs.read(log, ancestors.get(comparedCount).blobRef());
-      Optional<String> refusal = refusalAfter(earlier, reviewed, storedKinds);
+      Optional<String> refusal = refusalAfter(earlier, obstacles);
       if (refusal.isPresent()) {
         return Optional.of(
             "Objects may still be stored as the code of %d versions before this one left them:\n%s"
@@ -141,9 +151,10 @@ final class Reviewer {
     return Optional.empty();
   }
 
-  private Optional<String> refusalAfter(byte[] earlierBytes, byte[] reviewed, BitSet storedKinds) {
+  private static Optional<String> refusalAfter(
+      byte[] earlierBytes, Function<byte[], List<String>> obstacles) {
     try {
-      return joined(programLoader.obstacles(earlierBytes, reviewed, storedKinds));
+      return joined(obstacles.apply(earlierBytes));
     } catch (RuntimeException e) {
       return Optional.of(cannotLoad(e));
     }

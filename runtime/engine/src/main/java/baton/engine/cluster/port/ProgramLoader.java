@@ -5,6 +5,7 @@ import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
 public interface ProgramLoader {
@@ -12,13 +13,13 @@ public interface ProgramLoader {
   Program load(byte[] code);
 
   /**
-   * The reasons why the next code could not read what that earlier code stored, if any. Throws as
-   * {@link #load} does.
+   * Gives for any earlier code the reasons why the next code could not read what that stored, if
+   * any. This and the function throw as {@link #load} does.
    *
    * @param nextCode as {@link #review} gave it
    * @param storedKinds all that {@link Program#storedKinds} has ever said in this cluster
    */
-  List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds);
+  Function<byte[], List<String>> obstaclesTo(byte[] nextCode, BitSet storedKinds);
 
   /**
    * What would come of replacing the code that runs now, given the kinds that have been stored.
