@@ -86,6 +86,7 @@ public final class BatonClient implements AutoCloseable {
       watches.forEach(ResultWatch::close);
       room.acquireUninterruptibly(MAX_UNANSWERED);
       dispatcher.stop();
+      CallDispatcher.closeSoon(watchHttp);
       room.release(MAX_UNANSWERED);
     }
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -71,6 +72,23 @@ final class CallDispatcher {
   void stop() {
     timer.shutdown();
     threads.shutdown();
+    closeSoon(http);
+  }
+
+  /**
+   * An open HTTP client keeps its connections, and delays the JVM's exit by 300 ms. It can be
+   * closed from Java 21 on. That waits for its requests, so another thread does it.
+   */
+  static void closeSoon(Object httpClient) {
+    if (httpClient instanceof AutoCloseable closeable) {
+      daemon(
+              new FutureTask<>(
+                  () -> {
+                    closeable.close();
+                    return null;
+                  }))
+          .start();
+    }
   }
 
   private void sendAll() {

@@ -41,38 +41,39 @@ import picocli.CommandLine.ScopeType;
     description = "Runs ordinary Java as exactly-once, serializable transactions.",
     version = Launcher.VERSION,
     mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      NewCommand.class,
-      CompileCommand.class,
-      ExplainCommand.class,
-      DevCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      WorkerCommand.class,
-      AotCommand.class,
-      StatusCommand.class,
-      CallCommand.class,
-      WatchCommand.class,
-      InspectCommand.class,
-      PendingCommand.class,
-      AnswerCommand.class,
-      RunsCommand.class,
-      EachCommand.class,
-      CancelCommand.class,
-      ListCommand.class,
-      FeedCommand.class,
-      ExportCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      PurgeCommand.class,
-      DeployCommand.class,
-      LeaveCommand.class,
-      RaiseVersionCommand.class,
-      QuarantineCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final Class<?>[] SUBCOMMANDS = {
+    NewCommand.class,
+    CompileCommand.class,
+    ExplainCommand.class,
+    DevCommand.class,
+    ClusterCommand.class,
+    InitCommand.class,
+    WorkerCommand.class,
+    AotCommand.class,
+    StatusCommand.class,
+    CallCommand.class,
+    WatchCommand.class,
+    InspectCommand.class,
+    PendingCommand.class,
+    AnswerCommand.class,
+    RunsCommand.class,
+    EachCommand.class,
+    CancelCommand.class,
+    ListCommand.class,
+    FeedCommand.class,
+    ExportCommand.class,
+    BackupCommand.class,
+    RestoreCommand.class,
+    PurgeCommand.class,
+    DeployCommand.class,
+    LeaveCommand.class,
+    RaiseVersionCommand.class,
+    QuarantineCommand.class,
+    HelpCommand.class
+  };
+
   /** bin/baton sends these to other modules. */
   private static final String OTHER_COMMANDS =
       """
@@ -88,12 +89,28 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    Launcher.run(Main::commandLine, arguments);
+    Launcher.run(() -> commandLineWith(subcommandsFor(arguments)), arguments);
+  }
+
+  /** Only the one that is named, if any, since reading the flags of all would slow each start. */
+  private static Class<?>[] subcommandsFor(String[] arguments) {
+    for (Class<?> each : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && each != HelpCommand.class
+          && each.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return new Class<?>[] {each};
+      }
+    }
+    return SUBCOMMANDS;
   }
 
   /** The whole command, for tests that capture its output. */
   public static CommandLine commandLine() {
-    CommandLine command = Launcher.commandLine(new Main());
+    return commandLineWith(SUBCOMMANDS);
+  }
+
+  private static CommandLine commandLineWith(Class<?>[] subcommands) {
+    CommandLine command = Launcher.commandLine(new Main(), subcommands);
     command.getCommandSpec().usageMessage().footer(OTHER_COMMANDS);
     IExecutionExceptionHandler usual = command.getExecutionExceptionHandler();
     return command.setExecutionExceptionHandler(

@@ -56,6 +56,14 @@ class ReleaseTest {
     } finally {
       run(baton + "cluster down --dir nodes || true");
     }
+    assertThat(
+            run(
+                "BATON_JAVA_OPTS='-XX:AOTMode=on -XX:+PrintCommandLineFlags' "
+                    + baton
+                    + "call --help"))
+        .contains("command.aot");
+    String unsuited = "BATON_JAVA_OPTS=-XX:+UseCompactObjectHeaders " + baton;
+    assertThat(run(unsuited + "call --help 2>/dev/null")).startsWith("Usage");
     String flagsOfALogNode = "BATON_JAVA_OPTS=-XX:+PrintCommandLineFlags " + baton + "log --help";
     assertThat(run(flagsOfALogNode)).contains("log.aot");
     assertThat(run("touch release/lib/baton-server*.jar; " + flagsOfALogNode))

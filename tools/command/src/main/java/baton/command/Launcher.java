@@ -121,9 +121,10 @@ public final class Launcher {
   }
 
   /** Gives an annotated command the converters and the error messages that all share. */
-  public static CommandLine commandLine(Object command) {
-    return new CommandLine(command)
-        .registerConverter(Address.class, Flags::address)
+  public static CommandLine commandLine(Object command, Class<?>... subcommands) {
+    CommandLine line = new CommandLine(command);
+    Stream.of(subcommands).forEach(line::addSubcommand);
+    return line.registerConverter(Address.class, Flags::address)
         .registerConverter(Path.class, Flags::convertPath)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The JVM's ahead-of-time cache for one kind of node, which shortens its start. It is used only if
- * it is newer than Baton's jars, and {@code bin/baton} applies the same rule.
+ * The JVM's ahead-of-time cache for one kind of node, or for commands. It shortens their start. It
+ * is used only if it is newer than Baton's jars, and {@code bin/baton} applies the same rule.
  */
 record AotCache(Path file) {
   /** It lies beside Baton's jars, since it is good only for those very files. */

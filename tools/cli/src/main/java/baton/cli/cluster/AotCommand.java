@@ -29,16 +29,18 @@ import picocli.CommandLine.Option;
 
 /**
  * {@code baton aot}. The JVM makes a cache from what one process did, so this takes a worker and a
- * log node through what must be quick: a restart after a crash, traffic and a failover.
+ * log node through what must be quick: a restart after a crash, traffic and a failover. All other
+ * commands share a third cache.
  */
 @Command(
     name = "aot",
     showDefaultValues = true,
     description =
-        "Makes the JVM's ahead-of-time caches for this installation, with which nodes restart sooner."
+        "Makes the JVM's ahead-of-time caches for this installation, with which nodes and commands start sooner."
             + " It runs a small cluster on loopback for about a minute.")
 public final class AotCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final String COMMAND = "command";
   private static final int CALLS_IN_A_BATCH = 200;
   private static final int WALLET_COUNT = 50_000;
 
@@ -60,7 +62,7 @@ public final class AotCommand implements Callable<Integer> {
     if (!Files.isWritable(home)) {
       throw new UsageException("No permission to write the caches to " + home + ".");
     }
-    for (String role : List.of(NodeEntry.LOG, NodeEntry.WORKER)) {
+    for (String role : List.of(NodeEntry.LOG, NodeEntry.WORKER, COMMAND)) {
       Files.deleteIfExists(AotCache.of(role).file());
     }
     Path scratch = Files.createTempDirectory("baton-aot");
@@ -71,7 +73,7 @@ public final class AotCommand implements Callable<Integer> {
       processes.kill(processes.folder().nodes());
     }
     deleteTree(scratch); // After a failure it holds the nodes' output.
-    System.out.println("Workers and log nodes that start from now on use the caches in " + home);
+    System.out.println("Nodes and commands that start from now on use the caches in " + home);
     return 0;
   }
 
@@ -90,6 +92,7 @@ public final class AotCommand implements Callable<Integer> {
         "--port=" + port,
         "--worker-memory=1024");
     sendTraffic(processes.folder().nodes(), Duration.ofSeconds(2));
+    trainCommand(scratch, sources, cluster);
 
     List<NodeEntry> nodes = restartRecording(processes, scratch);
     NodeEntry worker = nodes.getFirst();
@@ -101,6 +104,25 @@ public final class AotCommand implements Callable<Integer> {
     for (NodeEntry recorded : List.of(worker, logNode)) {
       awaitCache(recorded, draftOf(recorded, scratch), processes.folder());
     }
+  }
+
+  /** A deploy both compiles and asks a worker, so it loads most of what any command needs. */
+  private static void trainCommand(Path scratch, String sources, String cluster)
+      throws IOException, InterruptedException {
+    Path baton = Path.of(System.getProperty("baton.home"), "bin", "baton");
+    Path output = scratch.resolve("deploy.log");
+    Path draft = scratch.resolve(COMMAND + ".aot");
+    ProcessBuilder deploy =
+        new ProcessBuilder(baton.toString(), "deploy", sources, "--dry-run", "--dir", cluster)
+            .directory(scratch.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile());
+    deploy.environment().put("BATON_NO_BUILD", "1");
+    deploy.environment().put("BATON_JAVA_OPTS", "-XX:AOTCacheOutput=" + draft.getFileName());
+    if (deploy.start().waitFor() != 0 || !Files.exists(draft)) {
+      throw new UsageException("The JVM made no cache for commands; see " + output + ".");
+    }
+    install(draft, COMMAND);
   }
 
   /** The first node is a worker, and the last a log node. Those two record what they do. */
@@ -136,7 +158,11 @@ public final class AotCommand implements Callable<Integer> {
     if (node.process().isPresent() || !Files.exists(draft)) {
       throw new UsageException("The JVM made no cache; see " + folder.outputOf(node) + ".");
     }
-    Path cache = AotCache.of(node.role()).file();
+    install(draft, node.role());
+  }
+
+  private static void install(Path draft, String role) throws IOException {
+    Path cache = AotCache.of(role).file();
     Path beside = cache.resolveSibling(cache.getFileName() + ".draft");
     Files.move(draft, beside, StandardCopyOption.REPLACE_EXISTING);
     Files.move(beside, cache, StandardCopyOption.ATOMIC_MOVE);
