@@ -461,6 +461,34 @@ class HashDiskTest {
     }
   }
 
+  @Test
+  void scansOfOnePartitionEachMissNoUnchangedKeyWhileFilesAreReclaimed() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (int round = 0; round < 10; round++) {
+        IntStream.range(0, 100).forEach(_ -> writeBlocksOfOnePartition(disk));
+        Map<ByteBuffer, ByteBuffer> unchanged = new HashMap<>(model);
+        Map<ByteBuffer, ByteBuffer> found = new HashMap<>();
+        List<Disk.Scan> scans = new ArrayList<>();
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+          scans.add(disk.scan(BitSet.valueOf(new long[] {1L << partition})));
+        }
+        while (!scans.isEmpty()) {
+          Disk.Scan scan = scans.get(random.nextInt(scans.size()));
+          if (!scan.advance(
+              it -> found.put(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())))) {
+            scans.remove(scan);
+          }
+          writeBlocksOfOnePartition(disk)
+              .forEach(it -> unchanged.remove(ByteBuffer.wrap(it.key())));
+        }
+
+        found.keySet().retainAll(unchanged.keySet());
+        assertThat(found).isNotEmpty().isEqualTo(unchanged);
+      }
+      assertThat(files()).doesNotContain(folder.resolve("0.entries"));
+    }
+  }
+
   /** Enough keys that some share a tag, and that slots in files outlive their entries. */
   @Test
   void aReaderSeesEveryFinishedWriteWhileSlotsMoveToFiles() throws IOException {
@@ -503,6 +531,19 @@ class HashDiskTest {
       disk.write(IntStream.range(0, 400).mapToObj(i -> new Change(key(0, i), value)).toList());
       assertThat(contents(disk)).hasSize(400);
     }
+  }
+
+  private List<Change> writeBlocksOfOnePartition(HashDisk disk) {
+    int partition = random.nextInt(PARTITIONS);
+    List<Change> changes = new ArrayList<>();
+    for (int key = random.nextInt(3_000); changes.size() < 100; key++) {
+      byte[] value = new byte[20];
+      random.nextBytes(value);
+      changes.add(new Change(key(partition, key), value));
+      model.put(ByteBuffer.wrap(key(partition, key)), ByteBuffer.wrap(value));
+    }
+    writeCold(disk, changes);
+    return changes;
   }
 
   private void act(HashDisk disk, int changeCount) {
