@@ -69,7 +69,8 @@ final class SnapshotHistory {
             latest.streamOffsets(),
             hasNewBase ? appendBase() : latest.base(),
             hasNewBase ? latest.base() : latest.spare(),
-            /* bytesSinceBase= */ 0,
+            (hasNewBase ? 0 : latest.bytesSinceBase())
+                + chunks.stream().mapToLong(Chunk::plainBytes).sum(),
             latest.storedKinds(),
             latest.checkpoints());
     states.add(state);

@@ -117,6 +117,30 @@ class BusyClusterTest {
     assertThat(total("restored_bytes") + total("fill_deltas_from_the_log")).isZero();
   }
 
+  @Test
+  void oldCopiesFromAnEarlierFailureAreFetchedAnewAndNotFromTheLog() {
+    cluster.settings = cluster.settings.with("snapshotMillis", 200);
+    serveFor(SECOND);
+    SimulatedProcess last = member(3);
+    SimulatedMachine victim =
+        cluster.machines.stream()
+            .filter(machine -> machine.process().orElseThrow() == last)
+            .findFirst()
+            .orElseThrow();
+    victim.stop();
+    eventLoop.runFor(3 * SECOND);
+    victim.start();
+    eventLoop.runFor(30 * SECOND);
+    victim.stop();
+    long restoredBytes = total("restored_bytes");
+
+    eventLoop.runFor(8 * SECOND);
+
+    assertThat(total("outdated_partitions_erased")).isPositive();
+    assertThat(total("restored_from_owners")).isGreaterThanOrEqualTo(6);
+    assertThat(total("restored_bytes")).isEqualTo(restoredBytes);
+  }
+
   private void serveFor(long micros) {
     for (int i = 0; i < 4; i++) {
       cluster.addMachine().start();

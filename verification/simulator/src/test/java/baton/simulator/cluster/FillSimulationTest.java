@@ -21,6 +21,7 @@ class FillSimulationTest {
     }
 
     System.out.println(totals);
+    assertThat(totals.get("outdated_partitions_erased")).isPositive();
     assertThat(totals)
         .containsKeys(
             "restored_from_owners",

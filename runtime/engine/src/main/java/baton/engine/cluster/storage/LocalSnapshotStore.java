@@ -51,6 +51,10 @@ public final class LocalSnapshotStore {
   private final FillSource fillSource;
   private BitSet owned = new BitSet();
   private BitSet wanted = new BitSet();
+
+  /** Those that the last {@link #advance} chose to erase, so that their owners can supply them. */
+  private BitSet outdated = new BitSet();
+
   private Snapshot target;
   private long targetSince;
   private PartitionWatermarks watermarks;
@@ -337,6 +341,8 @@ public final class LocalSnapshotStore {
     if (clock.now() - targetSince < GRACE_MILLIS) {
       others.and(watermarks.between(0, target.number() - 1));
     }
+    outdated = OutdatedCopies.among(fills.offered(others), watermarks, target, disk);
+    others.andNot(outdated);
     others.andNot(fill(without(others, watermarks.between(1, Long.MAX_VALUE))));
     restore(restoringOthers, areOthersSuspended() ? new BitSet() : others);
   }
@@ -465,6 +471,7 @@ public final class LocalSnapshotStore {
   private BitSet useless() {
     BitSet useless = without(unfinished, inUse);
     useless.or(tooOld());
+    useless.or(outdated);
     return useless;
   }
 
@@ -475,6 +482,7 @@ public final class LocalSnapshotStore {
    */
   private void watermarkAndTidy() {
     BitSet useless = useless();
+    telemetry.count("outdated_partitions_erased", outdated.cardinality());
     fillSource.stopServing(without(useless, unfinished));
     unfinished.andNot(useless);
     watermarks.set(useless, 0);
