@@ -140,7 +140,16 @@ final class SimulatedCluster {
     eventLoop.runFor(TIME_TO_FALL_QUIET - TIME_WITHOUT_WRITES);
     long writeCount = diskWriteCount();
     eventLoop.runFor(TIME_WITHOUT_WRITES);
-    return log.appendCount() == appendCount && diskWriteCount() == writeCount && isWhole();
+    return log.appendCount() == appendCount
+        && diskWriteCount() == writeCount
+        && isWhole()
+        && !isAnyStandbyBehind();
+  }
+
+  /** A fill that has lost a message writes nothing until it times out. */
+  private boolean isAnyStandbyBehind() {
+    return processes().stream()
+        .anyMatch(each -> each.worker.status().gauges().get("standby_snapshots_behind") > 0);
   }
 
   private long diskWriteCount() {
