@@ -153,6 +153,17 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aWorkerThatVersion021ListedIsNotStartedWithItsRemovedFlags() throws IOException {
+    NodeEntry worker =
+        worker("worker --name w --address a:2 --port 1 --log a:3 --dir d --app a.jar".split(" "));
+    folder.list(List.of(worker));
+
+    assertThat(errorsOf("cluster", "start", "worker-0", "--dir=" + folder.path()))
+        .contains("worker-0 last ran with --app", "baton cluster up APP");
+    assertThat(folder.nodes()).containsExactly(worker);
+  }
+
+  @Test
   void onlyAFolderOfVersion021IsKnownToHaveHadNoToken() throws IOException {
     folder.list(List.of(worker("worker", "--log", "a:1")));
     assertThat(KeptSettings.of(folder).take(null, List.of(), Map.of())).isEmpty();
