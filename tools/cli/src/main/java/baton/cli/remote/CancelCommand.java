@@ -30,7 +30,7 @@ public final class CancelCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String path = "/v1/admin/runs/" + InspectCommand.pathOf(run) + "/cancel";
     String reply = new AdminClient(connection).postOnce(force ? path + "?force" : path);
-    spec.commandLine().getOut().println(reply);
+    spec.commandLine().getOut().println(PrintedText.ofJson(reply));
     return 0;
   }
 }

@@ -21,7 +21,7 @@ public final class InspectCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String path = "/v1/admin/entities/" + pathOf(entity);
-    spec.commandLine().getOut().println(new AdminClient(connection).get(path));
+    spec.commandLine().getOut().println(PrintedText.ofJson(new AdminClient(connection).get(path)));
     return 0;
   }
 

@@ -2,9 +2,14 @@ package baton.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.regex.Pattern;
 
 /** Prints text so that a program which reads UTF-8, a line at a time, gets back the same text. */
 final class PrintedText {
+  /** The first alternative keeps an escaped backslash from being taken for an escape's start. */
+  private static final Pattern ESCAPED_PAIR =
+      Pattern.compile("(?i)\\\\\\\\|\\\\u(d[89ab]\\p{XDigit}{2})\\\\u(d[c-f]\\p{XDigit}{2})");
+
   private PrintedText() {}
 
   /** The key itself, or else a JSON string. Only the latter begins with a quote. */
@@ -40,6 +45,19 @@ final class PrintedText {
         .codePoints()
         .forEach(c -> text.append(needsEscape(c) ? "\\u%04X".formatted(c) : Character.toString(c)));
     return text.toString();
+  }
+
+  /** A worker's JSON as it is, but that emoji and other pairs of surrogates are not escaped. */
+  static String ofJson(String json) {
+    return ESCAPED_PAIR
+        .matcher(json)
+        .replaceAll(
+            match ->
+                match.group(1) == null ? "$0" : charOf(match.group(1)) + charOf(match.group(2)));
+  }
+
+  private static String charOf(String hexDigits) {
+    return Character.toString(Integer.parseInt(hexDigits, 16));
   }
 
   private static boolean needsEscape(int codePoint) {

@@ -20,7 +20,9 @@ public final class RunsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String path = "/v1/admin/runs/" + AdminClient.encode(className);
-    spec.commandLine().getOut().println(new AdminClient(connection).getHoweverLong(path));
+    spec.commandLine()
+        .getOut()
+        .println(PrintedText.ofJson(new AdminClient(connection).getHoweverLong(path)));
     return 0;
   }
 }

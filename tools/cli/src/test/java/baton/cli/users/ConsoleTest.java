@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -89,6 +90,10 @@ class ConsoleTest {
     await(
         "#abort", "too/much.*\"bob\",\"ada\",9007199254740993.*Account.java:\\d+.*Bank.java:\\d+");
     await("#versions", "version 1");
+
+    client.replyTo(call("transfer", "🎟\\uD83C", "ada", 1).withId("emoji"));
+    type("requestId", "emoji");
+    await("#reply", Pattern.quote("Account/🎟\\\\uD83C"));
 
     // An outside asset would break the page's own policy, and so be logged here too.
     assertThat(browser.manage().logs().get("browser"))

@@ -52,13 +52,17 @@ async function send(path, options) {
   }
 }
 
+/** Workers escape both halves of an emoji. An escaped backslash is matched so that it begins no escape. */
+const unescapePairs = text =>
+  text.replace(/\\\\|(\\ud[89ab]\w\w\\ud[c-f]\w\w)/gi, (match, pair) => (pair ? JSON.parse(`"${pair}"`) : match));
+
 /** Indents JSON from its text, since parsing would round a long. Arrays of scalars stay on a line. */
 export function indent(text) {
   const string = String.raw`"(?:[^"\\]|\\.)*"`;
   const token = new RegExp(String.raw`\[(?:${string}|[^"[\]{}])*\]|\{\}|${string}|[^]`, 'g');
   let depth = 0;
   const newLine = () => '\n' + '  '.repeat(depth);
-  return text.replace(token, part => {
+  return unescapePairs(text).replace(token, part => {
     if (part === '{' || part === '[') return depth++, part + newLine();
     if (part === '}' || part === ']') return depth--, newLine() + part;
     if (part === ',') return part + newLine();
