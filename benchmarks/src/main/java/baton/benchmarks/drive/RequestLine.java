@@ -1,11 +1,13 @@
 package baton.benchmarks.drive;
 
+import baton.command.TextFiles;
 import baton.command.UsageException;
 import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -28,9 +30,21 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
   public static List<RequestLine> readAll(Path file) throws IOException {
     List<RequestLine> lines;
     try (Stream<String> texts = Files.lines(file)) {
-      lines = texts.parallel().filter(text -> !text.isBlank()).map(RequestLine::parse).toList();
+      lines =
+          texts
+              .parallel()
+              .map(TextFiles::withoutByteOrderMarks)
+              .filter(text -> !text.isBlank())
+              .map(RequestLine::parse)
+              .toList();
     } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CharacterCodingException) {
+        throw new UsageException(file + " is not UTF-8 text; save it with that encoding.", e);
+      }
       throw e.getCause();
+    }
+    if (lines.isEmpty()) {
+      throw new UsageException("There is no request in " + file + ".");
     }
     Set<String> ids = HashSet.newHashSet(lines.size());
     for (RequestLine line : lines) {
@@ -55,11 +69,11 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
     try {
       entry = HttpEncoding.JSON.readTree(text);
     } catch (JsonProcessingException malformed) {
-      throw new UsageException("This request is not JSON: " + text);
+      throw new UsageException("This request is not JSON that ends on its line: " + text);
     }
     if (!entry.has("id") || !entry.has("class") || !entry.has("method")) {
       throw new UsageException(
-          "Each request needs a class, a method and an id of its own: " + text);
+          "Each request needs a class, a method and an id of its own, on one line: " + text);
     }
     WorkloadCall call =
         new WorkloadCall(

@@ -24,7 +24,7 @@ public final class TextFiles {
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     try {
-      return UTF_8.newDecoder().decode(bytes).toString().replace(BYTE_ORDER_MARK, "");
+      return withoutByteOrderMarks(UTF_8.newDecoder().decode(bytes).toString());
     } catch (CharacterCodingException e) {
       long line = new String(bytes.array(), 0, bytes.position() + 1, UTF_8).lines().count();
       throw new UsageException(
@@ -32,5 +32,10 @@ public final class TextFiles {
               .formatted(file, line),
           e);
     }
+  }
+
+  /** For the lines of a file that is too large to {@link #read} whole. */
+  public static String withoutByteOrderMarks(String text) {
+    return text.replace(BYTE_ORDER_MARK, "");
   }
 }

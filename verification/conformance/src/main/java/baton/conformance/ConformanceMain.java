@@ -2,6 +2,7 @@ package baton.conformance;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The commands of {@code bin/baton} that test Baton against the uncompiled classes. */
@@ -17,6 +18,18 @@ public final class ConformanceMain {
   private ConformanceMain() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new ConformanceMain()).execute(arguments));
+    System.exit(
+        new CommandLine(new ConformanceMain())
+            .setExecutionExceptionHandler(ConformanceMain::failed)
+            .execute(arguments));
+  }
+
+  private static int failed(Exception problem, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (!(problem instanceof CallsFile.Unreadable)) {
+      throw problem;
+    }
+    command.getErr().println("baton: " + problem.getMessage());
+    return 1;
   }
 }

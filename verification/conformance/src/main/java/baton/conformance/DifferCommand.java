@@ -13,7 +13,6 @@ import baton.conformance.random.IndexPrograms;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.random.RunPrograms;
 import baton.conformance.random.SharingPrograms;
-import baton.testkit.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,9 +57,8 @@ final class DifferCommand implements Callable<Integer> {
 
     CorpusApplication application(Expectation expectation) throws IOException {
       List<TestRequest> trials =
-          Files.readAllLines(requests).stream()
-              .filter(line -> !line.isBlank())
-              .map(line -> new TestRequest(Call.parse(line), expectation))
+          CallsFile.read(requests).stream()
+              .map(call -> new TestRequest(call, expectation))
               .toList();
       return new CorpusApplication(
           new SourceApplication(application.toString(), Map.of(), trials, false),
