@@ -6,6 +6,7 @@ Each class that uses a tag is slow, so it gets a JVM of its own. The other class
 import argparse
 import os
 import queue
+import re
 import shutil
 import subprocess
 import sys
@@ -43,6 +44,7 @@ class Result:
     passed: int
     failed: int
     skipped: int
+    unmet_needs: set[str]
 
 
 def all_modules() -> list[Path]:
@@ -96,7 +98,13 @@ def run(job: Job, lanes: queue.Queue[int], properties: list[str]) -> Result:
     tests, failures, errors, skipped = (sum(int(suite[count]) for suite in suites) for count in ("tests", "failures", "errors", "skipped"))
     # A JVM that dies or hangs writes no report, and counts as one failure.
     failed = max(failures + errors, int(status != 0))
-    return Result(job, time.monotonic() - start, tests - failures - errors - skipped, failed, skipped)
+    return Result(job, time.monotonic() - start, tests - failures - errors - skipped, failed, skipped, unmet_needs_in(folder))
+
+
+def unmet_needs_in(folder: Path) -> set[str]:
+    """Returns what the tests assumed of this machine in vain, such as a program that is not installed."""
+    reasons = (skip.text or "" for report in folder.glob("TEST-*.xml") for skip in ElementTree.parse(report).iter("skipped"))
+    return {need for reason in reasons for need in re.findall(r"Assumption failed: (.+)", reason)}
 
 
 def show(result: Result) -> None:
@@ -128,6 +136,9 @@ def main() -> int:
             results.append(future.result())
             show(results[-1])
 
+    for result in results:
+        for need in sorted(result.unmet_needs):
+            print(f"Skipped in {result.job.name}: {need}")
     failed = sum(result.failed for result in results)
     if failed:
         print("Failed:", *(result.job.name for result in results if result.failed))

@@ -23,7 +23,8 @@ class FullDiskTest {
     String mount =
         "unshare -rm sh -c 'mount -t tmpfs -o size=%dk,mode=700 none %s && exec \"$@\"' -";
     assumeTrue(
-        new ProcessBuilder("sh", "-c", mount.formatted(64, data) + " true").start().waitFor() == 0);
+        new ProcessBuilder("sh", "-c", mount.formatted(64, data) + " true").start().waitFor() == 0,
+        "this user may not mount a small disk");
     try (LogNodes nodes = new LogNodes(folder)) {
       nodes.wrapper.addAll(
           List.of("sh", "-c", "exec " + mount.formatted(64, data) + " \"$@\"", "-"));
