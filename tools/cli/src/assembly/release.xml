@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The archive that bin/release builds. It holds this module, the log node, what they depend on, and the manual. -->
+<!-- The archive that bin/release builds. It holds this module, the log node, what they depend on, the demo and the manual. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats><format>tar.gz</format></formats>
@@ -20,6 +20,15 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <!-- baton demo and baton bench run these two. No node has them on its class path. -->
+    <file>
+      <source>../../target/lib/baton-benchmarks-${project.version}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
+      <source>../../target/lib/baton-workloads-${project.version}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -34,6 +43,7 @@
         <include>docs/*</include>
         <include>sdk/typescript/*.json</include>
         <include>sdk/typescript/src/**</include>
+        <include>examples/*/src/main/**</include>
         <include>examples/kestrel/web/*.*</include>
         <!-- The manual links to these. ReleaseTest fails on a link to a file that is not listed. -->
         <include>journal/**</include>
@@ -41,7 +51,6 @@
         <include>benchmarks/faults/promises.md</include>
         <include>benchmarks/leaving.py</include>
         <include>examples/kestrel/payments/*.py</include>
-        <include>examples/kestrel/src/main/**</include>
         <include>runtime/steps/src/main/resources/baton/abi/util/overrides.txt</include>
         <include>tools/compiler/src/main/resources/baton/compiler/check/library.txt</include>
         <include>tools/compiler/src/main/resources/baton/compiler/meter/costs.txt</include>
@@ -49,6 +58,7 @@
       </includes>
       <excludes>
         <exclude>deploy/Dockerfile*</exclude>
+        <exclude>examples/workloads/**</exclude>
         <exclude>examples/kestrel/web/package-lock.json</exclude>
       </excludes>
     </fileSet>

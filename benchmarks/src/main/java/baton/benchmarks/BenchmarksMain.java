@@ -49,7 +49,11 @@ public final class BenchmarksMain {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new BenchmarksMain())
+    return commandLine(new BenchmarksMain());
+  }
+
+  static CommandLine commandLine(Object command) {
+    return new CommandLine(command)
         .registerConverter(Profile.class, Profile::named)
         .registerConverter(DriverShare.class, BenchmarksMain::share)
         .setExecutionExceptionHandler(BenchmarksMain::failed);

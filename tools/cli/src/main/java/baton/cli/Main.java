@@ -80,11 +80,13 @@ public final class Main {
 
       To run one node of the replicated log, in the foreground: log
       To let one start once without hearing the others: trust-disk
+      To run an audited ticket on-sale: demo
+      To measure a cluster under an example's traffic: bench
 
       In a clone of the repository there are more.
-      To see it work:  demo
-      To measure it:   actors, bench, measure, hops, mix
-      To test it:      faults, differ, simulate""";
+      To measure the runtime:  actors, fleet, mix
+      To measure the compiler: codecs, hops, large, measure, survey
+      To test them:            differ, faults, simulate""";
 
   private Main() {}
 

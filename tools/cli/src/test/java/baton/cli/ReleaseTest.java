@@ -16,7 +16,7 @@ class ReleaseTest {
   @TempDir Path folder;
 
   @Test
-  void itHoldsOnlyTheProductAndRunsWithoutMaven() throws Exception {
+  void itHoldsOnlyTheProductAndItsDemoAndRunsWithoutMaven() throws Exception {
     run(
         "mkdir clone; tar -C \"$CLONE\" --exclude=target --exclude=node_modules --exclude=.git -c . | tar -C clone -x");
     run("clone/bin/release");
@@ -25,7 +25,7 @@ class ReleaseTest {
     run("tar -xzf clone/target/release/*.tar.gz; mv baton-* release; rm -r clone");
     assertThat(run("ls release/lib"))
         .contains("baton-server")
-        .doesNotContain("simulator", "benchmarks", "conformance", "workloads", "jmh");
+        .doesNotContain("simulator", "conformance", "jmh");
     assertThat(folder.resolve("release/docs/tutorial.md")).exists();
     assertThat(DeadLinks.in(folder.resolve("release"))).isEmpty();
 
@@ -34,6 +34,7 @@ class ReleaseTest {
     run(baton + "new shop");
     assertThat(run("ls shop/.baton/dev/baton/baton-api/*")).contains("-sources.jar");
     int port = FreePorts.run(1_000);
+    run(baton + "demo --seconds 2 --rate 500 --port " + port); // It fails unless its audit passes.
     try {
       run(baton + "cluster up shop --workers 2 --worker-memory 700 --dir nodes --port " + port);
       assertThat(run(baton + "call Payments.pay a b 1 --dir nodes")).contains("9999");
