@@ -12,7 +12,7 @@ needs the commit that its page names. Many figures come from a busy machine. Run
 ## Bugs
 
 A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it. Reproductions of one bug share a page.
-[One page](changes-in-0.2.1.md) lists every change of 0.2.1. The bugs that are still open are in [the known issues](../docs/known-issues.md).
+Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](changes-in-0.3.0.md). The bugs that are still open are in [the known issues](../docs/known-issues.md).
 
 - [The log served without records that were only behind damage](bug-log-1-records-behind-damage.md)
 - [An empty, old or damaged replica led, and the good ones were cut to match](bug-log-1-short-replica-leads.md)

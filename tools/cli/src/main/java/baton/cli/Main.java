@@ -84,7 +84,7 @@ public final class Main {
       To measure a cluster under an example's traffic: bench
 
       In a clone of the repository there are more.
-      To measure the runtime:  actors, fleet, mix
+      To measure the runtime:  actors, fleet, interfaces, mix
       To measure the compiler: codecs, hops, large, measure, survey
       To test them:            differ, faults, simulate""";
 
