@@ -160,6 +160,7 @@ Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](chang
 | 158 | [Attempts to break indexes and `baton each`](158-attempts-on-indexes-and-each.md) |
 | 162 | [Attempts on the caches of clones, and two commands that succeeded wrongly](162-attempts-on-clones.md) |
 | 238 | [Large applications](238-large-applications.md) |
+| 296 | [Every command, route and client](296-every-command-route-and-client.md) |
 
 ## Scheduling and speed
 
