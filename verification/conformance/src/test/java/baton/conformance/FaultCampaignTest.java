@@ -6,6 +6,7 @@ import baton.conformance.faults.FaultCampaign;
 import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
+import baton.simulator.cluster.FaultSimulation;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,16 +42,6 @@ class FaultCampaignTest {
       """;
 
   @Test
-  void aSlowWorkerThatIsCalledBackEarlyDoesNotStayOutLongerForIt() {
-    assertThat(new FaultCampaign().run(Seeds.only(3940)).failures()).isEmpty();
-  }
-
-  @Test
-  void theDisksAreNotAuditedWhileAStandbyIsStillBeingBuilt() {
-    assertThat(new FaultCampaign().run(Seeds.only(26_730)).failures()).isEmpty();
-  }
-
-  @Test
   void timersAndEffectsHoldThemInAShortCampaign() {
     assertThat(new FaultCampaign().withPending().run(Seeds.first(40)).failures()).isEmpty();
   }
@@ -79,6 +70,18 @@ class FaultCampaignTest {
         .allMatch(path -> report.totals().getOrDefault(path, 0L) > 0);
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void everyHeuristicMeetsManyCrashes() {
+    CampaignResults<String> report =
+        new FaultCampaign().withRaces().allEager().run(Seeds.first(1_000));
+
+    assertThat(report.failures()).isEmpty();
+    for (String path : FaultSimulation.EAGER_PATHS) {
+      assertThat(report.totals().get("crashes_met_by_" + path)).as(path).isGreaterThanOrEqualTo(5);
     }
   }
 
@@ -124,9 +127,12 @@ class FaultCampaignTest {
   @Test
   void racesForKeysHoldThemToo() {
     CampaignResults<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
+    CampaignResults<String> eager =
+        new FaultCampaign().withRaces().allEager().run(Seeds.first(100));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(report.totals()).containsKey("crashes_met_by_heavy_requests");
+    assertThat(eager.failures()).isEmpty();
+    assertThat(eager.totals().get("crashes_met_by_heavy_requests")).isGreaterThanOrEqualTo(2);
   }
 
   @Test

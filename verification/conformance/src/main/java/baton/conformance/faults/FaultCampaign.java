@@ -3,9 +3,13 @@ package baton.conformance.faults;
 import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
+import baton.engine.settings.SettingsTable;
+import baton.simulator.async.RandomAsyncTuning;
 import baton.simulator.cluster.FaultSimulation;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,6 +20,8 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Checks the promises on whole simulated clusters, while everything fails.")
 public final class FaultCampaign implements Callable<Integer> {
+  private static final int SEEDS_FOR_A_RAISED_BUDGET = 200;
+
   @Mixin private Seeds seeds;
 
   @Option(
@@ -86,6 +92,16 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(
+      names = "--eager",
+      description = "Lets the heuristics set in at once, and aims crashes at them.")
+  private boolean eager;
+
+  public FaultCampaign allEager() {
+    eager = true;
+    return this;
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
@@ -109,6 +125,8 @@ public final class FaultCampaign implements Callable<Integer> {
   public CampaignResults<String> run(Seeds chosen) {
     Consumer<String> tracer = trace ? System.out::println : null;
     Traffic traffic = traffic();
+    AtomicLong seedCount = new AtomicLong();
+    AtomicLong raisedCount = new AtomicLong();
 
     return chosen.run(
         seed -> {
@@ -121,7 +139,18 @@ public final class FaultCampaign implements Callable<Integer> {
           if (sizes) {
             simulation.leaveRoomForLargeEntities();
           }
-          return simulation.run();
+          if (eager) {
+            simulation.makeEager(random -> SettingsTable.all(RandomAsyncTuning.next(random)));
+          }
+          Map<String, Long> counters = simulation.run();
+          // Raising a budget restarts every worker, which could hide a hang, so it must be rare.
+          long allowedCount = 2 + seedCount.incrementAndGet() / SEEDS_FOR_A_RAISED_BUDGET;
+          if (counters.containsKey("budgets_raised")
+              && raisedCount.incrementAndGet() > allowedCount) {
+            throw new AssertionError(
+                raisedCount + " of " + seedCount + " seeds needed a larger budget");
+          }
+          return counters;
         });
   }
 
@@ -133,6 +162,7 @@ public final class FaultCampaign implements Callable<Integer> {
                 + (traffic() == Traffic.USUAL
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
+                + (eager ? " --eager" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

@@ -39,10 +39,18 @@ public enum AsyncCampaign {
     this.scenarios = scenarios;
   }
 
+  /** Runs this traffic with a crash just after each path, which a random one may seldom meet. */
+  public Map<String, Long> runAimed(long seed, Consumer<String> trace) {
+    return AsyncSeededRun.runAimed(scenarioOf(seed), seed, trace);
+  }
+
+  private Scenario scenarioOf(long seed) {
+    return this == MIXED ? Scenarios.of(seed) : scenarios.apply(new SplittableRandom(~seed));
+  }
+
   /** Returns what was counted, or throws. The trace may be null. */
   public Map<String, Long> run(long seed, Consumer<String> trace) {
-    Scenario scenario =
-        this == MIXED ? Scenarios.of(seed) : scenarios.apply(new SplittableRandom(~seed));
+    Scenario scenario = scenarioOf(seed);
     return switch (this) {
       case STORM, STORM_WITH_CRASHES ->
           AsyncSeededRun.runStorm(scenario, seed, this == STORM_WITH_CRASHES, trace);

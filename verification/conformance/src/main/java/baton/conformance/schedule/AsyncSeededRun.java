@@ -21,6 +21,7 @@ import baton.testkit.state.StateText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,7 +92,10 @@ public final class AsyncSeededRun {
   private long answerCount;
   private long lastAnswerMicros;
   private int crashesLeft;
-  private boolean crashesWhenOvertaken;
+
+  /** A generation crashes as soon as it has counted one of these, once for each. */
+  private final Set<AsyncCounter> aimedPaths = EnumSet.noneOf(AsyncCounter.class);
+
   private int maxOvertakers = MAX_OVERTAKERS;
   private int fillerCount;
 
@@ -127,8 +131,24 @@ public final class AsyncSeededRun {
   public static Map<String, Long> runStorm(
       Scenario scenario, long seed, boolean crashesWhenOvertaken, Consumer<String> trace) {
     AsyncSeededRun storm = new AsyncSeededRun(scenario, seed, true, trace);
-    storm.crashesWhenOvertaken = crashesWhenOvertaken;
+    if (crashesWhenOvertaken) {
+      storm.aimedPaths.add(AsyncCounter.RESERVATIONS_OVERTAKEN);
+    }
     return storm.run();
+  }
+
+  /** A plain run that crashes just after it has first taken each path, and not at random. */
+  public static Map<String, Long> runAimed(Scenario scenario, long seed, Consumer<String> trace) {
+    AsyncSeededRun aimed = new AsyncSeededRun(scenario, seed, false, trace);
+    if (seed % 3 == 0) {
+      // Weights decide only between objects that have long stayed with their hosts.
+      aimed.fixedTuning = AsyncTuning.DEFAULT.with("hotUses", 2).with("sharedUses", 1 << 20);
+      aimed.aimedPaths.add(AsyncCounter.PULLED_DOWN);
+    } else {
+      aimed.aimedPaths.addAll(EnumSet.allOf(AsyncCounter.class));
+    }
+    aimed.crashesLeft = 0;
+    return aimed.run();
   }
 
   /** A storm whose tuning is known, so that a request may be held to a shorter wait. */
@@ -145,9 +165,8 @@ public final class AsyncSeededRun {
     sendMore();
     while (!(open.isEmpty() && history.isAllInSnapshot() && cluster.isIdle())) {
       loop.runFor(10 * EventLoop.MILLI);
-      if (crashesWhenOvertaken
-          && cluster.totals().get(AsyncCounter.RESERVATIONS_OVERTAKEN.metricName()) > 0) {
-        crashesWhenOvertaken = false;
+      Map<String, Long> totals = aimedPaths.isEmpty() ? Map.of() : cluster.totals();
+      if (aimedPaths.removeIf(path -> totals.get(path.metricName()) > 0)) {
         crash(cluster);
       }
       require(

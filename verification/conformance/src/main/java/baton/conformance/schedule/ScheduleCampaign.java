@@ -61,6 +61,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
       description = "Run an application whose stored collections call entities to compare.")
   private boolean hasCallbacks;
 
+  @Option(
+      names = "--aimed",
+      description = "Crash just after each path is first taken, and not at random.")
+  private boolean isAimed;
+
   @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
   private boolean isTracing;
 
@@ -89,7 +94,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
     String flag =
         campaign == AsyncCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);
     return seeds
-        .run(seed -> campaign.run(seed, trace))
-        .print("bin/baton simulate schedule" + flag + " --seed", seeds + ", no mismatch");
+        .run(seed -> isAimed ? campaign.runAimed(seed, trace) : campaign.run(seed, trace))
+        .print(
+            "bin/baton simulate schedule" + flag + (isAimed ? " --aimed" : "") + " --seed",
+            seeds + ", no mismatch");
   }
 }

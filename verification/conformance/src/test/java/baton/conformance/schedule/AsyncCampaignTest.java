@@ -25,7 +25,12 @@ class AsyncCampaignTest {
           Seeds.first(campaign == AsyncCampaign.MIXED ? MIXED_SEED_COUNT : SEED_COUNT)
               .run(seed -> campaign.run(seed, null));
 
+      CampaignResults<String> aimed =
+          Seeds.first(SEED_COUNT).run(seed -> campaign.runAimed(seed, null));
+
       assertThat(results.failures()).as("%s", campaign).isEmpty();
+      assertThat(aimed.failures()).as("%s, aimed", campaign).isEmpty();
+      aimed.totals().forEach((name, total) -> totals.merge(name, total, Long::sum));
       results.totals().forEach((name, total) -> totals.merge(name, total, Long::sum));
     }
     assertThat(totals.get("stretches_replayed_again")).isPositive();
@@ -38,8 +43,9 @@ class AsyncCampaignTest {
                     counter != AsyncCounter.IMPOSED_ABORTS) // The serial run has no such limit.
             .filter(counter -> counter != AsyncCounter.OVERSIZED_REQUESTS)
             .map(AsyncCounter::metricName);
+    // The rarest paths usually meet about fifteen crashes in the short campaign.
     assertThat(Stream.concat(paths, Stream.of("snapshots")))
-        .allMatch(name -> totals.getOrDefault(AsyncCluster.exposedNameOf(name), 0L) > 0);
+        .allMatch(name -> totals.getOrDefault(AsyncCluster.exposedNameOf(name), 0L) >= 3);
   }
 
   @Test

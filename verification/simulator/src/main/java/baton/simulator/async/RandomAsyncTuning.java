@@ -36,6 +36,7 @@ public final class RandomAsyncTuning {
     tuning = sometimes(tuning, "hintMillis", random.nextInt(20), random);
     tuning = random.nextBoolean() ? tuning.with("firstLead", 1 << random.nextInt(3)) : tuning;
     tuning = tuning.with("strikesBeforeChasing", 1 + tuning.maxMoves() / 3);
+    tuning = tuning.with("looksBeforeHurry", tuning.strikesBeforeReserving() % 3);
     tuning = tuning.with("shareMillis", tuning.convoyMillis());
     tuning = tuning.with("minRemoteReads", tuning.convoyLength());
     tuning = tuning.with("gatheringWindows", tuning.heatSlotBits() % 4);

@@ -4,7 +4,10 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.port.LifecycleEvent;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when faults happen: at random times, or just as the cluster is in the middle of a
@@ -45,6 +48,30 @@ final class FaultSchedule {
       strikeSoon("faults_after_later_stamps");
     } else if (eventLoop.now() < end) {
       eventLoop.after(100 * MILLI, this::awaitLaterStamp);
+    }
+  }
+
+  /** Crashes a worker just after the first event of each kind that is counted under those names. */
+  void crashAfterEach(Set<String> counters) {
+    if (counters.isEmpty() || eventLoop.now() >= end) {
+      return;
+    }
+    Set<String> awaited = new HashSet<>(counters);
+    for (SimulatedMachine machine : cluster.machines) {
+      Map<String, Long> totals =
+          machine.process().map(process -> process.worker.status().counters()).orElse(Map.of());
+      if (awaited.removeIf(name -> totals.getOrDefault(name, 0L) > 0)) {
+        eventLoop.after(eventLoop.span(10, 30 * MILLI), () -> crashThatOrAnother(machine));
+      }
+    }
+    eventLoop.after(40 * MILLI, () -> crashAfterEach(awaited));
+  }
+
+  private void crashThatOrAnother(SimulatedMachine machine) {
+    if (eventLoop.now() < end) {
+      injector.strike(
+          eventLoop.chance(0.5) ? Fault.KILL : Fault.POWER_LOSS,
+          eventLoop.chance(0.5) ? machine : injector.pickVictim());
     }
   }
 

@@ -9,12 +9,14 @@ import baton.engine.cluster.settings.Settings;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -30,6 +32,24 @@ public final class FaultSimulation {
 
   private static final int SEEDS_FOR_EACH_WITH_POISON_REQUESTS = 7;
 
+  /**
+   * The paths at which an eager seed aims crashes, since one at a random time seldom meets them.
+   */
+  public static final List<String> EAGER_PATHS =
+      List.of(
+          "batch_pauses",
+          "heavy_requests",
+          "hurried_asks",
+          "chased_links",
+          "groups_handed_over",
+          "gathered_requests",
+          "remote_reads",
+          "deposits",
+          "runs_ahead",
+          "direct_joins",
+          "early_snapshots",
+          "drilled_calls");
+
   private final long seed;
   private final List<Program> releases;
   private final EventLoop eventLoop;
@@ -37,6 +57,7 @@ public final class FaultSimulation {
   private final BackgroundSlowness slowness;
   private final LogOracle oracle;
   private final SimulatedClients clients;
+  private final Set<String> aimedPaths = new HashSet<>();
   private long neededBudgetBytes;
   private List<Submission.Call> possiblePoisonRequests = List.of();
 
@@ -112,6 +133,26 @@ public final class FaultSimulation {
     return this;
   }
 
+  /**
+   * Before {@link #run}: lets the heuristics, the early snapshots and the drill set in at once,
+   * which otherwise takes far more load than a seed has.
+   */
+  public void makeEager(Function<SplittableRandom, Map<String, String>> schedulerConstants) {
+    SplittableRandom random = new SplittableRandom(~seed).split();
+    cluster.schedulerConstants = schedulerConstants.apply(random);
+    cluster.settings =
+        cluster
+            .settings
+            .with("snapshotRequests", 1 << random.nextInt(4))
+            .with("drillAfterMillis", 0)
+            .with("maxDrillRuns", 2);
+    EAGER_PATHS.stream().filter(_ -> random.nextBoolean()).forEach(aimedPaths::add);
+    if (random.nextBoolean()) {
+      cluster.settings =
+          cluster.settings.with("maxInlineBytes", Settings.DEFAULT.batches().maxInlineBytes());
+    }
+  }
+
   /** Before {@link #run}: gives the workers a budget that a request of up to a megabyte fits. */
   public void leaveRoomForLargeEntities() {
     cluster.settings =
@@ -148,6 +189,7 @@ public final class FaultSimulation {
     require(
         eventLoop.counters.getOrDefault("replays_over_budget", 0L) == 0,
         "a replay held more than its budget");
+    require(!eventLoop.counters.containsKey("drill_failed"), "a drill failed");
     return eventLoop.counters;
   }
 
@@ -157,6 +199,7 @@ public final class FaultSimulation {
         "formed", () -> cluster.isWhole() && cluster.processes().size() == cluster.machines.size());
     eventLoop.runFor(SECOND);
     await("formed", cluster::isWhole);
+    aimedPaths.clear();
     long generation = oracle.generation();
     suffer(List.copyOf(Fault.HARMLESS), slowness::maybeOverwork);
     require(oracle.generation() == generation, "a healthy cluster changed its generation");
@@ -168,7 +211,9 @@ public final class FaultSimulation {
     FaultInjector injector = new FaultInjector(cluster, oracle, clients);
     clients.sendOver(micros);
     beneath.accept(micros);
-    new FaultSchedule(cluster, injector, faults, micros).start();
+    FaultSchedule schedule = new FaultSchedule(cluster, injector, faults, micros);
+    schedule.start();
+    schedule.crashAfterEach(aimedPaths);
     eventLoop.runFor(micros);
     eventLoop.runFor(Math.max(0, injector.lastEnd() - eventLoop.now()));
     eventLoop.trace("fault", "no more");

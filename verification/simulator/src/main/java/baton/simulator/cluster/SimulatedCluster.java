@@ -12,6 +12,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -26,6 +27,9 @@ final class SimulatedCluster {
 
   /** What each process starts with, unless its machine has settings of its own. */
   Settings settings;
+
+  /** Those that replace the usual ones, in every worker. */
+  Map<String, String> schedulerConstants = Map.of();
 
   final SimulatedReleases releases;
   final SimulatedNetwork network;

@@ -240,6 +240,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public Map<String, String> schedulerConstants() {
+    return cluster.schedulerConstants;
+  }
+
+  @Override
   public EffectReceivers receivers() {
     return new EffectReceivers() {
       @Override

@@ -8,7 +8,12 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.wire.WireFrame;
+import baton.engine.replay.ReplayDrill;
 import baton.engine.waits.PauseStage;
+import baton.steps.Runner;
+import baton.steps.program.Program;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -16,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** What a cluster does under load to keep its pauses short. Here 200 requests a second are busy. */
 class BusyClusterTest {
   private final EventLoop eventLoop = new EventLoop(1, null);
+  private final List<Program> programs = new ArrayList<>(List.of(new RelayProgram(0, 0)));
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           eventLoop,
@@ -23,7 +29,7 @@ class BusyClusterTest {
               .with("busyPerSecond", 50)
               .with("rampMillis", 0)
               .with("expectedWorkers", 4),
-          new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+          new SimulatedReleases(programs));
   private int sentCount;
 
   @Test
@@ -58,6 +64,29 @@ class BusyClusterTest {
     assertThat(cluster.processes())
         .allMatch(process -> process.worker.status().counters().get("drilled_calls") > 0);
     assertThat(total("drilled_calls")).isEqualTo(drilledCount);
+  }
+
+  @Test
+  void anExceptionInADrillEndsOnlyThatDrill() {
+    programs.set(0, new InterceptedProgram(programs.getFirst(), BusyClusterTest::failInADrill));
+    serveFor(25 * SECOND);
+    long ranCount = total("transactions");
+    eventLoop.runFor(15 * SECOND);
+
+    assertThat(total("drill_failed")).isEqualTo(4);
+    assertThat(total("claim_won")).isOne();
+    assertThat(total("transactions")).isGreaterThan(ranCount + 2_900);
+  }
+
+  private static Object failInADrill(Runner runner, Method method, Object[] arguments)
+      throws ReflectiveOperationException {
+    if (StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(it -> it.getClassName().equals(ReplayDrill.class.getName())))) {
+      throw new IllegalStateException("planted");
+    }
+    return method.invoke(runner, arguments);
   }
 
   @Test

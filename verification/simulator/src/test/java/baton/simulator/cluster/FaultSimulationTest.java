@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,15 +42,17 @@ class FaultSimulationTest {
 
   @Test
   void replaysThatStopForSnapshotsSurviveFaultsAndDeploys() {
-    long slices = 0;
-    for (long seed = 0; seed < 50; seed++) {
-      slices +=
-          new FaultSimulation(seed, new Relays(seed, 0), 0, null)
-              .cramped()
-              .run()
-              .getOrDefault("replay_slices", 0L);
+    List<Map<String, Long>> runs =
+        LongStream.range(0, 100)
+            .mapToObj(
+                seed -> new FaultSimulation(seed, new Relays(seed, 0), 0, null).cramped().run())
+            .toList();
+
+    for (String path : List.of("replay_slices", "replay_slices_within_batches")) {
+      assertThat(runs.stream().filter(counters -> counters.getOrDefault(path, 0L) > 0).count())
+          .as("the seeds with %s, which are usually a third or more", path)
+          .isGreaterThanOrEqualTo(10);
     }
-    assertThat(slices).isPositive();
   }
 
   private static List<String> traceOf(long seed) {

@@ -41,6 +41,7 @@ import java.util.Map;
  * @param maxMoves hosts send a request on to each other at most this often
  * @param strikesBeforeChasing a request is chased once this many strikes in a row found one key
  *     each
+ * @param looksBeforeHurry a queue's asks are hurried after this many looks ahead in vain
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
  * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
  * @param firstLead how far ahead that is at first. It doubles with each further strike
@@ -76,6 +77,7 @@ public record AsyncTuning(
     @Range(min = 1) int gatheringMillis,
     @Range(min = 0) int gatheringWindows,
     @Range(min = 1) int strikesBeforeChasing,
+    @Range(min = 0) int looksBeforeHurry,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
@@ -111,6 +113,7 @@ public record AsyncTuning(
           /* gatheringMillis= */ 128,
           /* gatheringWindows= */ 3,
           /* strikesBeforeChasing= */ 2,
+          /* looksBeforeHurry= */ 2,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 10,
@@ -125,6 +128,10 @@ public record AsyncTuning(
 
   /** A copy with another value for the constant of that name. */
   public AsyncTuning with(String name, Object value) {
-    return SettingsTable.with(this, Map.of(name, value.toString()), Long.MAX_VALUE);
+    return with(Map.of(name, value.toString()));
+  }
+
+  public AsyncTuning with(Map<String, String> values) {
+    return SettingsTable.with(this, values, Long.MAX_VALUE);
   }
 }

@@ -149,7 +149,7 @@ public final class BatchHost {
     ranks = new Ranks(context, self);
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
     remoteReads = new RemoteReads(context, executor, residents, outbox, counters);
-    serialFetches = new SerialFetches(context.topology(), outbox, counters);
+    serialFetches = new SerialFetches(context, outbox, counters);
     timeMillis = context.first().timeMillis();
   }
 

@@ -1,5 +1,6 @@
 package baton.engine.async.host;
 
+import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.wire.AsyncMessage;
@@ -13,14 +14,16 @@ import baton.engine.async.wire.Topology;
  */
 final class SerialFetches {
   private final Topology topology;
+  private final int minFruitlessLooks;
   private final AsyncOutbox outbox;
   private final AsyncCounters counters;
 
   /** What was last hurried, or null. */
   private Residence last;
 
-  SerialFetches(Topology topology, AsyncOutbox outbox, AsyncCounters counters) {
-    this.topology = topology;
+  SerialFetches(AsyncContext context, AsyncOutbox outbox, AsyncCounters counters) {
+    topology = context.topology();
+    minFruitlessLooks = context.tuning().looksBeforeHurry();
     this.outbox = outbox;
     this.counters = counters;
   }
@@ -29,7 +32,8 @@ final class SerialFetches {
   void asked(Parcel parcel, boolean isChased) {
     boolean holdsUpOthers =
         (isChased && parcel.isOverdue)
-            || (parcel.anchor != null && parcel.anchor.residence.fruitlessLooks > 1);
+            || (parcel.anchor != null
+                && parcel.anchor.residence.fruitlessLooks >= minFruitlessLooks);
     if (!holdsUpOthers || parcel.missingCount != 1 || isUnderWay()) {
       return;
     }

@@ -243,7 +243,8 @@ public final class AsyncScheduler implements Scheduler {
   /** Only once this worker is restored. */
   private AsyncContext contextFrom(Batch first) {
     Tuning budgets = context.settings().tuning();
-    AsyncTuning tuning = AsyncTuning.within(budgets);
+    AsyncTuning tuning =
+        AsyncTuning.within(budgets).with(context.ports().platform().schedulerConstants());
     return new AsyncContext(
         program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
   }

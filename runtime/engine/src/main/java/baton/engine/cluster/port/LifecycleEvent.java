@@ -42,5 +42,6 @@ public enum LifecycleEvent {
   RELEASED,
   LOG_TROUBLE,
   BAD_FRAME,
-  OUTDATED_CODE
+  OUTDATED_CODE,
+  DRILL_FAILED
 }

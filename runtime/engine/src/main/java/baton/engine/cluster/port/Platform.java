@@ -4,6 +4,7 @@ import baton.engine.batch.RequestAnswer;
 import baton.engine.run.RehearsalLane;
 import baton.steps.RequestLog;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -72,6 +73,13 @@ public interface Platform {
 
   /** For the seeds of batches, so clients must not be able to predict it. */
   long secretRandom();
+
+  /**
+   * Lets the simulator change the scheduler's constants, by name. All workers must get the same.
+   */
+  default Map<String, String> schedulerConstants() {
+    return Map.of();
+  }
 
   /** The way to the outside world. */
   default EffectReceivers receivers() {

@@ -4,7 +4,12 @@ import baton.engine.settings.RangeCheck;
 import baton.steps.Help;
 import baton.steps.Range;
 
-/** How a worker's process uses its threads and connections, and what it reports. */
+/**
+ * How a worker's process uses its threads and connections, and what it reports.
+ *
+ * @param drillAfterMillis a worker drills a failover once its cluster has been busy for this long
+ * @param maxDrillRuns the most times that it then goes through the same batches
+ */
 public record ProcessSettings(
     @Help(
             "The most effects of one class that a worker has posted, and has no response to "
@@ -19,12 +24,24 @@ public record ProcessSettings(
             "Whatever holds batches up for this long is counted, and named in the worker's "
                 + "output.")
         @Range(min = 10)
-        int delayMillis) {
+        int delayMillis,
+    @Range(min = 0, max = 20_000) int drillAfterMillis,
+    @Range(min = 1) int maxDrillRuns) {
   public static final ProcessSettings DEFAULT =
       new ProcessSettings(
-          /* maxEffectsInFlight= */ 256, /* frameMicros= */ 250, /* delayMillis= */ 250);
+          /* maxEffectsInFlight= */ 256,
+          /* frameMicros= */ 250,
+          /* delayMillis= */ 250,
+          /* drillAfterMillis= */ 10_000,
+          /* maxDrillRuns= */ 64);
 
   public ProcessSettings {
-    RangeCheck.require(ProcessSettings.class, maxEffectsInFlight, frameMicros, delayMillis);
+    RangeCheck.require(
+        ProcessSettings.class,
+        maxEffectsInFlight,
+        frameMicros,
+        delayMillis,
+        drillAfterMillis,
+        maxDrillRuns);
   }
 }

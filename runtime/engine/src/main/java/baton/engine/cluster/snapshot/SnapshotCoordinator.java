@@ -182,11 +182,12 @@ public final class SnapshotCoordinator {
 
   public void cutIfDue() {
     long millis = clock.realMillis() - lastCutMillis;
-    if (millis >= periodMillis
-        || (millis >= periodMillis / MAX_SNAPSHOTS_IN_A_PERIOD && isEarlyCutWorthwhile())
-        || firstHurriedNumber > 0
-        || ordering.progress().needsCut()) {
+    if (millis >= periodMillis || firstHurriedNumber > 0 || ordering.progress().needsCut()) {
       cutNow();
+    } else if (millis >= periodMillis / MAX_SNAPSHOTS_IN_A_PERIOD && isEarlyCutWorthwhile()) {
+      boolean wasIdle = draft == null;
+      cutNow();
+      telemetry.count("early_snapshots", wasIdle && draft != null ? 1 : 0);
     }
   }
 

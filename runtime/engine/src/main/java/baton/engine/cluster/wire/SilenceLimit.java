@@ -45,8 +45,8 @@ public final class SilenceLimit {
     }
   }
 
-  public boolean hasLongBeenBusy() {
-    return busyMillis >= BUSY_BEFORE_TRUST_MILLIS;
+  public boolean hasBeenBusyFor(long millis) {
+    return busyMillis >= millis;
   }
 
   void answeredAfter(long silentMillis) {
@@ -55,7 +55,7 @@ public final class SilenceLimit {
 
   long millis(MembershipSettings settings, Timeouts timeouts) {
     long fullMillis = timeouts.silenceMillis();
-    return !hasLongBeenBusy()
+    return !hasBeenBusyFor(BUSY_BEFORE_TRUST_MILLIS)
         ? fullMillis
         : Math.clamp(
             2 * Math.max(longestMillis, longestOfLastPeriodMillis),
