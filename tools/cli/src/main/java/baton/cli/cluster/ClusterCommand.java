@@ -41,8 +41,8 @@ public final class ClusterCommand {
           nodes.forEach(NodeEntry::requireFreePorts); // Or it would join the original's nodes.
         }
         if (nodes.get(index).hasRole(NodeEntry.WORKER)) {
-          requireCurrentFlags(nodes.get(index), path);
           KeptSettings settings = KeptSettings.of(folder);
+          settings.requireWhole();
           nodes.set(index, settings.withSecrets(nodes.get(index), System.getenv()));
           settings.save();
         }
@@ -54,19 +54,6 @@ public final class ClusterCommand {
     boolean othersRun = nodes.stream().allMatch(n -> n == node || n.process().isPresent());
     boolean serves = processes.awaitServing(List.of(node), othersRun ? TIMEOUT : Duration.ZERO);
     System.out.printf("%s %s, as pid %d%n", name, serves ? "serves" : "is starting", node.pid());
-  }
-
-  /**
-   * Refuses a worker that 0.2 listed, which always gave it {@code --app}. It would stop at once,
-   * and {@code start} does not wait for it while other nodes are down.
-   */
-  private static void requireCurrentFlags(NodeEntry worker, Path folder) {
-    if (worker.arguments().contains("--app")) {
-      throw new UsageException(
-          ("%s last ran with --app, which this version of Baton does not take. Start the workers"
-                  + " once with `baton cluster up APP --dir %s`.")
-              .formatted(worker.name(), folder));
-    }
   }
 
   @Command(name = "down", description = "Stops every node. The data stays.")

@@ -56,6 +56,8 @@ final class KeptSettings {
   /** That version kept every token here, though a young worker's folder looks like one of 0.2.0. */
   private boolean wasLastServedBy021;
 
+  private boolean isWhole;
+
   private KeptSettings(ClusterFolder folder) {
     this.folder = folder;
   }
@@ -77,7 +79,7 @@ final class KeptSettings {
     String advice = "A comma must follow each flag but the last.";
     values.putAll(FolderJson.read(file, new TypeReference<Map<String, String>>() {}, advice));
     wasLastServedBy021 = values.remove("served") != null;
-    boolean isWhole = values.remove(FORMAT) != null;
+    isWhole = values.remove(FORMAT) != null;
     values.forEach(
         (key, value) -> {
           if (!KeptFlags.isKnown(key)) {
@@ -268,6 +270,19 @@ final class KeptSettings {
                     + " or delete its line in %s so that those effects wait.")
                 .formatted(key, folder.path().resolve(FILE)));
       }
+    }
+  }
+
+  /**
+   * Refuses a folder whose workers 0.2 listed. Their flags may stop them at once, unnoticed, since
+   * {@code cluster start} does not wait for a node while others are down.
+   */
+  void requireWhole() {
+    if (!isWhole) {
+      throw new UsageException(
+          ("%s is missing, or is from before Baton 0.3. Start the workers once with"
+                  + " `baton cluster up APP --dir %s`.")
+              .formatted(FILE, folder.path()));
     }
   }
 

@@ -154,12 +154,12 @@ class KeptSettingsTest {
 
   @Test
   void aWorkerThatVersion021ListedIsNotStartedWithItsRemovedFlags() throws IOException {
-    NodeEntry worker =
-        worker("worker --name w --address a:2 --port 1 --log a:3 --dir d --app a.jar".split(" "));
+    NodeEntry worker = worker("worker", "--log", "a:1", "--set=busyPollFactor=0");
     folder.list(List.of(worker));
+    writeSettings("{\"served\": \"true\"}");
 
     assertThat(errorsOf("cluster", "start", "worker-0", "--dir=" + folder.path()))
-        .contains("worker-0 last ran with --app", "baton cluster up APP");
+        .contains("before Baton 0.3", "baton cluster up APP");
     assertThat(folder.nodes()).containsExactly(worker);
   }
 
