@@ -12,10 +12,14 @@ import baton.server.filelog.FileLogView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +29,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Makes this version's log and backup for {@link CompatibilityTest}, once for each release:
+ * Makes this version's log, disks and backup for {@link CompatibilityTest}, once for each release:
  *
  * <pre>mvn -pl tools/cli -am test -Dtest=CompatibilityData -Dbaton.compatibility.write=true</pre>
  */
@@ -49,6 +53,7 @@ class CompatibilityData {
     Path data = folder.resolve("data");
     List<String> source = Files.readAllLines(FOLDER.resolve("Library.java"));
     Path application = Files.createDirectory(folder.resolve("app"));
+    Files.copy(FOLDER.resolve("Annex.java"), application.resolve("Annex.java"));
 
     Files.write(
         application.resolve("Library.java"),
@@ -68,17 +73,67 @@ class CompatibilityData {
     assertThat(Commands.run("backup", "--log", data, "-o", folder.resolve("backup")).status())
         .isZero();
     Files.deleteIfExists(folder.resolve("backup/lock"));
+    List<String> clusterHistory = writeCluster(application, folder.resolve("cluster"));
     copyFiles(data.resolve("log"), kept.resolve("log"));
+    zip(data, "{store,baton-*}", kept.resolve("dev-disk.zip"));
+    zip(folder.resolve("cluster"), "{log,worker}-?", kept.resolve("cluster-disks.zip"));
     copyFiles(folder.resolve("backup"), kept.resolve("backup"));
     Files.write(kept.resolve("history.jsonl"), history);
+    Files.write(kept.resolve("cluster-history.jsonl"), clusterHistory);
   }
 
   static void copyFiles(Path from, Path to) throws IOException {
     Files.createDirectories(to);
     try (Stream<Path> files = Files.list(from)) {
       for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(file.getFileName()));
+        copy(file, to);
       }
+    }
+  }
+
+  private static void copy(Path fileOrFolder, Path into) throws IOException {
+    Path copy = into.resolve(fileOrFolder.getFileName().toString());
+    if (Files.isDirectory(fileOrFolder)) {
+      copyFiles(fileOrFolder, copy);
+    } else {
+      Files.copy(fileOrFolder, copy);
+    }
+  }
+
+  /** Disks are kept in zip files, since they are mostly room that is set aside. */
+  private static void zip(Path from, String glob, Path zip) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip, Map.of("create", "true"));
+        DirectoryStream<Path> chosen = Files.newDirectoryStream(from, glob)) {
+      for (Path each : chosen) {
+        copy(each, archive.getPath("/"));
+      }
+    }
+  }
+
+  static void unzip(Path zip, Path to) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip)) {
+      copyFiles(archive.getPath("/"), to);
+    }
+  }
+
+  /**
+   * Restores the backup onto real nodes, which are killed just after a request of their own.
+   * Returns the history as they tell it, since an abort that they replayed has no stack trace.
+   */
+  private List<String> writeCluster(Path application, Path nodes) throws Exception {
+    try (var cluster = new ClusterProcesses(application, nodes)) {
+      String log = cluster.startLog();
+      assertThat(Commands.run("restore", folder.resolve("backup"), "--log", log).status()).isZero();
+      cluster.up();
+      List<String> retried = new ArrayList<>();
+      for (String line : history) {
+        JsonNode request = JSON.readTree(line).get(0);
+        retried.add(
+            JSON.writeValueAsString(List.of(request, cluster.call(List.of(request)).get(0))));
+      }
+      JsonNode replies = cluster.call(List.of(request("in-cluster", "Member", "join", "di")));
+      assertThat(replies.at("/0/status").asText()).isEqualTo("committed");
+      return retried;
     }
   }
 
@@ -93,6 +148,10 @@ class CompatibilityData {
     record(dev, "Reminder/overdue", "schedule", "2001-01-01T00:00:00Z");
     record(dev, "Reminder/distant", "schedule", "2999-01-01T00:00:00Z");
     record(dev, "Reminder/letter", "write", 2);
+    record(dev, "Annex", "file", 0, 600);
+    record(dev, "Annex", "enrol", "Ayr", "ada");
+    record(dev, "Purchase", "begin", "asleep");
+    record(dev, "Purchase", "begin", "ended");
     record(dev, "Library", "lend", "ada", "Emma", 0);
     record(dev, "Library", "lend", "ada", "", 0);
     long position = record(dev, "Library", "lend", "ada", "Élan vital", 0);
@@ -107,6 +166,10 @@ class CompatibilityData {
   private void writeDeltas(DevProcess dev, Path data) throws Exception {
     awaitSnapshot(data, record(dev, "Library", "lend", "ada", "Ulysses", 10));
     record(dev, "Library", "lend", "bob", "", 0);
+    record(dev, "Annex", "discard", 7);
+    record(dev, "Annex", "enrol", "Ayr", "cy");
+    record(dev, List.of(request("first-page", "Annex", "readers", "Ayr", null)));
+    record(dev, "Purchase", "begin", "asking");
     awaitSnapshot(data, record(dev, "Reminder/gone", "remove"));
   }
 
@@ -114,6 +177,8 @@ class CompatibilityData {
     record(dev, "Library", "lend", "bob", "Kim", 0);
     record(dev, "Library", "lend", "bob", "", 0);
     record(dev, "Reminder/gone-late", "remove");
+    record(dev, "Annex", "file", 600, 700);
+    record(dev, "Purchase", "begin", "unapproved");
     // These conflict, and some do more work than a batch allows, so some are struck and deferred.
     record(
         dev,
@@ -129,9 +194,9 @@ class CompatibilityData {
     assertThat(snapshot.number() - snapshot.base().number()).as("deltas").isGreaterThan(1);
     assertThat(log.batches())
         .flatMap(manifest -> manifest.parts())
-        .flatMap(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()).strikes())
-        .as("logged calls that were struck")
-        .isNotEmpty();
+        .flatMap(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()).calls())
+        .as("calls to replay")
+        .hasSizeGreaterThanOrEqualTo(13);
   }
 
   /** Returns the position. */

@@ -1,0 +1,50 @@
+package baton.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+
+/** The HTTP port of a worker on this host. */
+class WorkerEndpoint implements AutoCloseable {
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private final int port;
+  private final HttpClient http = HttpClient.newHttpClient();
+
+  WorkerEndpoint(int port) {
+    this.port = port;
+  }
+
+  /** Sends the requests together until none needs a retry, and returns their replies. */
+  JsonNode call(List<? extends JsonNode> requests) throws Exception {
+    var body = HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(requests));
+    while (true) {
+      JsonNode replies = send(to("/v1/batch").POST(body));
+      if (!replies.findValuesAsText("status").contains("retry")) {
+        return replies;
+      }
+      Await.pause();
+    }
+  }
+
+  JsonNode get(String path) throws Exception {
+    return send(to(path));
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private HttpRequest.Builder to(String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+  }
+
+  private JsonNode send(HttpRequest.Builder request) throws Exception {
+    return JSON.readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+  }
+}
