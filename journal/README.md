@@ -268,6 +268,8 @@ Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](chang
 | 269 | [Cold code at a failover](269-cold-code-at-a-failover.md) |
 | 270 | [Planned changes under load](270-planned-changes-under-load.md) |
 | 277 | [A reading of recovery and change](277-a-reading-of-recovery-and-change.md) |
+| 278 | [Filling standbys from their owners](278-filling-standbys-from-their-owners.md) |
+| 279 | [Two lost workers, and slow ones](279-two-lost-workers-and-slow-ones.md) |
 | 74 | [The time that the tests take](74-time-of-the-tests.md) |
 | 78 | [The names that can never change, and the cycles around them](78-frozen-names.md) |
 | 79 | [One fault harness, and where each earlier fault went](79-one-fault-harness.md) |
