@@ -47,6 +47,8 @@
 - `baton differ --app` takes `--sharing`.
 - The console shows what its worker has answered, in place of batches and rounds.
 - `baton list` also quotes a key that has a no-break space at an end, or a byte-order mark.
+- New standbys, and workers that join with an empty disk, copy their partitions from the owners' disks and not from the log. They log `restored from owners`.
+- A worker that is dismissed as slow stays out for 20 s, and up to 15 minutes if that repeats. The leader logs the reason as `found straggler`.
 
 ## Fixed
 
