@@ -50,3 +50,15 @@ So our cure for full manifests was worse than none, and the simulator had not sh
 
 At 200,000 offered, killing the hot host stopped sales for 0.41 s, but the p99 stayed at 1.1 s. Half a minute later we killed the leader, and after another we froze a worker. **Each of those stopped all sales for about 10 s,**
 since new standbys had not yet filled, so partitions lost their only copy. Every audit passed.
+
+## The fifth answer
+
+A quieter set, with the commit as it is now, at `--scale 0.05 --seconds 8`. The audit passed. One worker was dismissed as slow and one as silent, with no fault of ours.
+
+| offered | sold a second | p50 | p99 | µs a sale, without the log |
+| --- | --- | --- | --- | --- |
+| 213,000, twice | 200,883 and 200,385 | 95 and 81 ms | 171 and 189 ms | 72 and 66 |
+| 420,000 | 397,412 | 143 ms | 266 ms | 47 |
+| 620,000 | 410,222 | overloaded | | 51 |
+
+At the peak the hot event's thread was 73% busy, and requests waited 61 ms for it. [The next page](144-the-whole-job-on-sixteen-machines.md) goes on at full scale.
