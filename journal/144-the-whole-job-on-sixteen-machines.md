@@ -8,3 +8,5 @@
 2. **What do `onsale-long` and a storm of reads get** when each hop takes a millisecond?
 3. **What do three zones cost,** 2 ms further apart, and how long does the loss of one stop sales?
 4. **Does the main job keep every promise** while separate machines lose power, are cut off and are destroyed?
+5. **Do relays and frequent frames help on a real network,** where each packet costs processor time, or only add load?
+6. **With a billion objects,** does the sale keep its rate, and how long do a restart and a lost disk take?
