@@ -2,6 +2,7 @@ package baton.server.disk;
 
 import baton.engine.cluster.port.FatalException;
 import baton.engine.state.Change;
+import baton.server.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ record CacheFolder(Path path) {
    */
   <T extends Closeable> T openOrEmpty(Opener<T> opener, long roomBytes) throws IOException {
     Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
+    DurableFiles.sync(path.toAbsolutePath().getParent()); // A kept record needs its folder's name.
     if (!Files.exists(mark)) {
       try {
         return requireRoom(opener.open(), roomBytes);
@@ -85,13 +87,19 @@ record CacheFolder(Path path) {
     }
   }
 
-  /** Keeps a second copy of that record, in a file that is never emptied. */
+  /**
+   * Keeps a second copy of that record, in a file that is never emptied. The file is synced, since
+   * a loss of power can take the whole of a store's recent writes.
+   */
   void keep(Change change) throws IOException {
     Path file = path.resolve(LASTING + HexFormat.of().formatHex(change.key()));
     if (change.isDeletion()) {
       Files.deleteIfExists(file);
+      DurableFiles.sync(path);
     } else {
-      SmallRecords.write(file, change.value());
+      Path draft = path.resolve(file.getFileName() + ".draft");
+      SmallRecords.write(draft, change.value());
+      DurableFiles.publish(draft, file);
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +97,11 @@ public final class HashDisk implements Disk, Closeable {
     CacheFolder folder = new CacheFolder(path);
     HashDisk disk =
         folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits), 1L << fileBits);
-    disk.write(folder.kept().stream().filter(kept -> disk.read(kept.key()) == null).toList());
+    // A kept record outranks the store's copy, which a loss of power may have set back.
+    disk.write(
+        folder.kept().stream()
+            .filter(kept -> !Arrays.equals(disk.read(kept.key()), kept.value()))
+            .toList());
     return disk;
   }
 
@@ -162,8 +167,8 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public synchronized void writeLasting(Change change) {
-    write(List.of(change));
     guard(() -> folder.keep(change));
+    write(List.of(change));
   }
 
   @Override

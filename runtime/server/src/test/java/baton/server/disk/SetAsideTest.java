@@ -83,6 +83,18 @@ class SetAsideTest {
     }
   }
 
+  @Test
+  void aLastingRecordOutranksAnOlderOneInTheStore() throws IOException {
+    try (HashDisk disk = open(folder)) {
+      disk.writeLasting(new Change(key(0), value(2)));
+    }
+    new CacheFolder(folder).keep(new Change(key(0), NOTE)); // The store's own write was lost.
+
+    try (HashDisk disk = open(folder)) {
+      assertThat(disk.read(key(0))).isEqualTo(NOTE);
+    }
+  }
+
   private static HashDisk open(Path path) throws IOException {
     return HashDisk.open(path, 1 << 20, 14);
   }

@@ -37,7 +37,10 @@ public interface Disk extends Store {
     blocks.forEach(block -> write(block.changes()));
   }
 
-  /** Like {@link #write}, for one small record that must outlast the emptying of a damaged disk. */
+  /**
+   * Like {@link #write}, for one small record that must outlast a loss of power, and the emptying
+   * of a damaged disk.
+   */
   default void writeLasting(Change change) {
     write(List.of(change));
   }
