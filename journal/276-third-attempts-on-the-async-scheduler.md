@@ -25,7 +25,7 @@ A heuristic may not change a result, so we made several far more eager, and let 
 | a group that is handed over | 0 | 658 |
 | a workflow that gathers | 0 | 22 |
 
-The patch is not part of the campaign, since workers have no setting for those constants. So CI still meets these paths as seldom as in the first column.
+The patch applies to f06cdfe9. [`simulate faults --eager`](291-aiming-crashes.md) has since taken its place.
 
 On three real workers with the second command's settings, every reply of `raffle`, `provenance`, `onsale-with-reports`, `checkout-with-reads`, `signup` and `festival` passed its check. That was 275,000 requests, with no fault.
 

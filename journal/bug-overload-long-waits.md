@@ -33,7 +33,7 @@ entity, waited 33 to 37 s, plain checkouts 28 to 31 s, and once no client was an
 | as it is now | not judged | not judged; 99.9% of all requests within 24 s | 47 s | 430 |
 
 So P11 held in each, but **P13 is still broken on four cores.** It was not tried on seven. Cold workers need over 20 s for the first 28,800 calls. A walk through a hot object then goes on to objects that are not busy,
-so it needs a round trip for each, one walk after another, and with no free processor a trip takes about 10 ms. `knownIssueTheyStillWaitLongWhereRoundTripsAreSlow` shows that.
+so it needs a round trip for each, one walk after another, and with no free processor a trip takes about 10 ms. `SlowLoansTest.knownIssueLongChains...` shows that.
 The whole plan, run before the busy objects were added, also had a walk wait 33 s under warm overload. A run of that spell with them had 29.5 s.
 
 Refusing a post also costs its parsing. In one run, clients that resent at once had 50,000 calls a second refused, and throughput fell to a quarter for 8 s.

@@ -24,7 +24,7 @@ This is open. On four cores, 300 clients each sent one read of 6 million turns, 
 As writes, 285 of the same calls were answered in 50 s, since a retry finds the stored reply.
 
 A long call leaves the admission queue at once, and waits for its rehearsal. Nothing is dropped from that second queue, so each attempt makes it longer.
-`LongRequestsTest.knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp` shows that.
+`LongRequestsTest.knownIssueAbandonedReadsStillRunAndCrowdOutTheirRetries` shows that.
 
 We tried handing back reads whose clients had gone, beginning every other job with the newest rehearsal, and shorter jobs. That passed such a test, but on real processes it answered only 16 and 27.
 We did not find out why, and have left it out.

@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -15,10 +16,17 @@ import baton.simulator.cluster.EventLoop;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +202,33 @@ class LongRequestsTest {
 
       assertThat(readsBefore - cluster.unansweredCount()).isLessThanOrEqualTo(2);
     }
+  }
+
+  /** In docs/known-issues.md. All sixty reads would take 12 s, and their clients try for 30. */
+  @Test
+  void knownIssueAbandonedReadsStillRunAndCrowdOutTheirRetries() {
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
+    record Attempt(Submission read, long deadlineMicros) {}
+    IntFunction<Attempt> send =
+        client -> {
+          Submission read = PAYROLLS.submission("", Call.on("Payroll", "p", "forecast", client));
+          cluster.submit(0, read);
+          return new Attempt(read, cluster.nowMicros() + 2 * EventLoop.SECOND);
+        };
+    Map<Integer, Attempt> waiting = new TreeMap<>();
+    IntStream.range(0, 60).forEach(client -> waiting.put(client, send.apply(client)));
+
+    while (!waiting.isEmpty() && cluster.nowMicros() < 30 * EventLoop.SECOND) {
+      Set<Submission> answered = Collections.newSetFromMap(new IdentityHashMap<>());
+      cluster.runBatch(0).answers().forEach(answer -> answered.add(answer.submission()));
+      waiting.values().removeIf(attempt -> answered.contains(attempt.read));
+      waiting.replaceAll(
+          (client, last) -> cluster.nowMicros() < last.deadlineMicros ? last : send.apply(client));
+    }
+
+    assertThat(waiting).as("the first few are answered in time").hasSizeLessThan(60);
+    assertThatThrownBy(() -> assertThat(waiting).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,0 +1,114 @@
+package baton.conformance.schedule;
+
+import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.settings.Settings;
+import baton.simulator.cluster.FleetSimulation;
+import baton.testkit.Call;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Waits in simulated time where a loan takes long, as it does among workers that are short of
+ * processors, or very many. The failures are in docs/known-issues.md.
+ */
+@Tag("campaign")
+class SlowLoansTest {
+  private static final PlainAndCompiled STONES =
+      PlainAndCompiled.of(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              public class Stone extends Entity {
+                private int value;
+                Stone(String key, int value) { super(key); this.value = value; }
+                static Stone at(int n) { return get(Stone.class, "s" + n); }
+                int step() { return value = (1_103_515_245 * value + 12_345) >>> 1; }
+                @Workflow public static void lay(int n, int value) { new Stone("s" + n, value); }
+                @Workflow public static int pair(int a, int b) { return at(a).step() ^ at(b).step(); }
+                @Workflow public static int walk(int length, int count) {
+                  int sum = at(0).step();
+                  for (int n = 0; n < length; n++) sum ^= at(sum % count).step();
+                  return sum;
+                }
+              }
+              """));
+  private static final int STONE_COUNT = 20_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private FleetSimulation fleet;
+  private int requestCount;
+
+  /** Whether a queue collapses depends on timing, so it takes several seeds to show. */
+  @Test
+  void knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips() {
+    assertThatThrownBy(() -> IntStream.rangeClosed(1, 20).forEach(this::requireTimelyWalks))
+        .hasMessageFindingMatch("posts have no answer|the longest walk");
+  }
+
+  private void requireTimelyWalks(int seed) {
+    start(seed, Settings.DEFAULT, 5, 10 * MILLI);
+    assertThat(longestWaitOfWalks(0)).isLessThan(5 * SECOND);
+    assertThat(longestWaitOfWalks(20)).as("the longest walk").isLessThan(30 * SECOND);
+  }
+
+  private long longestWaitOfWalks(int length) {
+    return waitsOf(6_000, 100_000, _ -> Call.of("Stone", "walk", length, STONE_COUNT)).getMax();
+  }
+
+  /** Sixteen workers with hubs stand for a thousand, where a loan lasts a quarter of a second. */
+  @Test
+  void knownIssueRequestsThatShareFewColdObjectsThrash() {
+    start(
+        1,
+        Settings.DEFAULT
+            .with("maxWorkersWithoutHubs", 1)
+            .with("heartbeatMillis", 400)
+            .with("relayMillis", 400)
+            .with("silenceMillis", 3_000),
+        16,
+        60 * MILLI);
+
+    double amongMany = meanWaitOfPairsAmong(STONE_COUNT);
+    double amongFew = meanWaitOfPairsAmong(1_000);
+
+    assertThatThrownBy(() -> assertThat(amongFew).isLessThan(2 * amongMany))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private double meanWaitOfPairsAmong(int count) {
+    return waitsOf(
+            20_000,
+            2_000,
+            _ -> Call.of("Stone", "pair", random.nextInt(count), random.nextInt(count)))
+        .getAverage();
+  }
+
+  private void start(int seed, Settings settings, int workerCount, long roundTripMicros) {
+    fleet = new FleetSimulation(seed, STONES.program(), settings, workerCount, roundTripMicros);
+    waitsOf(STONE_COUNT, 2_000, n -> Call.of("Stone", "lay", n, random.nextInt(1 << 30)));
+  }
+
+  private LongSummaryStatistics waitsOf(int count, int callsPerSecond, IntFunction<Call> calls) {
+    List<Submission.Call> submissions =
+        IntStream.range(0, count)
+            .mapToObj(n -> STONES.submission("r" + requestCount++, calls.apply(n)))
+            .toList();
+    FleetSimulation.Measured run = fleet.run(submissions, callsPerSecond, 10);
+    assertThat(run.replies()).allMatch(reply -> reply.status() == SubmissionReply.Status.COMMITTED);
+    return IntStream.range(0, count)
+        .mapToLong(n -> run.answeredMicros()[n] - run.sentMicros()[n])
+        .summaryStatistics();
+  }
+}
