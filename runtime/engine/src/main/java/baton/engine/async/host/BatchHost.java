@@ -63,6 +63,12 @@ public final class BatchHost {
   /** A batch pauses for at most this many times the gap between two seals. */
   private static final int SEAL_GAPS_IN_A_PAUSE = 10;
 
+  /**
+   * A batch takes only a part of the room for large replies, so that the next runs while it
+   * commits. The gain is in journal page 286.
+   */
+  private static final int BATCHES_IN_THE_REPLIES_ROOM = 4;
+
   private static final int MAX_DOUBLINGS = 20;
 
   /** The oldest request of a convoy is made to miss each new key, though its queue moves. */
@@ -88,6 +94,7 @@ public final class BatchHost {
   /** The large replies that origins may still hold. No more are made while there are too many. */
   private final UnsettledBytes replies = new UnsettledBytes();
 
+  private final long maxReplyBytes;
   private final LookAhead lookAhead;
   private final Convoys convoys;
   private final Ranks ranks;
@@ -133,6 +140,7 @@ public final class BatchHost {
     this.context = context;
     sealPace = new SealPace(context.tuning());
     tuning = context.tuning();
+    maxReplyBytes = Math.min(context.roomBytes(), context.budgets().maxUnsettledReplyBytes());
     isSlow = context.topology().isSlowHost(self);
     outbox = new AsyncOutbox(context.topology(), self);
     StepExecutor executor = new StepExecutor(context.program(), self);
@@ -267,8 +275,7 @@ public final class BatchHost {
   }
 
   private boolean hasRoomForReplies() {
-    return replies.total()
-        <= Math.min(context.roomBytes(), context.budgets().maxUnsettledReplyBytes());
+    return replies.total() <= maxReplyBytes;
   }
 
   private boolean hasWork() {
@@ -580,6 +587,7 @@ public final class BatchHost {
   private boolean hasRoomIn(HostBatch batch) {
     return batch.usedCount < batch.size
         && batch.addedBytes <= context.roomBytes() / 2
+        && batch.replyBytes <= maxReplyBytes / BATCHES_IN_THE_REPLIES_ROOM
         && hasRoomForReplies();
   }
 
@@ -667,6 +675,7 @@ public final class BatchHost {
           && parcel.reply.body().length
               >= Math.min(AsyncContext.MIN_COUNTED_MESSAGE_BYTES, tuning.largeBytes())) {
         replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
+        batch.replyBytes += parcel.reply.body().length;
       }
       policy.keepAskedLuggage(parcel);
       leave(parcel);

@@ -33,6 +33,9 @@ public final class HostBatch {
   /** What its runs have decoded and allocated. Memory is freed only between batches. */
   long addedBytes;
 
+  /** The size of its large replies. */
+  long replyBytes;
+
   /** Whether the encoder is to take a resident home. No ask for that may overtake it. */
   boolean returnsResidents;
 
