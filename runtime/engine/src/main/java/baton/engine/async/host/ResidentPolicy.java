@@ -20,8 +20,11 @@ final class ResidentPolicy {
   /** An idle object stays one sweep longer for each of these, since it costs more to fetch. */
   private static final int BYTES_FOR_A_SWEEP = 256 << 10;
 
-  /** A copy is in no reader's way, and its object is seldom written. */
-  private static final int SWEEPS_FOR_A_COPY = 8;
+  /**
+   * A copy stays idle this long, since it is in no reader's way. So does an object of a class that
+   * is often missed, or else a slow cluster would lose it between two uses, and stay slow.
+   */
+  private static final int SWEEPS_FOR_A_LONG_STAY = 8;
 
   private static final int STEPS_IN_A_SWEEP = 32;
 
@@ -242,8 +245,8 @@ final class ResidentPolicy {
     tellOwner(slot);
 
     residence.expectedSweeps = Math.max(0, residence.expectedSweeps - 1);
-    int patience =
-        (slot.allows(true) ? 1 : SWEEPS_FOR_A_COPY) + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
+    boolean staysLong = !slot.allows(true) || keeping.keeps(slot);
+    int patience = (staysLong ? SWEEPS_FOR_A_LONG_STAY : 1) + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
     if (residence.idleSweeps >= patience
         && residence.expectedSweeps == 0
         && residence.pins.isEmpty()) {
