@@ -221,6 +221,7 @@ Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](chang
 | 264 | [Long and wide requests read hot objects where they are](264-remote-reads.md) |
 | 265 | [Fetches that follow each other one by one](265-serial-fetches.md) |
 | 266 | [Admitting less at once: wide requests, and cold starts](266-wide-requests-and-cold-starts.md) |
+| 286 | [A slow cluster that stayed slow, and large replies](286-slow-clusters-and-large-replies.md) |
 | 179 | [The whole suite on the async scheduler](179-the-suite-on-the-async-scheduler.md) |
 | 229 | [Tests as strict as under rounds](229-as-strict-as-under-rounds.md) |
 | 233 | [The fault scenarios on the async scheduler](233-the-fault-scenarios-on-the-async-scheduler.md) |
