@@ -149,9 +149,9 @@ def sell(client, until):
 
 def sales(flags, cluster, client):
     open_events(client, 20, 1000)
-    with forked.Pool(PROCESSES) as pool:
-        selling = pool.map_async(partial(sell, client), [time.time() + 10 + flags.seconds] * PROCESSES, 1)
-        time.sleep(10)
+    with forked.Pool(flags.clients) as pool:
+        selling = pool.map_async(partial(sell, client), [time.time() + flags.warmup + flags.seconds] * flags.clients, 1)
+        time.sleep(flags.warmup)
         before, started = client.counter("answers_committed"), time.time()
         paid = sum(selling.get())
     rate = (client.counter("answers_committed") - before) / (time.time() - started)
@@ -185,3 +185,5 @@ def add_flags(parser):
     parser.add_argument("--pending", type=int, default=10_000_000)
     parser.add_argument("--rate", type=int, default=50_000, help="timers that fall due in a second")
     parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--clients", type=int, default=PROCESSES, help="for sales; each has 250 in flight, so too few bound the rate")
+    parser.add_argument("--warmup", type=int, default=10, help="seconds of sales before the measured ones")
