@@ -13,3 +13,6 @@ There is no command for this page. As [before](275-second-readings-of-changed-te
 | The simulator [compares an earlier form by its bytes](290-an-entity-that-is-changed-back.md) | Yes | Yes for every value, and stricter than the comparison of JSON. It allows one thing that the first form did not: unchanged bytes of an earlier version, which encode to exactly the replay's |
 | `EscapedOrdersTest` deploys the harmless edit with the flag | Yes | Stricter. The harmful edit is refused as before, and again after the flag was used. The answers are compared for present and absent keys |
 | `BusyClusterTest` counts bytes from owners too, and loses their frames in one case | Yes. Standbys now fill from owners, so an outage of the log no longer delays them | Yes. The sum stands still only if both counters do, and the other case keeps its assertions. It shows the wait for a standby only where that falls back to the log |
+| The simulator audits disks only once no standby says that it lags | Yes. Seed 2091 was audited during a fill | Yes. The time allowed is the same, so a standby that never catches up still fails, and one that wrongly says it has is audited |
+| `FaultCampaignTest` drops the seeds 3940 and 26,730 | Yes. They had come to mean other runs | Yes. `MembershipStateTest` and `StandbysTest` each have a test named for one of those bugs |
+| Two tests count the crashes that met each path over further, aimed seeds | Yes. Both had failed for want of such a crash, and for no violation | Yes. The old seeds must still pass, and each path needs two or three crashes where it needed one. Nothing now shows that unaimed seeds reach those paths |

@@ -307,6 +307,8 @@ Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](chang
 | 225 | [A resignation that crashed an empty log node](225-a-resignation-without-an-address.md) |
 | 274 | [Checking the promises under the async scheduler](274-checking-the-async-scheduler.md) |
 | 275 | [Second readings of changed tests](275-second-readings-of-changed-tests.md) |
+| 304 | [Checking the promises of 0.3.0](304-checking-the-release.md) |
+| 305 | [More second readings of changed tests](305-more-second-readings.md) |
 | 290 | [An entity that is changed back](290-an-entity-that-is-changed-back.md) |
 | 291 | [Aiming crashes at rare paths](291-aiming-crashes.md) |
 

@@ -4,10 +4,10 @@ Each run started a real cluster, with a process, a network namespace and a disk 
 nodes failed. The record was then judged against [the numbered promises](../../../benchmarks/faults/promises.md). The checker was written from the documents alone, and is
 not part of this repository. Whoever ran it wrote none of the fixes, and changed no plan or limit.
 
-The runs since 0.2.1 are listed in the journal, on pages [156](../../156-checking-the-promises-again.md), [222](../../222-checking-both-schedulers.md) and [223](../../223-a-storm-that-took-every-copy.md), which also tells of one change to the storms. Page [274](../../274-checking-the-async-scheduler.md) has the latest. Every earlier run is listed here. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
+The runs since 0.2.1 are listed in the journal, on pages [156](../../156-checking-the-promises-again.md), [222](../../222-checking-both-schedulers.md) and [223](../../223-a-storm-that-took-every-copy.md), which also tells of one change to the storms. Page [274](../../274-checking-the-async-scheduler.md) has the first under the async scheduler alone, and [304](../../304-checking-the-release.md) those of 0.3.0. Every earlier run is listed here. A seed fixes the choices, but not the timing. Paths in the output are shortened, and a file's last lines count the promises that its plan does not check.
 No two runs shared a core, but other work kept the host's 32 cores busy, so no time here is a figure. The load is the host's average at a run's start and end.
 
-## The final code
+## The final code of 0.2.1
 
 The final code is 3524d4c3. It differs from c95f1e21 in two changes to the review of a deploy's hash codes, and in that a shed post is let go once its client hangs up.
 
@@ -107,6 +107,9 @@ No run showed lost data or a wrong answer.
 | `unwiped` | those of `lonely`, but the node keeps its disk |
 | `smoke` | a little of everything |
 | `controls` | those of `smoke`. Then 27 errors are planted in the record, one at a time, for the judge to find |
+| `rolling` | each node is restarted by SIGTERM and its probes, and then a storm, with HTTP/2 and a backup that follows |
+| `destroyed` | every node loses power, and every log disk with an acknowledged record comes back old or empty |
+| `synced` | the same, but the workers' disks are synced first |
 | `overload` | none |
 
 ## The promises that no plan checks
