@@ -6,7 +6,7 @@ In the output, paths are shortened, and the benchmark's line for each second and
 
 ## The final code
 
-The final code is 3524d4c3, [three small changes](../promise-checks/README.md#the-final-code) after c95f1e21.
+The final code is 3524d4c3, [three small changes](../promise-checks/README.md#the-final-code-of-021) after c95f1e21.
 
 | commit | command | cores | load | verdict |
 | --- | --- | --- | --- | --- |
