@@ -8,10 +8,41 @@ Every run is listed, in the order in which they ended. Each had eight cores of a
 
 ## The last runs
 
+The code changed while these ran, so **no one commit had all sixteen plans.** After fc4627f8, 40320b6d syncs the workers' stamps, and the last commit in the table adds two changes to the hosts.
+ab1ff9b3 was a trial of those changes.
+
 | commit | plan | seed | request IDs | longest silence with faults | longest wait of a chain with none | held | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | fc4627f8 | [lonely](results/promise-checks/lonely-32002.txt) | 32002 | 16,893 | 6.9 s |  | 46 | none |
 | fc4627f8 | [minority](results/promise-checks/minority-32003.txt) | 32003 | 8,956 | 0.3 s |  | 44 | none |
+| fc4627f8 | [storm](results/promise-checks/storm-32004.txt) | 32004 | 111,538 | 6.4 s |  | 52 | none |
+| fc4627f8 | [default](results/promise-checks/default-32001.txt) | 32001 | 486,555 | 37.2 s | 20.5 s | 76 | none |
+| ab1ff9b3 | [wide](results/promise-checks/wide-32019.txt) | 32019 | 85,756 | 10.6 s | 28.8 s | 62 | none |
+| fc4627f8 | [overload](results/promise-checks/overload-32005.txt) | 32005 | 3,201,965 |  | 19.9 s | 46 | **P81, P82** |
+| fc4627f8 | [table](results/promise-checks/table-32006.txt) | 32006 | 217,366 | 7.1 s |  | 65 | none |
+| fc4627f8 | [expiry](results/promise-checks/expiry-32008.txt) | 32008 | 82,508 | 12.3 s |  | 54 | none |
+| fc4627f8 | [zones](results/promise-checks/zones-32009.txt) | 32009 | 37,554 | 1.9 s |  | 55 | none |
+| fc4627f8 | [ballast](results/promise-checks/ballast-32010.txt) | 32010 | 117,715 | 15.9 s |  | 52 | none |
+| fc4627f8 | [smoke](results/promise-checks/smoke-32012.txt) | 32012 | 96,453 | 0.4 s | 9.5 s | 61 | none |
+| fc4627f8 | [busy](results/promise-checks/busy-32011.txt) | 32011 | 2,661 | 47.6 s |  | 46 | none |
+| fc4627f8 | [logs](results/promise-checks/logs-32013.txt) | 32013 | 113,174 | 4.3 s |  | 47 | none |
+| fc4627f8 | [beyond](results/promise-checks/beyond-32014.txt) | 32014 | 23,585 | 0.2 s |  | 36 | none |
+| fc4627f8 | [wipe](results/promise-checks/wipe-32016.txt) | 32016 | 9,122 | 6.6 s |  | 45 | none |
+| fc4627f8 | [unwiped](results/promise-checks/unwiped-32015.txt) | 32015 | 18,751 | 4.4 s |  | 45 | none |
+| 40320b6d | [destroyed](results/promise-checks/destroyed-31005-mended.txt) | 31005 | 25,114 | 10.9 s |  | 46 | none |
+| 40320b6d | [storm](results/promise-checks/storm-32021.txt) | 32021 | 54,730 | 4.6 s |  | 52 | none |
+| 40320b6d | [lonely](results/promise-checks/lonely-32023.txt) | 32023 | 14,965 | 8.4 s |  | 46 | none |
+| 40320b6d | [minority](results/promise-checks/minority-32022.txt) | 32022 | 2,357 | 0.6 s |  | 43 | none |
+| 40320b6d | [default](results/promise-checks/default-32020.txt) | 32020 | 395,775 | 38.5 s | 14.7 s | 76 | none |
+| 40320b6d | [rolling](results/promise-checks/rolling-32017.txt) | 32017 | 118,678 | 0.5 s |  | 50 | none |
+| 40320b6d | [storm](results/promise-checks/storm-32018.txt), with watchers | 32018 | 63,928 | 3.7 s |  | 56 | none |
+| 40320b6d | [wide](results/promise-checks/wide-32007.txt) | 32007 | 63,203 | 16.9 s | 40.6 s | 61 | **P13** |
+
+### An overload that swamped the check's receiver
+
+`overload` 32005 broke P81 and P82, and we did not repeat it. Its record points to the check's own receiver of effects, which shares the cluster's cores.
+During the flood that read posts about 5 s after they were signed, where workers wait for 3, so they were sent again and again. In the calm spell that followed, Baton posted new charges 0.2 s after their commit, but the receiver was still seconds behind.
+The list of the oldest 1,000 pending items lacked the 600 new ones, as it must while thousands are older. The plan waits for the clients' backlog, but not for the receiver's. We had no time to replace that part and have it read, so the run stands as failed.
 
 ## The first runs
 
@@ -42,6 +73,8 @@ Two workers had kept their disks, but neither objected. **They served from posit
 
 A worker never synced the stamp of its last snapshot, and synced its store only every 8 MB. Such writes outlive a killed process, so only a loss of power shows it.
 The control `synced` has the same faults, but syncs the workers' disks first. There nobody answered in any of the four cases, and every reply held once the true disks were back.
+
+Since 40320b6d the stamp is synced, and the same plan and seed hold.
 
 That control's P86 was our own mistake. While the old log stood in, the feed gave the 409 that the manual promises for a log that was put back. The two new plans now allow that, in that spell only.
 
