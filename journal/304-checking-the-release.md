@@ -8,8 +8,8 @@ Every run is listed, in the order in which they ended. Each had eight cores of a
 
 ## The last runs
 
-The code changed while these ran, so **no one commit had all sixteen plans.** After fc4627f8, 40320b6d syncs the workers' stamps, and the last commit in the table adds two changes to the hosts.
-ab1ff9b3 was a trial of those changes.
+The code changed while these ran, so **no one commit had all sixteen plans.** After fc4627f8, 40320b6d syncs the workers' stamps.
+Two later changes to the hosts, 273631d1 and 53a3bdb0, are in neither. ab1ff9b3 was a trial of them, and there `wide` held P13, once and narrowly. Without them it broke P13 in each of three runs.
 
 | commit | plan | seed | request IDs | longest silence with faults | longest wait of a chain with none | held | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
