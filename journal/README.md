@@ -195,6 +195,9 @@ Two pages list every change of [0.2.1](changes-in-0.2.1.md) and of [0.3.0](chang
 | 141 | [Both schedulers on one host](141-both-schedulers-on-one-host.md) |
 | 142 | [The async scheduler on sixteen machines](142-sixteen-machines.md) |
 | 143 | [Making the async scheduler the default](143-the-default-scheduler.md) |
+| 144 | [The whole job on sixteen machines](144-the-whole-job-on-sixteen-machines.md) |
+| 145 | [More machines](145-more-machines.md) |
+| 282 | [Small savings on hosts and shards](282-small-savings-on-hosts-and-shards.md) |
 | 193 | [Why the async scheduler collapsed, and admission by time](193-admission-by-time.md) |
 | 194 | [The async scheduler's frames, threads and manifests](194-frames-threads-and-manifests.md) |
 | 195 | [Predicting keys from a request's arguments](195-predicted-keys.md) |
