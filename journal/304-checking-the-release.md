@@ -105,3 +105,7 @@ The two scripts that reproduce the check's first bugs of 0.2.0 could not read a 
 ## Can the judge still fail?
 
 We planted errors in the record of `smoke` 31017, and the judge [found 30 of 31](results/promise-checks/controls-31017.txt). The other turns a batch's answers into "retry", and met a batch that had no others. Planted by hand in the next batch with a commit, it was found.
+
+## On the released code
+
+At b911f2c5, `default` 32024, `storm` 32025, `lonely` 32026 and `minority` 32027 held. **`wide` 32028 broke P13 again,** so [the longer stay](286-slow-clusters-and-large-replies.md) of objects that are often missed is not a whole cure.
