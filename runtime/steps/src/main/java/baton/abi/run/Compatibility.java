@@ -86,8 +86,8 @@ public final class Compatibility {
             false);
     DeployChanges changes =
         new DeployChanges(
-            present.codecs(),
-            next.codecs(),
+            versionOf(present),
+            versionOf(next),
             storedKinds,
             consent,
             field -> initialValue(next, field));

@@ -47,6 +47,7 @@ public final class DeployChanges {
   private final CodecTable old;
   private final CodecTable next;
   private final ClassMapping mapping;
+  private final CodeChanges codeChanges;
   private final StoredTypes stored;
   private final AcceptedLosses consent;
   private final Initialisers initialisers;
@@ -56,16 +57,17 @@ public final class DeployChanges {
 
   /** The next version must already have taken over the old one's dictionary and retired fields. */
   public DeployChanges(
-      CodecTable old,
-      CodecTable next,
+      Version oldVersion,
+      Version nextVersion,
       BitSet storedKinds,
       AcceptedLosses consent,
       Initialisers initialisers) {
-    this.old = old;
-    this.next = next;
+    old = oldVersion.codecs();
+    next = nextVersion.codecs();
     this.consent = consent;
     this.initialisers = initialisers;
     mapping = new ClassMapping(old, next);
+    codeChanges = new CodeChanges(mapping, oldVersion.code(), nextVersion.code());
     stored = new StoredTypes(old, storedKinds);
     dictionary = next.dictionary();
   }
@@ -130,6 +132,10 @@ public final class DeployChanges {
     return workflow.owner().getSimpleName() + "." + workflow.method().getName();
   }
 
+  /**
+   * Compares the fields of every stored class. That includes anonymous ones, since the digest of
+   * their code does not cover what they inherit.
+   */
   public void compareClasses() {
     Set<Class<?>> successors = new HashSet<>();
     for (Class<?> type : old.classes()) {
@@ -139,7 +145,7 @@ public final class DeployChanges {
         sentences.add("Removes the entity class %s.".formatted(type.getSimpleName()));
       } else if (successor != null
           && (isEntity(type) || stored.hasInstances(type))
-          && !ClassMapping.isNumbered(type)
+          && codeChanges.isSameClass(type, successor)
           && !WaitChanges.isWait(type)) {
         compare(type, successor);
       }

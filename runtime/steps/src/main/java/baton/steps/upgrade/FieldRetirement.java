@@ -30,7 +30,7 @@ public final class FieldRetirement {
             .containsAll(StoredClasses.fieldsOf(type).keySet())) {
           counts.put(HiddenRun.WAIT_CLASS, new TreeMap<>(Map.of("$variable", 1)));
         }
-      } else if (successor != null && !ClassMapping.isNumbered(type)) {
+      } else if (successor != null) {
         counts.put(successor.getName(), countsAfter(type, successor, present.retired()));
       }
     }
@@ -53,7 +53,10 @@ public final class FieldRetirement {
     Set<String> stillRead = StoredClasses.fieldsByAnyName(successor).keySet();
     Map<String, Field> byAnyName = StoredClasses.fieldsByAnyName(type);
     for (Map.Entry<String, Field> field : StoredClasses.fieldsOf(type).entrySet()) {
-      if (!stillRead.contains(field.getKey())) {
+      // A stored lambda or anonymous class cannot lose a field of its own. If one is missing, its
+      // number has gone to another class.
+      boolean isFixed = ClassMapping.isNumbered(field.getValue().getDeclaringClass());
+      if (!isFixed && !stillRead.contains(field.getKey())) {
         byAnyName.keySet().stream()
             .filter(name -> byAnyName.get(name).equals(field.getValue()))
             .forEach(name -> counts.merge(name, 1, Integer::sum));

@@ -63,12 +63,13 @@ public final class Reversibility {
   /** The stored fields that a deploy from one version to the other drops. */
   private static List<String> lostFields(Version from, Version to, BitSet kinds) {
     ClassMapping mapping = new ClassMapping(from.codecs(), to.codecs());
+    CodeChanges codeChanges = new CodeChanges(mapping, from.code(), to.code());
     StoredTypes stored = new StoredTypes(from.codecs(), kinds);
     List<String> fields = new ArrayList<>();
     for (Class<?> type : stored.classes()) {
       if (stored.hasInstances(type)
-          && !ClassMapping.isNumbered(type)
-          && mapping.successor(type) instanceof Class<?> successor) {
+          && mapping.successor(type) instanceof Class<?> successor
+          && codeChanges.isSameClass(type, successor)) {
         Set<String> known = StoredClasses.fieldsByAnyName(successor).keySet();
         StoredClasses.fieldsOf(type).keySet().stream()
             .filter(name -> !known.contains(name) && !HiddenMembers.isField(name))

@@ -38,6 +38,7 @@ final class Deploys {
   private byte[] jar;
   private Program present;
   private boolean hasSearched;
+  private Review review;
 
   Deploys(String source) {
     this(OneWorker.jarOf(source));
@@ -100,6 +101,10 @@ final class Deploys {
     jar = entries.with(Map.of(name, main));
   }
 
+  Review lastReview() {
+    return review;
+  }
+
   /** Whether the last deploy's review asked for a search of the state. */
   boolean hasSearched() {
     return hasSearched;
@@ -132,7 +137,6 @@ final class Deploys {
   }
 
   List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
-    Review review;
     try {
       review = Compatibility.review(jar, compilation.get(), storedKinds, consent);
     } catch (CompileFailed failure) {
