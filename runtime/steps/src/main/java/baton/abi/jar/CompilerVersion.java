@@ -2,6 +2,7 @@ package baton.abi.jar;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.release.CompilerRelease;
 
 /**
  * Says which compiler made a jar. Only a jar of the current one is deployed. An earlier one that is
@@ -13,13 +14,13 @@ public final class CompilerVersion {
   public static final String RESOURCE = "META-INF/baton/compiler";
 
   /** The first change to the compiler's output after a release raises this. */
-  private static final int CURRENT = 1;
+  private static final int CURRENT = 2;
 
   /**
    * The cluster version that came with {@link #CURRENT}. A deploy needs it, since a worker of an
    * earlier release could not load the jar.
    */
-  public static final int CLUSTER_VERSION = 15;
+  public static final int CLUSTER_VERSION = 16;
 
   private CompilerVersion() {}
 
@@ -40,9 +41,12 @@ public final class CompilerVersion {
     return version < CURRENT;
   }
 
-  /** Whether the jar must run no new call. */
-  public static boolean isOutdated(JarLoader jar) {
-    return of(jar) == 0;
+  public static CompilerRelease releaseOf(JarLoader jar) {
+    return switch (Math.toIntExact(of(jar))) {
+      case 0 -> CompilerRelease.V0_2;
+      case 1 -> CompilerRelease.V0_3_0;
+      default -> CompilerRelease.V0_3_1;
+    };
   }
 
   private static long of(JarLoader jar) {

@@ -30,6 +30,7 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.EndedCaches;
@@ -60,8 +61,7 @@ public final class CompiledProgram implements Program {
   private final JarLoader loader;
   private final boolean isTracing;
   private final boolean isOfEarlierCompiler;
-  private final boolean isOutdated;
-  private final boolean isLegacy;
+  private final CompilerRelease compiler;
   private final ProgramIndex index;
   private final Steps steps;
   private final List<EntityType> entityTypes;
@@ -98,8 +98,7 @@ public final class CompiledProgram implements Program {
     this.loader = loader;
     this.isTracing = isTracing;
     isOfEarlierCompiler = CompilerVersion.isEarlier(loader);
-    isOutdated = CompilerVersion.isOutdated(loader);
-    isLegacy = loader.entry(CompilerVersion.RESOURCE) == null;
+    compiler = CompilerVersion.releaseOf(loader);
     index = ProgramIndex.fromBytes(indexBytes);
     history = DeployHistory.fromBytes(loader.entry(DeployHistory.RESOURCE));
     steps = newSteps();
@@ -113,7 +112,7 @@ public final class CompiledProgram implements Program {
       Set<Class<?>> hashes = loader.entry(CodeGraph.RESOURCE) == null ? null : escapedHashes;
       codecs = new CodecTable(classes, entityTypes, retired, dictionary, lazyConstants, hashes);
       depthLimit = Math.min(depthLimit, lazyConstants.finish());
-      catalogue = Catalogue.of(classes, entityTypes, isOutdated);
+      catalogue = Catalogue.of(classes, entityTypes, compiler);
     } finally {
       Context.install(outer);
     }
@@ -331,11 +330,6 @@ public final class CompiledProgram implements Program {
     return entry == null ? null : entry.clone();
   }
 
-  /** See {@link Context#isLegacy}. */
-  boolean isLegacy() {
-    return isLegacy;
-  }
-
   int depthLimit() {
     return depthLimit;
   }
@@ -351,8 +345,8 @@ public final class CompiledProgram implements Program {
   }
 
   @Override
-  public boolean isOutdated() {
-    return isOutdated;
+  public CompilerRelease compiler() {
+    return compiler;
   }
 
   ProgramIndex index() {

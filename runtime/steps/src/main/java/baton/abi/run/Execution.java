@@ -15,6 +15,7 @@ import baton.steps.UnreadableState;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.InternalCall;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -127,8 +128,8 @@ public final class Execution extends Context {
   }
 
   @Override
-  public boolean isLegacy() {
-    return program != null && program.isLegacy();
+  public CompilerRelease compiler() {
+    return program == null ? super.compiler() : program.compiler();
   }
 
   @Override

@@ -9,6 +9,7 @@ import baton.abi.codec.StubFactory;
 import baton.abi.journal.Journal;
 import baton.abi.meter.Meter;
 import baton.abi.meter.TraversalBudget;
+import baton.steps.release.CompilerRelease;
 import java.util.List;
 
 /**
@@ -70,16 +71,26 @@ public class Context {
     return false;
   }
 
+  /** The release that compiled the running jar. */
+  public CompilerRelease compiler() {
+    return CompilerRelease.NEWEST;
+  }
+
+  /** The same for this thread. Code that runs outside any jar behaves as the newest. */
+  public static CompilerRelease runningCompiler() {
+    return current() instanceof Context context ? context.compiler() : CompilerRelease.NEWEST;
+  }
+
   /**
    * Whether Baton 0.2 compiled the running jar. Such a jar only replays logged requests and decodes
    * state, and must compute exactly what it did then.
    */
-  public boolean isLegacy() {
-    return false;
+  public final boolean isLegacy() {
+    return compiler() == CompilerRelease.V0_2;
   }
 
   public static boolean runsLegacyJar() {
-    return current() instanceof Context context && context.isLegacy();
+    return runningCompiler() == CompilerRelease.V0_2;
   }
 
   /** Whether the running transaction is a read, of which no write will stay. */

@@ -6,6 +6,7 @@ import baton.steps.PendingEffect;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.release.CompilerRelease;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -61,13 +62,13 @@ public final class Catalogue {
 
   /** Finds the workflows among all of an application's classes, without initialising any. */
   public static Catalogue of(Collection<? extends Class<?>> classes, List<EntityType> types) {
-    return of(classes, types, false);
+    return of(classes, types, CompilerRelease.NEWEST);
   }
 
-  /** The same, with the JSON forms of 0.2.1 if its jar is outdated. */
+  /** The same, with the JSON forms of the release that compiled them. */
   public static Catalogue of(
-      Collection<? extends Class<?>> classes, List<EntityType> types, boolean isOutdated) {
-    Shapes shapes = new Shapes(classes, types, isOutdated);
+      Collection<? extends Class<?>> classes, List<EntityType> types, CompilerRelease compiler) {
+    Shapes shapes = new Shapes(classes, types, compiler);
     Catalogue catalogue = new Catalogue(shapes);
     classes.stream()
         .sorted(Comparator.comparing(Class::getName))

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.abi.FromJson;
 import baton.abi.JdkNames;
 import baton.abi.Memoising;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -38,6 +39,8 @@ final class Shapes {
    */
   final boolean isOutdated;
 
+  final CompilerRelease compiler;
+
   /** The classes that another of the application's extends. Empty in a jar without marks. */
   final Set<Class<?>> superclasses = new HashSet<>();
 
@@ -46,8 +49,8 @@ final class Shapes {
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
   private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
 
-  Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, boolean isOutdated) {
-    this(classes, Set.copyOf(classes)::contains, types, isOutdated);
+  Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, CompilerRelease compiler) {
+    this(classes, Set.copyOf(classes)::contains, types, compiler);
   }
 
   /** The test may admit more than the listed classes, such as dependencies not yet loaded. */
@@ -55,8 +58,9 @@ final class Shapes {
       Collection<? extends Class<?>> classes,
       Predicate<Class<?>> applicationClasses,
       List<EntityType> types,
-      boolean isOutdated) {
-    this.isOutdated = isOutdated;
+      CompilerRelease compiler) {
+    this.compiler = compiler;
+    isOutdated = compiler == CompilerRelease.V0_2;
     this.applicationClasses = applicationClasses;
     hasMarks = classes.stream().anyMatch(type -> type.isAnnotationPresent(FromJson.class));
     Map<String, EntityType> typesByName = new HashMap<>();

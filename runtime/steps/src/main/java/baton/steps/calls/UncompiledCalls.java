@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,7 +22,8 @@ public final class UncompiledCalls {
             .filter(Entity.class::isAssignableFrom)
             .map(type -> new EntityType(0, type.getSimpleName()))
             .toList();
-    shapes = new Shapes(classes, type -> type.getClassLoader() == loader, types, false);
+    shapes =
+        new Shapes(classes, type -> type.getClassLoader() == loader, types, CompilerRelease.NEWEST);
   }
 
   /**

@@ -5,6 +5,7 @@ import baton.steps.Host;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenIndex;
+import baton.steps.release.CompilerRelease;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +47,11 @@ public interface Program {
    * Whether the compiler of 0.2 made it. It may then replay and decode, but must run no new call.
    */
   default boolean isOutdated() {
-    return false;
+    return compiler() == CompilerRelease.V0_2;
+  }
+
+  default CompilerRelease compiler() {
+    return CompilerRelease.NEWEST;
   }
 
   /** The workflows that clients may call. A program written by hand for a test has none. */

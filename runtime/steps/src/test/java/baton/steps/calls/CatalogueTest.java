@@ -8,6 +8,7 @@ import baton.Entity;
 import baton.Workflow;
 import baton.World;
 import baton.abi.EntityType;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +52,9 @@ class CatalogueTest {
   void aNegativeZeroIsARetryOfTheZeroThatAnOutdatedJarLogged() {
     Catalogue outdated =
         Catalogue.of(
-            List.of(Shop.class.getNestMembers()), List.of(new EntityType(0, "Wallet")), true);
+            List.of(Shop.class.getNestMembers()),
+            List.of(new EntityType(0, "Wallet")),
+            CompilerRelease.V0_2);
     String json = "[{\"b\":1,\"s\":1,\"i\":1,\"l\":1,\"f\":%s,\"d\":%s}]";
     byte[] logged = outdated.encode("Shop", null, "numbers", json.formatted("-0", "-0.0"));
     byte[] retry = SHOP.encode("Shop", null, "numbers", json.formatted("-0", "-0.0"));

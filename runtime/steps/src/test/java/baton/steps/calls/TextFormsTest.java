@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Workflow;
+import baton.steps.release.CompilerRelease;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No text is read as another value, and the jars of 0.2.1 keep the forms that they ran with. */
 class TextFormsTest {
   private static final Catalogue PRESENT = Catalogue.of(List.of(Echo.class), List.of());
-  private static final Catalogue OUTDATED = Catalogue.of(List.of(Echo.class), List.of(), true);
+  private static final Catalogue OUTDATED =
+      Catalogue.of(List.of(Echo.class), List.of(), CompilerRelease.V0_2);
 
   @ParameterizedTest
   @CsvSource(

@@ -38,13 +38,10 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
     if (!isRunning(deadline)) {
       return false;
     }
-    HttpURLConnection deploy = deploy(jar);
-    while (deploy.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
-        && Instant.now().isBefore(deadline)) {
-      deploy.disconnect();
-      Thread.sleep(PAUSE);
-      deploy = deploy(jar);
-    }
+    // The new compiler needs the newest cluster version. If that cannot rise, the deploy says so.
+    bodyOf(postUntilServed("/v1/admin/raise-version", new byte[0], deadline));
+    HttpURLConnection deploy =
+        postUntilServed("/v1/admin/deploy", Files.readAllBytes(jar), deadline);
     String answer = bodyOf(deploy);
     // Another host's `cluster up` may have come first.
     if (deploy.getResponseCode() != HttpURLConnection.HTTP_OK && isRunning(deadline)) {
@@ -55,20 +52,32 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
     return true;
   }
 
-  private HttpURLConnection deploy(Path jar) throws IOException {
-    HttpURLConnection deploy = open("/v1/admin/deploy");
-    if (deploy instanceof HttpsURLConnection secure) {
+  private HttpURLConnection postUntilServed(String path, byte[] body, Instant deadline)
+      throws IOException, InterruptedException {
+    HttpURLConnection post = post(path, body);
+    while (post.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
+        && Instant.now().isBefore(deadline)) {
+      post.disconnect();
+      Thread.sleep(PAUSE);
+      post = post(path, body);
+    }
+    return post;
+  }
+
+  private HttpURLConnection post(String path, byte[] body) throws IOException {
+    HttpURLConnection post = open(path);
+    if (post instanceof HttpsURLConnection secure) {
       trustOnly(fileOf("--tls-cert"), secure);
     }
     TokenFiles.read(fileOf("--admin-token-file"), TokenFiles.ADMIN_VARIABLE).stream()
         .findFirst()
-        .ifPresent(token -> deploy.setRequestProperty("Authorization", "Bearer " + token));
-    deploy.setRequestProperty("Content-Type", "application/java-archive");
-    deploy.setDoOutput(true);
-    try (OutputStream body = deploy.getOutputStream()) {
-      Files.copy(jar, body);
+        .ifPresent(token -> post.setRequestProperty("Authorization", "Bearer " + token));
+    post.setRequestProperty("Content-Type", "application/java-archive");
+    post.setDoOutput(true);
+    try (OutputStream out = post.getOutputStream()) {
+      out.write(body);
     }
-    return deploy;
+    return post;
   }
 
   /** Only a worker that serves can tell, and it stops serving briefly whenever another joins. */

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 public final class ProgramCache {
   /** What an operator and a client are told while the code in the log is outdated. */
   public static final String OUTDATED =
-      "an earlier version of Baton compiled this cluster's application, so no call runs until `baton deploy APP` is given the same sources or classes";
+      "an earlier version of Baton compiled this cluster's application, so no call runs until, after `baton raise-version`, `baton deploy APP` is given the same sources or classes";
 
   private static final int KEPT = 3;
 

@@ -13,8 +13,11 @@ public final class ClusterVersion {
   /** The first version with numbered fields. */
   public static final int FIRST = 15;
 
+  /** The version that 0.3.1 adds. */
+  public static final int V0_3_1 = 16;
+
   /** The newest version that this build supports. */
-  public static final int NEWEST = 15;
+  public static final int NEWEST = 16;
 
   private ClusterVersion() {}
 
