@@ -8,6 +8,7 @@ import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.steps.Limits;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,8 @@ public final class Samples {
   private Samples() {}
 
   static ClusterMember member(int number) {
-    return new ClusterMember("worker-" + number, "host-" + number, "", number);
+    return new ClusterMember(
+        "worker-" + number, "host-" + number, "", number, ClusterVersion.FIRST);
   }
 
   static List<ClusterMember> members(int count) {
