@@ -108,6 +108,7 @@ final class Generation implements MemberChannel {
             roster,
             self,
             services.membership().silenceLimit(),
+            this::timeForChildren,
             failover);
     scheduler =
         new AsyncScheduler(
@@ -129,6 +130,7 @@ final class Generation implements MemberChannel {
         new HealthMonitor(
             settings.membership(),
             clock,
+            clusterClock,
             platform,
             services.ports().log(),
             services.frameSender(),
@@ -219,7 +221,12 @@ final class Generation implements MemberChannel {
       case WireFrame.Relayed relayed ->
           links.relayed(relayed).ifPresent(next -> handle(next.from(), next.message()));
       case WireFrame.RelayProbe _, WireFrame.RelayProbeReply _ -> {}
-      case WireFrame.Ping ping -> links.pinged(ping);
+      case WireFrame.Ping ping -> {
+        links.pinged(ping);
+        if (ping.clusterMillis() != 0) {
+          clusterClock.announced(ping.clusterMillis());
+        }
+      }
       case WireFrame.Received blobRef -> links.confirmed(blobRef);
       case WireFrame.NotAMember(_, int worker) when worker == BroadcastTree.LEADER ->
           failover.suspect(worker, LifecycleEvent.LEADER_MOVED_ON);
@@ -228,7 +235,9 @@ final class Generation implements MemberChannel {
       case WireFrame.Suspect report -> asLeader(_ -> failover.told(report));
       case WireFrame.HealthUpdate healthUpdate -> {
         monitor.told(healthUpdate.health());
-        clusterClock.heard(healthUpdate.from(), healthUpdate.wallMillis());
+        clusterClock.heard(
+            new ClusterClock.Reading(healthUpdate.from(), healthUpdate.wallMillis()));
+        healthUpdate.clocksBelow().forEach(clusterClock::heard);
       }
       case WireFrame.StandbyDelta copy -> services.localStore().hold(heldFormOf(copy));
       case WireFrame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
@@ -315,6 +324,9 @@ final class Generation implements MemberChannel {
     if (self == BroadcastTree.LEADER) {
       defer(() -> leaderRole.receive(message));
     } else {
+      if (!children.isEmpty() && !memberRole.isServing()) {
+        monitor.report(); // So that the leader has this row's clocks for its first batch.
+      }
       links.send(tree.parentOf(self), message);
     }
   }
@@ -351,9 +363,19 @@ final class Generation implements MemberChannel {
     services.membership().silenceLimit().tick(settings.membership(), clock.now(), position);
   }
 
+  /** Every member must know the time even while no batch is placed, since any may lead next. */
+  private long timeForChildren() {
+    if (!memberRole.isServing()) {
+      return 0;
+    }
+    return self == BroadcastTree.LEADER ? clusterClock.millis() : clusterClock.announcedMillis();
+  }
+
   private void heardTime(long millis) {
     memberRole.heardTime(millis);
-    clusterClock.announced(millis);
+    if (self != BroadcastTree.LEADER) {
+      clusterClock.announced(millis);
+    }
   }
 
   private void handle(int from, Message message) {

@@ -14,6 +14,7 @@ import baton.engine.cluster.membership.MembershipState;
 import baton.engine.cluster.membership.WonClaim;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.wire.EarlyMessages;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.waits.PauseStage;
 import java.util.BitSet;
@@ -32,6 +33,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private final Deployer deployer;
   private final MembershipState membership;
   private final Consumer<Generation> ended;
+  private final EarlyMessages earlyMessages = new EarlyMessages();
 
   // Exactly one is set, or none after the worker has retired.
   private Joiner joiner;
@@ -98,6 +100,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
           services.frameSender().send(from, new WireFrame.NotAMember(ping.generation(), ping.to()));
       case WireFrame.StandbyDelta copy when mayWarmUpIn(copy.generation()) ->
           services.localStore().hold(Generation.heldFormOf(copy));
+      case WireFrame.Numbered early when membership.isNew(early.generation()) ->
+          earlyMessages.keep(early);
       case WireFrame.InGeneration _ -> {}
       case WireFrame.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
       case WireFrame.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
@@ -201,6 +205,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       membership.use(roster.generation());
       services.telemetry().pause().forget();
       enter(roster, entry.agreedSettings(), entry.snapshot());
+      earlyMessages.take(roster.generation()).forEach(generation::receive);
     }
   }
 

@@ -17,6 +17,7 @@ import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.FillMessage;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.Message;
@@ -46,7 +47,7 @@ class DecoderFuzzTest {
 
   @Test
   void frames() throws Exception {
-    WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000);
+    WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000, 9);
     Stream<WireFrame> numbered =
         Stream.of(
                 new Message.Packet(1, new byte[20]),
@@ -89,7 +90,12 @@ class DecoderFuzzTest {
             new WireFrame.Relayed(
                 3, 2, 0, WireFrame.CODEC.encode(new WireFrame.RelayProbe(3, 1, 500))),
             new WireFrame.RelayProbeReply(3, 1, 500, 17),
-            new WireFrame.HealthUpdate(3, 1, 1_700_000_000_000L, List.of(health)));
+            new WireFrame.HealthUpdate(
+                3,
+                1,
+                1_700_000_000_000L,
+                List.of(health),
+                List.of(new ClusterClock.Reading(2, 9))));
     fuzz(
         Stream.concat(numbered, others).map(WireFrame.CODEC::encode).toList(),
         WireFrame.CODEC::decode);

@@ -40,6 +40,7 @@ final class JvmPlatform implements Platform {
   private final RecentEvents events = new RecentEvents();
   private final ApplicationLog applicationLog = new ApplicationLog();
   private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
+  private final SleepMeter sleepMeter = SleepMeter.ofThisMachine();
   private final Executor jobs;
   private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
   private final Map<CodecLane, Executor> codecLanes = new EnumMap<>(CodecLane.class);
@@ -175,6 +176,11 @@ final class JvmPlatform implements Platform {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long sleptMillis() {
+    return sleepMeter.sleptMillis();
   }
 
   @Override

@@ -33,6 +33,9 @@ final class SimulatedMachine {
   long cutFromLogUntil;
   long wallSkewMillis;
 
+  /** How much of that skew it has spent asleep. */
+  long sleptMillis;
+
   /** Whether connections to a stopped process are refused, rather than left unanswered. */
   boolean isPowered = true;
 

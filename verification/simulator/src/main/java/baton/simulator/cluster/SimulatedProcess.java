@@ -230,6 +230,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public long sleptMillis() {
+    return machine.sleptMillis;
+  }
+
+  @Override
   public OptionalLong logMillis() {
     return cluster.log.hasClocks ? OptionalLong.of(cluster.log.wallMillis()) : OptionalLong.empty();
   }

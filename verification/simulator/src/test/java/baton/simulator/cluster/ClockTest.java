@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockTest extends ClusterFixture {
@@ -44,6 +46,73 @@ class ClockTest extends ClusterFixture {
                 () -> eventLoop.now() > 3 * SECOND && clients.openCount() == 0, LONG_FAULT))
         .isTrue();
     assertThat(oracle.timeMillis()).isCloseTo(right.wallMillis(), within(60_000L));
+  }
+
+  /** The leader's row is most of those that it speaks to. */
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void theLeadersRowIsOutvotedByTheOtherWorkersAlone(long skewMillis) {
+    cluster.log.hasClocks = false;
+    form(28);
+    IntStream.range(0, 7).forEach(worker -> machineOf(worker).wallSkewMillis = skewMillis);
+    eventLoop.runFor(30 * SECOND);
+
+    assertThat(timeOfCall(0)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, -1", "3, 2, 1", "3, 2, -1", "3, 3, 1", "28, 20, 1"})
+  void aHostWithMostWorkersIsOutvotedByTheLogNodes(int workerCount, int wrongCount, int hours) {
+    form(workerCount);
+    timeOfCall(0);
+    IntStream.range(0, wrongCount)
+        .forEach(worker -> machineOf(worker).wallSkewMillis = hours * HOUR_MILLIS);
+    eventLoop.runFor(30 * SECOND);
+    assertThat(timeOfCall(1)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+
+    restartAll();
+    assertThat(timeOfCall(2)).isBetween(eventLoop.wallMillis() - 12_000, eventLoop.wallMillis());
+  }
+
+  @Test
+  void whenEveryClockJumpsAheadTheTimeOnlyGainsSlowlyEvenAcrossAFailover() {
+    form(3);
+    eventLoop.runFor(3 * SECOND);
+    moveAllClocks(HOUR_MILLIS);
+    machineOf(0).stop();
+    eventLoop.runFor(30 * SECOND);
+    assertThat(timeOfCall(0) - eventLoop.wallMillis()).isBetween(1_500L, 3_500L);
+    assertThat(notices).contains(LifecycleEvent.DOUBTED_OWN_CLOCK);
+
+    moveAllClocks(0);
+    eventLoop.runFor(4 * SECOND);
+    assertThat(timeOfCall(1)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void restartingEachWorkerInTurnAcceptsAJumpOfEveryClock() {
+    form(3);
+    timeOfCall(0);
+    moveAllClocks(HOUR_MILLIS);
+    for (SimulatedMachine machine : cluster.machines) {
+      machine.stop();
+      machine.start();
+      assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+    }
+
+    assertThat(timeOfCall(1)).isCloseTo(cluster.log.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void clocksThatWereAllSetBackMayReturnAtOnce() {
+    form(3);
+    timeOfCall(0);
+    moveAllClocks(-HOUR_MILLIS);
+    eventLoop.runFor(30 * SECOND);
+    moveAllClocks(0);
+    eventLoop.runFor(SECOND);
+
+    assertThat(timeOfCall(1)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
   }
 
   @Test
@@ -141,7 +210,7 @@ class ClockTest extends ClusterFixture {
     form(3);
     timeOfCall(0);
     cluster.machines.forEach(SimulatedMachine::stop);
-    cluster.machines.forEach(machine -> machine.wallSkewMillis = HOUR_MILLIS);
+    moveAllClocks(HOUR_MILLIS);
     cluster.machines.forEach(SimulatedMachine::start);
 
     assertThat(timeOfCall(1)).isCloseTo(cluster.machines.getFirst().wallMillis(), within(30_000L));
@@ -168,7 +237,7 @@ class ClockTest extends ClusterFixture {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 2);
     form(1);
     clients.sendOver(20 * SECOND);
-    moveAllClocks(HOUR_MILLIS);
+    sleepForAnHour();
     eventLoop.runFor(4 * SECOND);
     long newest = checkpoints().getLast().number();
 
@@ -182,7 +251,7 @@ class ClockTest extends ClusterFixture {
   void norDoesItIfLeadersChangeMoreOftenThanCheckpointsAreMade() {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 80);
     form(1);
-    moveAllClocks(HOUR_MILLIS);
+    sleepForAnHour();
     timeOfCall(0);
     eventLoop.runFor(4 * SECOND);
     moveAllClocks(0);
@@ -204,7 +273,7 @@ class ClockTest extends ClusterFixture {
     cluster.settings = cluster.settings.with("keepFeedSeconds", 160);
     form(1);
     SimulatedMachine first = machineOf(0);
-    moveAllClocks(HOUR_MILLIS);
+    sleepForAnHour();
     clients.sendOver(150 * SECOND);
     eventLoop.runFor(4 * SECOND);
     moveAllClocks(0);
@@ -227,6 +296,12 @@ class ClockTest extends ClusterFixture {
 
     assertThat(machineOf(0)).isSameAs(first);
     assertThat(checkpoints()).startsWith(oldest);
+  }
+
+  /** The only jump ahead that running workers believe. */
+  private void sleepForAnHour() {
+    moveAllClocks(HOUR_MILLIS);
+    cluster.machines.forEach(machine -> machine.sleptMillis = HOUR_MILLIS);
   }
 
   private void moveAllClocks(long skewMillis) {

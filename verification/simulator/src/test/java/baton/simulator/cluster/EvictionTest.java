@@ -94,6 +94,15 @@ class EvictionTest extends ClusterFixture {
   }
 
   @Test
+  void messagesThatOvertakeTheRosterOnTheirWayToAHubEndNoGeneration() {
+    cluster.settings = cluster.settings.with("maxWorkersWithoutHubs", 1);
+    cluster.noticeObserver = notices::add;
+    form(49);
+
+    assertThat(notices).doesNotContain(LifecycleEvent.LINK_BROKEN);
+  }
+
+  @Test
   void wholeRowsThatFallSilentWithTheirHubsGoTogether() {
     cluster.settings = cluster.settings.with("maxWorkersWithoutHubs", 1);
     form(49);

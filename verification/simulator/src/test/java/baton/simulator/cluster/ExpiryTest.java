@@ -126,6 +126,7 @@ class ExpiryTest {
     long horizonMillis = run.oracle.horizonMillis();
     long start = run.eventLoop.now();
     run.cluster.machines.forEach(machine -> machine.wallSkewMillis = 3_600_000);
+    run.cluster.log.wallSkewMillis = 3_600_000;
     run.eventLoop.runFor(SECOND);
     run.restartAll();
     run.eventLoop.runFor(SECOND);

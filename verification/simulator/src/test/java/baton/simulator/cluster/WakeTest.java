@@ -31,7 +31,7 @@ class WakeTest {
 
   @Test
   void aTimerWaitsQuietlyWhileTheTimeOfTheLogStandsStill() {
-    skewAll(MINUTE_MILLIS);
+    sleepFor(MINUTE_MILLIS);
     setAlarmIn(2_000);
     skewAll(0);
 
@@ -48,9 +48,17 @@ class WakeTest {
   }
 
   @Test
-  void aTimerWakesWhenTheClocksAreSetForwardPastIt() {
+  void aTimerIgnoresAJumpOfEveryWorkersClock() {
     setAlarmIn(MINUTE_MILLIS);
-    skewAll(MINUTE_MILLIS);
+    cluster.machines.forEach(machine -> machine.wallSkewMillis = MINUTE_MILLIS);
+
+    assertWakesQuietlyAfter(59 * SECOND);
+  }
+
+  @Test
+  void aTimerWakesWhenTheMachinesHaveSleptPastIt() {
+    setAlarmIn(MINUTE_MILLIS);
+    sleepFor(MINUTE_MILLIS);
     eventLoop.runFor(SECOND);
 
     assertThat(total("wakes_committed")).isOne();
@@ -64,7 +72,13 @@ class WakeTest {
     eventLoop.runFor(SECOND);
   }
 
+  private void sleepFor(long millis) {
+    skewAll(millis);
+    cluster.machines.forEach(machine -> machine.sleptMillis = millis);
+  }
+
   private void skewAll(long millis) {
+    cluster.log.wallSkewMillis = millis;
     cluster.machines.forEach(machine -> machine.wallSkewMillis = millis);
   }
 

@@ -5,6 +5,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.MembershipSettings;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Timeouts;
@@ -28,6 +29,7 @@ public final class HealthMonitor {
 
   private final MembershipSettings settings;
   private final WorkerClock clock;
+  private final ClusterClock clusterClock;
   private final Platform platform;
   private final FrameSender frameSender;
   private final MemberChannel channel;
@@ -51,6 +53,7 @@ public final class HealthMonitor {
   public HealthMonitor(
       MembershipSettings settings,
       WorkerClock clock,
+      ClusterClock clusterClock,
       Platform platform,
       Log log,
       FrameSender frameSender,
@@ -58,6 +61,7 @@ public final class HealthMonitor {
       MemberChannel channel) {
     this.settings = settings;
     this.clock = clock;
+    this.clusterClock = clusterClock;
     this.platform = platform;
     this.frameSender = frameSender;
     this.channel = channel;
@@ -111,7 +115,11 @@ public final class HealthMonitor {
       frameSender.send(
           channel.roster().member(channel.tree().parentOf(self)),
           new WireFrame.HealthUpdate(
-              channel.roster().generation(), self, clock.wallMillis(), subtree()));
+              channel.roster().generation(),
+              self,
+              clock.wallMillis(),
+              subtree(),
+              clusterClock.readings()));
     }
   }
 

@@ -65,7 +65,7 @@ final class JoinProbe {
 
   static WireFrame.Ping ping(WorkerClock clock) {
     return new WireFrame.Ping(
-        ControlLogState.NO_GENERATION, 0, 0, false, 0, 0, clock.now(), clock.monotonicNanos());
+        ControlLogState.NO_GENERATION, 0, 0, false, 0, 0, clock.now(), clock.monotonicNanos(), 0);
   }
 
   void nextRound() {

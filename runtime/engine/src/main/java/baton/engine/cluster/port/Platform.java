@@ -66,6 +66,14 @@ public interface Platform {
   long wallMillis();
 
   /**
+   * For how long the machine has been suspended in this process's life. The monotonic time leaves
+   * that out.
+   */
+  default long sleptMillis() {
+    return 0;
+  }
+
+  /**
    * The median of the log nodes' clocks, carried forward from their last readings. Empty if they
    * have given none.
    */

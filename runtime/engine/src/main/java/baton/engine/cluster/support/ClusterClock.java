@@ -1,87 +1,122 @@
 package baton.engine.cluster.support;
 
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.steps.bytes.Tag;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
- * The time that a leader gives to batches. The log's time never goes back, so one clock that jumped
- * ahead would wake every timer early, and then hold the time still. So the leader believes its own
- * clock only while that is near the median of itself and the workers that report to it.
+ * The time that a leader gives to batches. The log's time never goes back, so clocks that jumped
+ * ahead would wake every timer early, and then hold the time still. Two rules prevent that.
  *
- * <p>A leader that hears no other worker takes the earlier of its own clock and the log nodes'. If
- * theirs is behind or unknown, it goes on from the cluster's last known time. So this outlives
- * generations.
+ * <p>The time is the median of three: the workers' median, the log nodes' median, and the last
+ * known time carried on by the monotonic clock. The workers have only one vote together, since any
+ * number of them may share a host.
+ *
+ * <p>That host may have the log nodes too. So once a process has seen the time confirmed, it lets
+ * the time gain only slowly on its monotonic clock. Both rules need this to outlive generations.
  */
 public final class ClusterClock {
   /** Well above the delay of a report, so that clocks which are right are not corrected. */
   private static final long TOLERANCE_MILLIS = 1_000;
 
+  /** A confirmed time gains at most a millisecond in this many. */
+  private static final long MILLIS_FOR_ONE_GAINED = 10;
+
+  /** Longer times between two readings earn no more, or a pause would add up to a jump. */
+  private static final long MAX_GAIN_MILLIS = 200;
+
+  /** A worker's clock, as of the moment at which this is sent. */
+  public record Reading(@Tag(1) int worker, @Tag(2) long wallMillis) {}
+
   private final WorkerClock clock;
   private final Telemetry telemetry;
 
   // An offset is a time of day, less this worker's monotonic time.
-  private final Map<Integer, Long> offsetsByWorker = new HashMap<>();
-  private OptionalLong agreedOffset = OptionalLong.empty();
+  private final Map<Integer, Long> offsetsByWorker = new TreeMap<>();
   private OptionalLong knownOffset = OptionalLong.empty();
-  private long steadyOffset;
 
+  /** The highest so far, less the machine's sleep. Empty until the time has been confirmed. */
+  private OptionalLong ceilingOffset = OptionalLong.empty();
+
+  /** Null if a worker has reported since they were sorted. */
+  private long[] sortedOffsets;
+
+  private long gainedAtMillis;
+  private long steadyOffset;
   private boolean isAlone;
+  private boolean wasAnnounced;
   private boolean hasWarned;
 
   public ClusterClock(WorkerClock clock, Telemetry telemetry) {
     this.clock = clock;
     this.telemetry = telemetry;
+    gainedAtMillis = clock.realMillis();
   }
 
   public void generationBegan(int memberCount) {
     offsetsByWorker.clear();
+    sortedOffsets = null;
     isAlone = memberCount == 1;
     hasWarned = false;
+    wasAnnounced = false;
   }
 
   /**
    * @param loggedMillis the time of the last batch in the log, or zero if there is none
    */
   public void leadFrom(long loggedMillis) {
-    knownOffset =
-        later(
-            agreedOffset,
-            loggedMillis > 0
-                ? OptionalLong.of(loggedMillis - clock.realMillis())
-                : OptionalLong.empty());
-  }
-
-  /** A worker has reported its own clock. */
-  public void heard(int worker, long wallMillis) {
-    offsetsByWorker.put(worker, wallMillis - clock.realMillis());
-  }
-
-  /** The leader, which may be this worker, has announced the cluster's time. */
-  public void announced(long millis) {
-    if (!isAlone) {
-      agreedOffset = OptionalLong.of(millis - clock.realMillis());
+    long loggedOffset = loggedMillis - clock.realMillis();
+    if (loggedMillis > 0 && loggedOffset > knownOffset.orElse(Long.MIN_VALUE)) {
+      learn(loggedOffset, /* isConfirmed= */ false);
     }
   }
 
-  /** Of two clocks that disagree it takes the earlier, since a late timer can still be woken. */
-  public long millis() {
-    long ownMillis = clock.wallMillis();
+  /** Another worker's clock has been reported. */
+  public void heard(Reading reading) {
+    offsetsByWorker.put(reading.worker(), reading.wallMillis() - clock.realMillis());
+    sortedOffsets = null;
+  }
+
+  /** The clocks of the workers below this one in the tree, to be passed on to the leader. */
+  public List<Reading> readings() {
     long realMillis = clock.realMillis();
-    if (offsetsByWorker.isEmpty()) {
-      return withoutOtherWorkers(ownMillis, realMillis);
+    return offsetsByWorker.entrySet().stream()
+        .map(each -> new Reading(each.getKey(), realMillis + each.getValue()))
+        .toList();
+  }
+
+  /** The leader, which is another worker, has announced the cluster's time. */
+  public void announced(long millis) {
+    learn(millis - clock.realMillis(), agree(millis, clock.wallMillis()));
+    wasAnnounced = true;
+  }
+
+  /** The time by this generation's last announcement, or zero if there has been none. */
+  public long announcedMillis() {
+    return wasAnnounced ? clock.realMillis() + knownOffset.orElseThrow() : 0;
+  }
+
+  /** Only for the leader. It uses its own clock while that is near the time by the two rules. */
+  public long millis() {
+    long realMillis = clock.realMillis();
+    long ownOffset = clock.wallMillis() - realMillis;
+    long workersOffset = medianOfWorkers(ownOffset);
+    // While two of the three agree, the log nodes are not asked.
+    if (ceilingOffset.isEmpty() || !agree(workersOffset, knownOffset.orElseThrow())) {
+      vote(workersOffset, realMillis);
     }
-    long[] clocks = new long[offsetsByWorker.size() + 1];
-    int count = 0;
-    for (long offset : offsetsByWorker.values()) {
-      clocks[count++] = realMillis + offset;
+    long offset = knownOffset.orElseThrow();
+    if (agree(ownOffset, offset)) {
+      return realMillis + ownOffset;
     }
-    clocks[count] = ownMillis;
-    Arrays.sort(clocks);
-    long median = clocks[count / 2];
-    return Math.abs(ownMillis - median) <= TOLERANCE_MILLIS ? ownMillis : median;
+    if (!agree(workersOffset, offset)) {
+      warnOnce(workersOffset - offset);
+    }
+    return realMillis + offset;
   }
 
   /** Forgets this worker's earlier steady time, since other leaders may have gone by another. */
@@ -99,33 +134,70 @@ public final class ClusterClock {
     return realMillis + steadyOffset;
   }
 
-  private long withoutOtherWorkers(long ownMillis, long realMillis) {
-    OptionalLong logMillis = clock.logMillis();
-    OptionalLong knownMillis =
-        knownOffset.isPresent()
-            ? OptionalLong.of(realMillis + knownOffset.getAsLong())
-            : OptionalLong.empty();
-    long confirmedMillis = later(logMillis, knownMillis).orElse(ownMillis);
-    if (ownMillis - confirmedMillis <= TOLERANCE_MILLIS) {
-      return ownMillis;
+  /** Of two in the middle it takes the earlier, since a late timer can still be woken. */
+  private long medianOfWorkers(long ownOffset) {
+    if (sortedOffsets == null) {
+      sortedOffsets = offsetsByWorker.values().stream().mapToLong(Long::longValue).toArray();
+      Arrays.sort(sortedOffsets);
     }
-    if (isAlone && !hasWarned) {
+    int middle = sortedOffsets.length / 2;
+    return Math.clamp(
+        ownOffset,
+        middle > 0 ? sortedOffsets[middle - 1] : Long.MIN_VALUE,
+        middle < sortedOffsets.length ? sortedOffsets[middle] : Long.MAX_VALUE);
+  }
+
+  /**
+   * If the log nodes cannot be read, several workers take their vote too, but a lone one does not.
+   * A new cluster has no known time, and takes the earlier of the other two.
+   */
+  private void vote(long workersOffset, long realMillis) {
+    OptionalLong logMillis = clock.logMillis();
+    if (logMillis.isEmpty() && offsetsByWorker.isEmpty()) {
+      learn(Math.min(workersOffset, knownOffset.orElse(workersOffset)), /* isConfirmed= */ false);
+      return;
+    }
+    long logOffset = logMillis.isPresent() ? logMillis.getAsLong() - realMillis : workersOffset;
+    long median =
+        Math.clamp(
+            knownOffset.orElse(Long.MIN_VALUE),
+            Math.min(workersOffset, logOffset),
+            Math.max(workersOffset, logOffset));
+    learn(Math.min(median, reachableOffset(realMillis)), agree(workersOffset, logOffset));
+  }
+
+  /** Uses up the gain that has been earned since the last call. */
+  private long reachableOffset(long realMillis) {
+    if (ceilingOffset.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long gainMillis = (realMillis - gainedAtMillis) / MILLIS_FOR_ONE_GAINED;
+    gainedAtMillis += gainMillis * MILLIS_FOR_ONE_GAINED;
+    return ceilingOffset.getAsLong() + clock.sleptMillis() + Math.min(gainMillis, MAX_GAIN_MILLIS);
+  }
+
+  /** The ceiling never falls, so clocks that were set back by mistake may return at once. */
+  private void learn(long offset, boolean isConfirmed) {
+    knownOffset = OptionalLong.of(offset);
+    if (isConfirmed || ceilingOffset.isPresent()) {
+      ceilingOffset =
+          OptionalLong.of(
+              Math.max(offset - clock.sleptMillis(), ceilingOffset.orElse(Long.MIN_VALUE)));
+    }
+  }
+
+  private void warnOnce(long aheadMillis) {
+    if (!hasWarned && (isAlone || !offsetsByWorker.isEmpty())) {
       hasWarned = true;
       telemetry.notice(
           LifecycleEvent.DOUBTED_OWN_CLOCK,
-          "it is %d s ahead of %s, so this worker goes by that"
-              .formatted(
-                  (ownMillis - confirmedMillis) / 1_000,
-                  logMillis.equals(OptionalLong.of(confirmedMillis))
-                      ? "the log nodes' time"
-                      : "the cluster's last known time, and no log node's clock confirms it"));
+          ("the workers' clocks are %d s %s the cluster's time, which does not jump with them. If"
+                  + " they are right, check the log nodes' clocks, and restart each worker in turn")
+              .formatted(Math.abs(aheadMillis) / 1_000, aheadMillis > 0 ? "ahead of" : "behind"));
     }
-    return confirmedMillis;
   }
 
-  private static OptionalLong later(OptionalLong one, OptionalLong other) {
-    return one.isEmpty() || (other.isPresent() && other.getAsLong() > one.getAsLong())
-        ? other
-        : one;
+  private static boolean agree(long oneMillis, long otherMillis) {
+    return Math.abs(oneMillis - otherMillis) <= TOLERANCE_MILLIS;
   }
 }

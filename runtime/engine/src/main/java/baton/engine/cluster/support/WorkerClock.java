@@ -43,6 +43,11 @@ public final class WorkerClock {
     return platform.wallMillis();
   }
 
+  /** For how long the machine has been suspended, which {@link #realMillis} leaves out. */
+  public long sleptMillis() {
+    return platform.sleptMillis();
+  }
+
   /** The time of day by the log nodes, if they have given it. */
   public OptionalLong logMillis() {
     return platform.logMillis();

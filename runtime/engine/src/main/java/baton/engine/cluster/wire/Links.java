@@ -18,6 +18,7 @@ import baton.engine.cluster.wire.WireFrame.Pong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Numbers the messages between this worker and the others of its generation, and detects failures
@@ -48,6 +49,7 @@ public final class Links {
   private final Roster roster;
   private final int self;
   private final SilenceLimit silenceLimit;
+  private final LongSupplier clusterMillis;
   private final Trouble trouble;
   private final Timeouts timeouts;
   private final LinkState[] byWorker;
@@ -66,6 +68,7 @@ public final class Links {
       Roster roster,
       int self,
       SilenceLimit silenceLimit,
+      LongSupplier clusterMillis,
       Trouble trouble) {
     this.settings = settings;
     this.clock = clock;
@@ -75,6 +78,7 @@ public final class Links {
     this.roster = roster;
     this.self = self;
     this.silenceLimit = silenceLimit;
+    this.clusterMillis = clusterMillis;
     this.trouble = trouble;
     timeouts = Timeouts.of(settings, roster.size());
     byWorker = new LinkState[roster.size()];
@@ -288,7 +292,8 @@ public final class Links {
             link.sent,
             link.confirmed,
             clock.now(),
-            clock.monotonicNanos()));
+            clock.monotonicNanos(),
+            link.isChild ? clusterMillis.getAsLong() : 0));
   }
 
   private void expect(LinkState link, long number) {

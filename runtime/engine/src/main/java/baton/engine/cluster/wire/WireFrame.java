@@ -10,6 +10,7 @@ import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.storage.FillMessage;
+import baton.engine.cluster.support.ClusterClock;
 import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,12 @@ public sealed interface WireFrame {
       @Tag(5) Message message)
       implements InGeneration {}
 
-  /** Tells how many messages came before it, so that the loss of the last one shows. */
+  /**
+   * Tells how many messages came before it, so that the loss of the last one shows.
+   *
+   * @param clusterMillis a hint: the cluster's time, from a parent that knows it, and otherwise
+   *     zero
+   */
   @Tag(2)
   record Ping(
       @Tag(1) long generation,
@@ -43,7 +49,8 @@ public sealed interface WireFrame {
       @Tag(5) long sent,
       @Tag(6) long confirmed,
       @Tag(7) long sentAt,
-      @Tag(8) long sentNanos)
+      @Tag(8) long sentNanos,
+      @Tag(9) long clusterMillis)
       implements InGeneration {}
 
   /**
@@ -112,13 +119,18 @@ public sealed interface WireFrame {
   @Tag(27)
   record Fill(@Tag(1) FillMessage message) implements WireFrame {}
 
-  /** The latest from the sender's whole subtree, for its parent. */
+  /**
+   * The latest from the sender's whole subtree, for its parent.
+   *
+   * @param clocksBelow a hint, which workers of version 15 neither send nor count
+   */
   @Tag(11)
   record HealthUpdate(
       @Tag(1) long generation,
       @Tag(2) int from,
       @Tag(3) long wallMillis,
-      @Tag(4) List<HealthReport> health)
+      @Tag(4) List<HealthReport> health,
+      @Tag(5) List<ClusterClock.Reading> clocksBelow)
       implements InGeneration {}
 
   @Tag(12)
