@@ -49,8 +49,13 @@ record WorkflowReference(Method method, Entity target, List<Object> arguments) {
   }
 
   private JavaType resolve(Type type) {
+    return resolve(type, method, owner());
+  }
+
+  /** A type in that method's signature, as the owner binds it. */
+  private static JavaType resolve(Type type, Method method, Class<?> owner) {
     TypeFactory types = ClientJson.MAPPER.getTypeFactory();
-    JavaType declaring = types.constructType(owner()).findSuperType(method.getDeclaringClass());
+    JavaType declaring = types.constructType(owner).findSuperType(method.getDeclaringClass());
     return types.resolveMemberType(type, declaring.getBindings());
   }
 
@@ -65,13 +70,33 @@ record WorkflowReference(Method method, Entity target, List<Object> arguments) {
               .parameterArray();
       Class<?> owner = Class.forName(lambda.getImplClass().replace('/', '.'), false, loader);
       Method method = methodNamed(owner, lambda.getImplMethodName(), parameters);
-      if (!method.isAnnotationPresent(Workflow.class)) {
+      if (!isMarkedIn(method.getDeclaringClass(), method)) {
         throw new IllegalArgumentException(method + " is not a @Workflow");
       }
       return new Site(describe, method);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("name the workflow as Class::method, not by a lambda", e);
     }
+  }
+
+  /** Whether that type or a supertype marks the method, or one that it overrides, as a workflow. */
+  private static boolean isMarkedIn(Class<?> type, Method method) {
+    return type != null
+        && (Arrays.stream(type.getDeclaredMethods())
+                .filter(each -> each.isAnnotationPresent(Workflow.class))
+                .anyMatch(each -> each.equals(method) || overrides(method, each))
+            || isMarkedIn(type.getSuperclass(), method)
+            || Arrays.stream(type.getInterfaces()).anyMatch(each -> isMarkedIn(each, method)));
+  }
+
+  private static boolean overrides(Method method, Method inherited) {
+    Object[] bound =
+        Arrays.stream(inherited.getGenericParameterTypes())
+            .map(type -> resolve(type, inherited, method.getDeclaringClass()).getRawClass())
+            .toArray();
+    return !Modifier.isStatic(method.getModifiers())
+        && method.getName().equals(inherited.getName())
+        && Arrays.equals(bound, method.getParameterTypes());
   }
 
   /**

@@ -61,38 +61,31 @@ public final class PlainApplication {
     if (Entity.class.isAssignableFrom(type)) {
       entityClasses.put(type.getSimpleName(), type.asSubclass(Entity.class));
     }
-    for (Method method : type.getMethods()) {
-      Method workflow = method.isBridge() ? method : marked(type, method);
-      if (workflow != null && workflow.isAnnotationPresent(Workflow.class)) {
-        workflow.setAccessible(true);
-        owners.putIfAbsent(type.getSimpleName() + "." + method.getName(), type);
-        workflows.merge(
-            type.getSimpleName() + "." + method.getName(),
-            workflow,
-            (first, second) -> first.isBridge() ? second : first);
-      }
-    }
+    addWorkflows(type, type);
   }
 
-  /** The method, or else the nearest one that it overrides, that is marked as a workflow. */
-  private static Method marked(Class<?> type, Method method) {
-    if (type == null) {
-      return null;
+  /**
+   * As on a worker, the most derived declaration that is marked gives a workflow its types, and a
+   * call of it runs whatever overrides it. A bridge has the mark too, but only erased types.
+   */
+  private void addWorkflows(Class<?> owner, Class<?> declaring) {
+    if (declaring == null || declaring.getClassLoader() != owner.getClassLoader()) {
+      return;
     }
-    try {
-      Method declared = type.getMethod(method.getName(), method.getParameterTypes());
-      if (declared.isAnnotationPresent(Workflow.class)) {
-        return declared;
+    for (Method method : declaring.getMethods()) {
+      if (method.getDeclaringClass() == declaring
+          && method.isAnnotationPresent(Workflow.class)
+          && !method.isSynthetic()) {
+        method.setAccessible(true);
+        String name = owner.getSimpleName() + "." + method.getName();
+        owners.putIfAbsent(name, owner);
+        workflows.putIfAbsent(name, method);
       }
-    } catch (NoSuchMethodException notInherited) {
-      return null;
     }
-    for (Class<?> implemented : type.getInterfaces()) {
-      if (marked(implemented, method) instanceof Method found) {
-        return found;
-      }
+    addWorkflows(owner, declaring.getSuperclass());
+    for (Class<?> parent : declaring.getInterfaces()) {
+      addWorkflows(owner, parent);
     }
-    return marked(type.getSuperclass(), method);
   }
 
   Method workflow(Call call) {

@@ -83,6 +83,10 @@ public final class Reachability {
     List<Method> workflows = application.workflows();
     for (Method workflow : workflows) {
       root(workflow);
+      if (!workflow.is(ACC_STATIC | ACC_PRIVATE)) {
+        // A client's call is a virtual one, so it may select an override, a bridge or a default.
+        dispatch(workflow.owner().name, new Visit(workflow, false), Step.ROOT);
+      }
       JsonMembers.markOwnerOfWorkflow(workflow.owner());
       new ValueClasses(application::find).markIfUnchecked(workflow);
       ArgumentTypes.parametersOf(application, workflow).stream()
@@ -236,12 +240,16 @@ public final class Reachability {
         || call.opcode() == INVOKESPECIAL
         || resolved.is(ACC_PRIVATE)) {
       visit(resolved, initialising, step);
-    } else if (calls
-            .computeIfAbsent(call.owner(), _ -> new LinkedHashMap<>())
-            .putIfAbsent(new Visit(resolved, initialising), step)
-        == null) {
-      for (ClassNode receiver : instances.getOrDefault(call.owner(), List.of())) {
-        visit(hierarchy.select(receiver.name, resolved), initialising, step);
+    } else {
+      dispatch(call.owner(), new Visit(resolved, initialising), step);
+    }
+  }
+
+  /** Follows a virtual call on that type into each class that is instantiated, now or later. */
+  private void dispatch(String owner, Visit call, Step step) {
+    if (calls.computeIfAbsent(owner, _ -> new LinkedHashMap<>()).putIfAbsent(call, step) == null) {
+      for (ClassNode receiver : instances.getOrDefault(owner, List.of())) {
+        visit(hierarchy.select(receiver.name, call.method()), call.initialising(), step);
       }
     }
   }
