@@ -199,7 +199,7 @@ final class ThreadedActors implements AutoCloseable {
       unstoredParts = context.topology().shardCount();
       cutPosition = sequencer.cut();
     }
-    sequencer.place(System.currentTimeMillis(), IdRules.NONE);
+    sequencer.place(System.currentTimeMillis(), IdRules.NONE, Long.MAX_VALUE);
     PositionSequencer.Output output = sequencer.take();
     for (PositionSequencer.Range range : output.ranges()) {
       commits.placed(range.batch(), range.endPosition());

@@ -64,7 +64,7 @@ class HeavyBacklogTest {
   }
 
   private void advanceAllButTheSlowHost(long nowNanos) {
-    sequencer.place(0, IdRules.NONE);
+    sequencer.place(0, IdRules.NONE, Long.MAX_VALUE);
     List<Envelope> envelopes = new ArrayList<>(sequencer.take().envelopes());
     envelopes.addAll(shard.advance(nowNanos).envelopes());
     envelopes.addAll(encoder.encode(host.advance(nowNanos)).envelopes());

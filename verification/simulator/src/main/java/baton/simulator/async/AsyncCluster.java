@@ -449,7 +449,8 @@ public final class AsyncCluster {
       totalsAtCut = totals();
       cutPosition = sequencer.cut();
     }
-    sequencer.place(setup.timeMillis.getAsLong(), IdRules.NONE);
+    // Positions begin at the time in microseconds, as after a restore.
+    sequencer.place(setup.timeMillis.getAsLong(), IdRules.NONE, loop.now());
     PositionSequencer.Output output = sequencer.take();
     for (PositionSequencer.Range range : output.ranges()) {
       commits.placed(range.batch(), range.endPosition());

@@ -100,6 +100,7 @@ public final class FaultSimulation {
       // Not drawn either. After a fault, such workers replay in slices.
       cluster.settings = cluster.settings.with("budgetBytes", 16_384L << seed / 3 % 3);
     }
+    cluster.isRestored = seed % 13 < 3; // Not drawn either.
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);

@@ -58,12 +58,24 @@ public final class FleetSimulation {
 
   public FleetSimulation(
       long seed, Program program, Settings settings, int workerCount, long roundTripMicros) {
+    this(seed, program, settings, workerCount, roundTripMicros, /* isRestored= */ false);
+  }
+
+  /** The positions of a restored cluster begin at the time in microseconds. */
+  public FleetSimulation(
+      long seed,
+      Program program,
+      Settings settings,
+      int workerCount,
+      long roundTripMicros,
+      boolean isRestored) {
     loop = new EventLoop(seed, null);
     cluster =
         new SimulatedCluster(
             loop,
             settings.with("expectedWorkers", workerCount),
             new SimulatedReleases(List.of(program)));
+    cluster.isRestored = isRestored;
     cluster.isTimed = true;
     cluster.frameMicros = FRAME_MICROS;
     cluster.maxJobMicros = JOB_MICROS;

@@ -76,6 +76,7 @@ final class LogOracle {
   private long lastCommitted = -1;
   private long position;
   private long nextPosition;
+  private Timeline timeline = Timeline.EMPTY;
   private long digest;
   private long timeMillis;
   private int release = -1;
@@ -243,12 +244,14 @@ final class LogOracle {
       case UnfinishedBase base when !base.finished().isEmpty() ->
           slicedNumber = base.start().number();
       case AgreedSettings _, Restored _, UnfinishedBase _ -> {}
-      case Timeline next ->
-          require(
-              snapshot == null
-                  || next.epochBefore(snapshot.position()).stream()
-                      .allMatch(epoch -> epoch.firstTimeMillis() <= snapshot.timeMillis()),
-              "a snapshot is older than its epoch");
+      case Timeline next -> {
+        timeline = next;
+        require(
+            snapshot == null
+                || next.epochBefore(snapshot.position()).stream()
+                    .allMatch(epoch -> epoch.firstTimeMillis() <= snapshot.timeMillis()),
+            "a snapshot is older than its epoch");
+      }
       case Quarantine next -> quarantineObserver.accept(next);
       case Roster next -> {
         int nextRelease = bytesOf(next.code().blobRef())[0];
@@ -268,6 +271,7 @@ final class LogOracle {
   /** Batches run on the reference in order, so each waits until it is settled. */
   private void take(Manifest manifest) {
     require(manifest.next().firstPosition() >= nextPosition, "positions were taken back");
+    position = timeline.nextPosition(position);
     nextPosition = manifest.next().firstPosition();
     for (Manifest.Listed listed : manifest.batches()) {
       require(

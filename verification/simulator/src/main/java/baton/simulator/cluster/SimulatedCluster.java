@@ -4,6 +4,9 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -66,6 +69,10 @@ final class SimulatedCluster {
   long appendMicros;
 
   long maxJobMicros;
+
+  /** Whether its positions begin at the time in microseconds, as after a restore. */
+  boolean isRestored;
+
   private boolean wasFounded;
 
   SimulatedCluster(EventLoop eventLoop, Settings settings, SimulatedReleases releases) {
@@ -99,11 +106,21 @@ final class SimulatedCluster {
     while (true) {
       try {
         Founding.attempt(connection, SimulatedReleases.codeOf(0), clusterId);
+        if (isRestored) {
+          skipPositionsUpToNow(connection);
+        }
         return;
       } catch (LogUnavailable _) {
         eventLoop.count("foundings_retried", 1);
       }
     }
+  }
+
+  private void skipPositionsUpToNow(Log connection) {
+    Timeline timeline = Timeline.EMPTY.restoredAt(0, 0, 0, MILLI * eventLoop.wallMillis());
+    ControlLogState founded = ControlLogState.read(connection);
+    new ControlRecord.LeaderAppend(founded.generation(), founded.lastCommitted(), List.of(timeline))
+        .appendTo(connection);
   }
 
   SimulatedMachine anyMachine() {

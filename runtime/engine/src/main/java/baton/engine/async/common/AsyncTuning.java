@@ -43,7 +43,8 @@ import java.util.Map;
  *     each
  * @param looksBeforeHurry a queue's asks are hurried after this many looks ahead in vain
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
- * @param strikesBeforeReserving after this many more, it gets a position ahead of all others
+ * @param strikesBeforeReserving after this many more for later stamps, it gets a position ahead of
+ *     all others
  * @param firstLead how far ahead that is at first. It doubles with each further strike
  * @param leaseMillis how long an overdue request may keep a position at first, since that holds up
  *     snapshots and effects. It doubles each time that it runs out

@@ -708,9 +708,9 @@ public final class BatchHost {
         boolean isExcused =
             convoys.leads(parcel, run.firstLacked())
                 && ++parcel.leadCount % LEADS_FOR_A_STRIKE != 0;
-        // Further strikes double the lead, which is no help to a run that had no position.
+        // Further strikes double the lead, which helps only against later stamps.
         if (parcel.isOverdue
-            ? batch != null && !chases.isChasing(parcel)
+            ? verdict == HostRun.Verdict.LATE
             : !(isExcused || run.isBehindAnother())) {
           strike(parcel);
         }

@@ -120,8 +120,12 @@ public final class PositionSequencer {
     return !ordinary.isEmpty() || mayReserve();
   }
 
-  /** Places what has been sealed. The time and the horizon that it gives out never fall. */
-  public void place(long timeMillis, IdRules idRules) {
+  /**
+   * Places what has been sealed. The time and the horizon that it gives out never fall.
+   *
+   * @param clockPosition a manifest with positions beyond this one would wait for the clock
+   */
+  public void place(long timeMillis, IdRules idRules, long clockPosition) {
     if (hasSeals() && mayMoveTime()) {
       require(idRules.horizonMillis() >= next.idRules().horizonMillis(), "the horizon only rises");
       next = next.movedTo(next.firstPosition(), Math.max(next.timeMillis(), timeMillis), idRules);
@@ -137,7 +141,7 @@ public final class PositionSequencer {
     }
     if (mayReserve()) {
       counters.increment(AsyncCounter.RESERVATIONS);
-      reservedPosition = next.firstPosition() + reserving.getFirst().seal.lead() + takeEarnedLead();
+      reservedPosition = next.firstPosition() + takeLead(reserving.getFirst().seal, clockPosition);
       give(reserving.remove(), reservedPosition);
     }
   }
@@ -153,13 +157,17 @@ public final class PositionSequencer {
   }
 
   /**
-   * A busy cluster needs a long lead. But what a reservation skips is lost, and a restored cluster
-   * may use only a million positions a second. So reservations skip little more than requests use.
+   * A busy cluster needs a long lead. But what a reservation skips is lost, and no position may
+   * overtake the clock. So a lead takes at most half of the positions that the clock has left. If
+   * the clock is behind, it skips about as many as requests use, so that every request still ends.
    */
-  private long takeEarnedLead() {
-    long lead = Math.min(MAX_EARNED_LEAD, orderedCount - countAtReservation);
+  private long takeLead(AsyncMessage.Seal seal, long clockPosition) {
+    long usedCount = orderedCount - countAtReservation;
     countAtReservation = orderedCount;
-    return lead;
+    long spareCount = (clockPosition - next.firstPosition()) / 2;
+    return Math.min(
+        seal.lead() + Math.min(MAX_EARNED_LEAD, usedCount),
+        Math.max(spareCount, context.tuning().firstLead() + usedCount));
   }
 
   private boolean mayReserve() {

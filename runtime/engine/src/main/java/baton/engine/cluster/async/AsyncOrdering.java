@@ -339,7 +339,8 @@ final class AsyncOrdering implements Ordering {
     }
     sequencer.place(
         timeMillis,
-        new IdRules(horizon.advance(timeMillis, clock.realMillis()), settings.datedIdsOnly()));
+        new IdRules(horizon.advance(timeMillis, clock.realMillis()), settings.datedIdsOnly()),
+        manifests.clockPosition());
     sendOutput();
   }
 

@@ -148,6 +148,11 @@ public final class ManifestWriter {
     return settledPosition;
   }
 
+  /** A manifest with positions beyond this one waits until the clock has reached them. */
+  public long clockPosition() {
+    return 1_000 * context.clock().wallMillis();
+  }
+
   /** It covers every manifest that has been recorded. */
   public Timeline timeline() {
     return timeline;
@@ -172,7 +177,7 @@ public final class ManifestWriter {
   private void recordInTime(Manifest manifest) {
     inlineBytes = queue.readyBytes();
     long end = manifest.next().firstPosition();
-    long aheadMicros = Math.min(end + 1 - 1_000 * context.clock().wallMillis(), end - recordedEnd);
+    long aheadMicros = Math.min(end + 1 - clockPosition(), end - recordedEnd);
     recordedEnd = end;
     if (aheadMicros > 0) {
       context.jobs().after(1_000 * aheadMicros, () -> record(manifest));

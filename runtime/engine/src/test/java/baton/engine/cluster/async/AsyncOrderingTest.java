@@ -106,7 +106,12 @@ class AsyncOrderingTest {
             packets,
             first ->
                 new AsyncContext(
-                    noClasses, topology, AsyncTuning.DEFAULT, Tuning.DEFAULT, first, 0),
+                    noClasses,
+                    topology,
+                    AsyncTuning.DEFAULT.with("firstLead", LEAD),
+                    Tuning.DEFAULT,
+                    first,
+                    0),
             /* replayHere= */ null,
             /* controlLog= */ null,
             new StreamOffsets(Snapshot.first(1, 1)),
