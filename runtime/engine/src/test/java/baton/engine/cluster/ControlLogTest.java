@@ -11,7 +11,10 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord.Claim;
 import baton.engine.cluster.control.ControlRecord.LeaderAppend;
 import baton.engine.cluster.control.ControlRecord.LeaderProbe;
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
@@ -49,6 +52,19 @@ class ControlLogTest {
     link(before, manifest(5, 9));
 
     assertThat(ControlLogState.read(log).batches()).containsExactly(batch(0, 5));
+  }
+
+  @Test
+  void theFirstManifestAfterARestoreMaySettleNothing() {
+    Manifest second = manifest(105, 109);
+    link(
+        founded,
+        Timeline.EMPTY.restoredAt(0, 0, 0, 100),
+        new Manifest(second.batches(), 100, 0, second.next()));
+
+    assertThat(ControlLogState.read(log).unsettledBatches())
+        .map(LoggedBatch::endPosition)
+        .containsExactly(105L, 109L);
   }
 
   @Test

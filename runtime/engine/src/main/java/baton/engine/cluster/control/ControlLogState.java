@@ -360,7 +360,10 @@ public final class ControlLogState {
       return;
     }
     long end = batches.isEmpty() ? snapshot.position() : batches.getLast().endPosition();
-    if (!isUnbroken(snapshot.position(), batches) || end < unsettledBatches.settledPosition()) {
+    // Until the first batch after a restore is committed, the settled position is where it begins.
+    long settled = unsettledBatches.settledPosition();
+    if (!isUnbroken(snapshot.position(), batches)
+        || (end < settled && !timeline.skips(end, settled))) {
       throw trimmedMeanwhile();
     }
   }
