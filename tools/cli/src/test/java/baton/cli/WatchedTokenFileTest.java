@@ -73,7 +73,7 @@ class WatchedTokenFileTest {
         "[Shop.buy] NEW\nNEW\n",
         "OLD\n\0\0\0"
       })
-  void aBadFileIsReportedOnceAndChangesNothing(String text) throws IOException {
+  void aBadFileIsReportedOnceAndOnlyRevokes(String text) throws IOException {
     WatchedTokenFile watched = watch(OLD);
     write(text.replace("NEW", NEW).replace("OLD", OLD));
 
@@ -82,6 +82,26 @@ class WatchedTokenFileTest {
         .hasMessageContaining("tokens.txt")
         .hasMessageNotContaining(NEW);
     assertThat(watched.poll()).isEmpty();
+    assertThat(watched.inForce())
+        .map(TokenFiles.Line::token)
+        .isEqualTo(text.contains("OLD") ? List.of(OLD) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW  # rotated\n",
+        "NEW # was OLD\n",
+        "// OLD\r\nNEW\r\n",
+        "NEW\nOLD revoked\n",
+        "NEW\n[Shop.buy] OLD\na note\n"
+      })
+  void aSlipElsewhereInTheFileDoesNotUndoARevocation(String text) throws IOException {
+    WatchedTokenFile watched = watch(OLD + "\n" + NEW + "\n");
+    write(text.replace("NEW", NEW).replace("OLD", OLD));
+
+    assertThat(settled(watched)).isEmpty();
+    assertThat(watched.inForce()).map(TokenFiles.Line::token).containsExactly(NEW);
   }
 
   @Test

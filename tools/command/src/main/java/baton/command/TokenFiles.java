@@ -115,7 +115,7 @@ public final class TokenFiles {
     return line.isBlank() || line.strip().startsWith("#");
   }
 
-  private static Line split(int number, String text, String variable, String source) {
+  static Line split(int number, String text, String variable, String source) {
     if (!text.startsWith("[") || !variable.equals(CALL_VARIABLE)) {
       return new Line(number, text, Set.of());
     }

@@ -3,21 +3,26 @@ package baton.command;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
- * Decides when the changed text of a token file counts. Until then the tokens in force stay, so a
- * file that is half written, broken or missing neither locks clients out nor lets anyone in.
+ * Decides when the changed text of a token file counts. A file that is refused lets nobody new in,
+ * but still revokes each token that it no longer grants, so that no slip undoes a revocation.
  */
 public final class WatchedTokenFile {
   /** The first part of a random token is too long to guess if it has this many characters. */
   private static final int SAFE_FRAGMENT_CHARS = 20;
 
+  /** A comment, as any of the usual kinds of file would mark it. */
+  private static final Pattern NOTE = Pattern.compile("(^|\\h)(#|//|--|;|/\\*|<!--).*");
+
   /** The file's text, or else why it cannot be read. */
-  private record Look(String text, String problem) {}
+  private record Look(String text, String problem, long modifiedMillis) {}
 
   private final Path file;
   private final String variable;
   private List<TokenFiles.Line> inForce;
+  private List<TokenFiles.Line> lastAccepted;
   private Look previous;
   private boolean isJudged;
 
@@ -25,13 +30,15 @@ public final class WatchedTokenFile {
     this.file = file;
     this.variable = variable;
     this.inForce = inForce;
+    lastAccepted = inForce;
   }
 
   /**
    * Reads the file, and returns its tokens if they differ from those in force. A text counts only
    * when two polls in a row have seen it, since its writer may not have finished.
    *
-   * @throws UsageException once for each text that is refused
+   * @throws UsageException once for each text that is refused. {@link #inForce} may then have
+   *     shrunk.
    */
   public Optional<List<TokenFiles.Line>> poll() {
     Look look = look();
@@ -43,19 +50,47 @@ public final class WatchedTokenFile {
       return Optional.empty();
     }
     isJudged = true;
+    List<TokenFiles.Line> before = inForce;
+    inForce =
+        before.stream()
+            .filter(old -> look.text.lines().anyMatch(line -> grants(line, old)))
+            .toList();
     if (look.problem != null) {
       throw new UsageException(look.problem);
     }
-    List<TokenFiles.Line> before = inForce;
     inForce = parse(look.text);
+    lastAccepted = inForce;
     return inForce.equals(before) ? Optional.empty() : Optional.of(inForce);
   }
 
-  private Look look() {
+  public List<TokenFiles.Line> inForce() {
+    return inForce;
+  }
+
+  /** Whether the line, but for a note, gives that token the rights that it has. */
+  private boolean grants(String line, TokenFiles.Line old) {
     try {
-      return new Look(TokenFiles.contents(file), null);
+      return line.contains(old.token())
+          && TokenFiles.split(
+                  old.number(),
+                  NOTE.matcher(line).replaceFirst("").strip(),
+                  variable,
+                  file.toString())
+              .equals(old);
+    } catch (UsageException _) {
+      return false;
+    }
+  }
+
+  private Look look() {
+    long modifiedMillis = file.toFile().lastModified();
+    try {
+      return new Look(TokenFiles.contents(file), null, modifiedMillis);
     } catch (UsageException e) {
-      return new Look(null, e.getMessage());
+      // A worker that is short of file descriptors cannot read a file that nobody has touched.
+      boolean isUntouched =
+          previous != null && modifiedMillis != 0 && previous.modifiedMillis == modifiedMillis;
+      return isUntouched ? previous : new Look("", e.getMessage(), modifiedMillis);
     }
   }
 
@@ -73,7 +108,7 @@ public final class WatchedTokenFile {
 
   /** Many files of secrets lack their last line break, so that alone is no reason to refuse one. */
   private boolean mayBeCutShort(String last) {
-    List<String> known = inForce.stream().map(TokenFiles.Line::token).toList();
+    List<String> known = lastAccepted.stream().map(TokenFiles.Line::token).toList();
     return !known.contains(last)
         && (last.length() < SAFE_FRAGMENT_CHARS
             || known.stream().anyMatch(token -> token.startsWith(last)));

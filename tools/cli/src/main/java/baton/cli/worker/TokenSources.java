@@ -57,7 +57,11 @@ final class TokenSources {
                   log.info("Read {} again. Tokens in it: {}.", source.file, lines.size());
                 });
       } catch (UsageException e) {
-        log.warn("{} The tokens that it had before stay in force.", e.getMessage());
+        tokens.replace(source.kind, grantsOf(watched.inForce()));
+        log.warn(
+            "{} Only the earlier tokens that still have a line stay in force: {}.",
+            e.getMessage(),
+            watched.inForce().size());
       } catch (InterruptedException e) {
         return;
       }
