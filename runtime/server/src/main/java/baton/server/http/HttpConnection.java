@@ -146,9 +146,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
   }
 
-  /** Null unless the headers ask for HTTP/2. They are dropped before the body has arrived. */
+  /**
+   * Null unless the client itself asks for HTTP/2. A proxy would relay an upgraded connection
+   * blindly, past all of its rules. The headers are dropped before the body has arrived.
+   */
   private static FullHttpRequest upgradeIn(HttpHeaders headers) {
-    if (!headers.containsValue(HttpHeaderNames.UPGRADE, HTTP_UPGRADE_PROTOCOL_NAME, true)) {
+    if (!headers.containsValue(HttpHeaderNames.UPGRADE, HTTP_UPGRADE_PROTOCOL_NAME, true)
+        || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderNames.UPGRADE, true)
+        || !headers.containsValue(HttpHeaderNames.CONNECTION, HTTP_UPGRADE_SETTINGS_HEADER, true)
+        || ProxyHeaders.areIn(headers)) {
       return null;
     }
     var request =

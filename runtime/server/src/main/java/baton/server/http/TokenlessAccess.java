@@ -48,8 +48,7 @@ final class TokenlessAccess {
   private static boolean isLocal(SocketAddress client, HttpHeaders headers) {
     return client instanceof InetSocketAddress address
         && address.getAddress().isLoopbackAddress()
-        && !headers.contains("Forwarded")
-        && !headers.contains("X-Forwarded-For");
+        && !ProxyHeaders.areIn(headers);
   }
 
   private boolean mayBeRebound(String host) {
