@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +129,47 @@ class ProvidersTest {
   }
 
   @Test
+  void aConflictAnswersOnlyTheFirstRequestWithItsKey() throws Exception {
+    Queue<Integer> statuses = new ConcurrentLinkedQueue<>(List.of(409, 0, 409, 200));
+    provider.createContext(
+        "/charge",
+        exchange -> {
+          int status = statuses.remove();
+          if (status != 0) {
+            respond(exchange, status, "{}");
+          }
+        });
+    String url = "--effect=Charge=" + urlOf("/charge");
+    start("data", url, "--effect-answers=Charge=402,409", "--effect-timeout=600");
+    assertThat(paymentOf(charge("first"))).contains("409");
+
+    charge("overlapped");
+    Await.until(() -> statuses.size() == 2);
+    dev.destroyForcibly().waitFor();
+    Files.delete(folder.resolve("data.out"));
+    start("data", url);
+
+    assertThat(paymentOf("overlapped")).contains("200");
+  }
+
+  @Test
+  void anIllegibleBodyFailsOnlyAnEffectThatNeedsIt() throws Exception {
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/json; charset=us-ascii");
+          respond(exchange, 200, "{\"code\":\"payé\"}");
+        });
+    start("data", "--effect=Charge=" + urlOf("/"), "--effect=Refund=" + urlOf("/"));
+    command("call", "Order.refund", charge("a"));
+
+    Await.until(
+        () ->
+            command("pending").contains("not us-ascii") && !command("pending").contains("Refund"));
+    assertThat(command("call", "Order.payment", "a")).doesNotContain("pay");
+  }
+
+  @Test
   void aBacklogShowsWithItsErrorButNeverWithASecret() throws Exception {
     provider.createContext(
         "/refund", exchange -> respond(exchange, 401, "\u001B[2Jno such\nkey " + API_KEY));
@@ -149,6 +192,17 @@ class ProvidersTest {
     }
     assertThat(command("pending") + Files.readString(folder.resolve("data.out")))
         .doesNotContain(API_KEY);
+  }
+
+  private String charge(String order) {
+    command("call", "Order.open", order);
+    command("call", "Order.charge", order);
+    return order;
+  }
+
+  private String paymentOf(String order) throws Exception {
+    Await.until(() -> command("call", "Order.payment", order).contains("httpStatus"));
+    return command("call", "Order.payment", order);
   }
 
   private String headersFor(String effect) throws IOException {

@@ -19,7 +19,7 @@ public record Destination(
     Set<Integer> answerStatuses,
     Allowance allowance) {
 
-  /** A header with this value gets each effect's idempotency key. */
+  /** Stands for each effect's idempotency key, anywhere in a header's value. */
   public static final String KEY_PLACEHOLDER = "{idempotencyKey}";
 
   /** It leaves out whatever may be a secret. */

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Says what a receiver's response means, by the customs of HTTP and of Standard Webhooks. */
 final class ReceiverResponses {
@@ -19,12 +20,23 @@ final class ReceiverResponses {
   /** An effect is never given up, so a receiver that is gone is only asked seldom. */
   private static final long WAIT_WHEN_GONE_MILLIS = Duration.ofMinutes(5).toMillis();
 
+  /** Markup or prose. Outside 2xx no answer takes anything from it, so it need not be legible. */
+  private static final Pattern ERROR_PAGE = Pattern.compile("\\s*[<\\p{Alpha}]");
+
   private ReceiverResponses() {}
 
   static EffectReceivers.Response read(
-      Destination destination, int status, Function<String, Optional<String>> header, String body) {
+      Destination destination,
+      int status,
+      Function<String, Optional<String>> header,
+      byte[] bytes) {
+    ResponseText decoded = ResponseText.of(bytes, header);
+    String body = decoded.text();
     if (status / 100 == 2 || destination.answerStatuses().contains(status)) {
-      return new EffectReceivers.Accepted(status, body);
+      boolean isIgnored = status / 100 != 2 && ERROR_PAGE.matcher(body).lookingAt();
+      return decoded.fault() != null && isIgnored
+          ? new EffectReceivers.Accepted(status, "")
+          : new EffectReceivers.Accepted(status, body, decoded.fault());
     }
     String reason = "status " + status;
     // Following it would hand the secret headers to whatever the response names.

@@ -84,6 +84,9 @@ public final class Webhooks {
     return new EffectReceivers() {
       private final Map<String, Integer> callsInFlight = new HashMap<>();
 
+      /** By the effect's ID. A second call would overlap the first at the receiver. */
+      private final Map<String, List<Consumer<Response>>> callbacksOfOpenCalls = new HashMap<>();
+
       @Override
       public boolean has(String effectName) {
         return destinations.containsKey(effectName);
@@ -106,6 +109,11 @@ public final class Webhooks {
 
       @Override
       public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
+        var callbacks = callbacksOfOpenCalls.computeIfAbsent(effect.id(), _ -> new ArrayList<>(1));
+        callbacks.add(callback);
+        if (callbacks.size() > 1) {
+          return;
+        }
         callsInFlight.merge(effect.name(), 1, Integer::sum);
         threads.execute(
             () -> {
@@ -115,7 +123,7 @@ public final class Webhooks {
               worker.execute(
                   () -> {
                     callsInFlight.merge(effect.name(), -1, Integer::sum);
-                    callback.accept(response);
+                    callbacksOfOpenCalls.remove(effect.id()).forEach(each -> each.accept(response));
                   });
             });
       }
@@ -135,14 +143,13 @@ public final class Webhooks {
 
   private EffectReceivers.Response exchange(
       StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
-    Future<HttpResponse<String>> exchange = null;
+    Future<HttpResponse<byte[]>> exchange = null;
     try {
       exchange =
           http.sendAsync(
               requestFor(sender, effect, traceHeaders),
-              BodyHandlers.limiting(
-                  BodyHandlers.ofString(StandardCharsets.UTF_8), MAX_ANSWER_BYTES));
-      HttpResponse<String> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+              BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_ANSWER_BYTES));
+      HttpResponse<byte[]> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return ReceiverResponses.read(
           destinations.get(effect.name()),
           response.statusCode(),
@@ -169,6 +176,7 @@ public final class Webhooks {
             .header(
                 "Content-Type",
                 destination.isPlainJson() ? "application/json" : "application/cloudevents+json")
+            .header("Accept-Encoding", "identity")
             .header("Idempotency-Key", effect.idempotencyKey())
             .header("webhook-id", effect.idempotencyKey())
             .header("webhook-timestamp", Long.toString(seconds))
@@ -179,8 +187,7 @@ public final class Webhooks {
         .forEach(
             (name, value) ->
                 request.setHeader(
-                    name,
-                    value.equals(Destination.KEY_PLACEHOLDER) ? effect.idempotencyKey() : value));
+                    name, value.replace(Destination.KEY_PLACEHOLDER, effect.idempotencyKey())));
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
       signatures.add(signer.sign(effect.idempotencyKey(), seconds, body));

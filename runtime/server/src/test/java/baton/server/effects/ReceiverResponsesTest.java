@@ -7,6 +7,7 @@ import baton.engine.cluster.port.EffectReceivers.Allowance;
 import baton.engine.cluster.port.EffectReceivers.Failed;
 import baton.engine.cluster.port.EffectReceivers.Response;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,9 @@ class ReceiverResponsesTest {
 
   private static Response read(int status, Map<String, String> headers) {
     return ReceiverResponses.read(
-        PROVIDER, status, name -> Optional.ofNullable(headers.get(name)), "body");
+        PROVIDER,
+        status,
+        name -> Optional.ofNullable(headers.get(name)),
+        "body".getBytes(StandardCharsets.UTF_8));
   }
 }

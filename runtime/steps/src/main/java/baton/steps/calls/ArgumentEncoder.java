@@ -81,7 +81,11 @@ final class ArgumentEncoder {
     boolean[] given = new boolean[members.length];
     for (String name; (name = json.nextFieldName()) != null; ) {
       int index = Member.indexOf(name, members);
-      if (index < 0 || given[index]) {
+      if (index < 0 && owner != null && owner.hasCache(name)) {
+        json.nextToken(); // A client cannot tell a cache from another transient field.
+        json.skipChildren();
+        continue;
+      } else if (index < 0 || given[index]) {
         throw BadCall.malformed(unexpectedName(name, index, members));
       }
       given[index] = true;

@@ -30,9 +30,7 @@ import java.util.TreeMap;
 public final class Catalogue {
   /** Makes parsers for what clients send, with bounds on nesting and on the length of numbers. */
   public static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+      JsonInput.factoryBuilder()
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(256)
@@ -277,6 +275,20 @@ public final class Catalogue {
   }
 
   /**
+   * Its bytes for the log. An answer's JSON is followed by the form that runs, so that no outcome
+   * depends on a parser. Workers of 0.3.0 would ignore that form, so their jars get none.
+   */
+  public byte[] encode(InternalCall call) {
+    byte[] bytes = call.toBytes();
+    return call instanceof InternalCall.Answer && shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)
+        ? new ByteWriter()
+            .writeRaw(bytes, 0, bytes.length)
+            .writeBytes(translate(call, endpointOf(call)))
+            .toByteArray()
+        : bytes;
+  }
+
+  /**
    * Checks a call and gives its bytes for the log. It runs none of the application's code.
    *
    * @param key the target's key, or null for a static workflow
@@ -325,8 +337,14 @@ public final class Catalogue {
     return hasReads && open(call).endpoint().isReadOnly();
   }
 
-  /** Whether another version would take a call that this one has encoded, with the same meaning. */
+  /**
+   * Whether another version would take a call that this one has encoded, with the same meaning.
+   * That is never so for an answer, since it lacks whatever this version had no use for.
+   */
   public boolean readsLike(Catalogue other, byte[] call) {
+    if (InternalCall.isInternal(call)) {
+      return !(InternalCall.decode(call) instanceof InternalCall.Answer);
+    }
     Endpoint endpoint = open(call).endpoint();
     return other.bySignature.get(endpoint.signature) instanceof Endpoint counterpart
         && counterpart.form().equals(endpoint.form());
@@ -346,13 +364,13 @@ public final class Catalogue {
       }
     }
     try {
-      if (InternalCall.isInternal(call)) {
-        InternalCall decoded = InternalCall.decode(call);
-        Endpoint endpoint = endpointOf(decoded);
-        return new ResolvedCall(
-            endpoint, translate(decoded, endpoint), 1 + endpoint.encodedSignature.length);
-      }
       ByteReader in = new ByteReader(call);
+      if (InternalCall.isInternal(call)) {
+        InternalCall decoded = InternalCall.decode(in);
+        Endpoint endpoint = endpointOf(decoded);
+        byte[] runnable = in.hasMore() ? in.readBytes() : translate(decoded, endpoint);
+        return new ResolvedCall(endpoint, runnable, 1 + endpoint.encodedSignature.length);
+      }
       in.skip(1);
       throw new StaleCall("there is no workflow " + in.readString());
     } catch (MalformedBytes | BadCall e) {

@@ -64,7 +64,11 @@ public sealed interface InternalCall {
   }
 
   static InternalCall decode(byte[] call) {
-    ByteReader in = new ByteReader(call);
+    return decode(new ByteReader(call));
+  }
+
+  /** Leaves the reader at whatever {@link Catalogue#encode(InternalCall)} has added. */
+  static InternalCall decode(ByteReader in) {
     in.skip(CallBytes.INTERNAL.length);
     String typeName = in.readString();
     String key = in.readString();

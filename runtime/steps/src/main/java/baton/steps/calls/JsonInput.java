@@ -1,10 +1,16 @@
 package baton.steps.calls;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /** Reads one JSON value that came from outside. A refusal says what is wrong, and where. */
@@ -20,11 +26,21 @@ public final class JsonInput {
           " \\((start marker at|for \\w+ starting at|not recognized as) .*|: enable `.*"
               + "|, from `[^`]*`|(?<=') \\(code [^)]*\\)");
 
-  /** UTF-16 begins with a byte that UTF-8 never has, or has a zero beside each ASCII character. */
-  private static final Pattern OTHER_ENCODING =
-      Pattern.compile("Invalid UTF-8|CTRL-CHAR, code 0\\)");
+  /** UTF-16 without a byte-order mark is valid UTF-8, with a zero beside each ASCII character. */
+  private static final String ZERO_CHARACTER = "CTRL-CHAR, code 0)";
+
+  private static final String NOT_UTF_8 = "it must be UTF-8, with only ASCII outside its strings";
 
   private JsonInput() {}
+
+  /**
+   * Begins every factory whose parsers read data. They keep no table of the names that they have
+   * seen: a map's keys can overflow it, by the process's seed and by what was parsed before, and
+   * valid JSON then fails. Give them characters, since they would replace a malformed byte.
+   */
+  public static JsonFactoryBuilder factoryBuilder() {
+    return new JsonFactoryBuilder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES);
+  }
 
   /**
    * Runs the reader on UTF-8 text, which must hold nothing after the value.
@@ -33,8 +49,13 @@ public final class JsonInput {
    * @throws BadCall if the text is not JSON
    */
   public static <T> T read(byte[] utf8, int offset, int length, String name, Reader<T> reader) {
-    try (JsonParser json = Catalogue.JSON.createParser(utf8, offset, length)) {
+    var text =
+        new InputStreamReader(
+            new ByteArrayInputStream(utf8, offset, length), StandardCharsets.UTF_8.newDecoder());
+    try (JsonParser json = Catalogue.JSON.createParser(text)) {
       return read(json, name, reader);
+    } catch (CharacterCodingException _) {
+      throw BadCall.malformed("the body is not JSON: " + NOT_UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -59,8 +80,8 @@ public final class JsonInput {
     } catch (JsonProcessingException e) {
       String place = placeOf(e.getLocation() == null ? json.currentLocation() : e.getLocation());
       String reason =
-          OTHER_ENCODING.matcher(e.getOriginalMessage()).find()
-              ? "it must be UTF-8, with only ASCII outside its strings"
+          e.getOriginalMessage().contains(ZERO_CHARACTER)
+              ? NOT_UTF_8
               : INTERNALS.matcher(e.getOriginalMessage()).replaceAll("");
       throw BadCall.malformed("the body is not JSON" + place + ": " + reason);
     }

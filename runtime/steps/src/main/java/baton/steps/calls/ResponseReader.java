@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.regex.Pattern;
 
 /**
  * Takes from a receiver's response what the effect's type of answer has a place for. That happens
@@ -15,6 +16,7 @@ final class ResponseReader {
   private static final String STATUS_MEMBER = "httpStatus";
 
   private static final int NO_STATUS = 0;
+  private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
 
   private final char[] text;
   private final JsonParser in;
@@ -49,7 +51,10 @@ final class ResponseReader {
             in.nextToken();
             new ResponseReader(text, in, out).copy(shape, status);
           }
-          return answer.toString();
+          // UTF-8 has no form for half of a surrogate pair, so it must stay escaped.
+          return LONE_SURROGATE
+              .matcher(answer.toString())
+              .replaceAll(half -> "\\\\u" + Integer.toHexString(half.group().charAt(0)));
         });
   }
 

@@ -13,9 +13,10 @@ import java.util.Set;
 
 /**
  * Notes what the JSON of one result does not show: the class of a part that is of a subclass of its
- * declared one, the milliseconds of a {@link Date}, and the order of a sorted collection. It is
- * stored after the result, as the reply's next member, so the result keeps the form that every
- * client knows: {@code "ann", "details":{"":"shop.Savings"}}.
+ * declared one or of an {@linkplain ClassDetails open type}, the milliseconds of a {@link Date},
+ * and the order of a sorted collection. It is stored after the result, as the reply's next member,
+ * so the result keeps the form that every client knows: {@code "ann",
+ * "details":{"":"shop.Savings"}}.
  */
 public final class ResultDetails {
   /** No result has this in it, since a {@link JsonWriter} writes no space between tokens. */
@@ -28,6 +29,8 @@ public final class ResultDetails {
   private final List<Object> path = new ArrayList<>();
 
   private final int maxBytes;
+
+  final ClassDetails classes = new ClassDetails(this::pointer, this::add);
 
   /** Null until a part is met whose JSON alone leaves a doubt. */
   private JsonWriter out;
@@ -44,6 +47,7 @@ public final class ResultDetails {
       Shape shape = open.remove();
       if (shape.hasSubclass
           || shape.raw == Date.class
+          || shape.isOpen
           || mayBeSorted(shape)
           || (shape.form == JsonKind.OTHER && !shape.shapes.superclasses.isEmpty())
           || seen.size() > MAX_SHAPES) {
@@ -111,8 +115,9 @@ public final class ResultDetails {
   }
 
   void noteOrder(Object collection, Shape declared) {
-    if (mayBeSorted(declared)
-        && KeyOrders.detailOf(collection, declared.raw).orElse(null) instanceof String order) {
+    Class<?> known = declared.isOpen ? ClassDetails.classOf(collection) : declared.raw;
+    if ((declared.isOpen || mayBeSorted(declared))
+        && KeyOrders.detailOf(collection, known).orElse(null) instanceof String order) {
       begin();
       add(order);
     }
@@ -140,15 +145,28 @@ public final class ResultDetails {
   }
 
   private void add(String detail) {
-    if (out.size() >= maxBytes) {
-      return;
+    add(pointer(), detail);
+  }
+
+  private void add(String name, String detail) {
+    begin();
+    if (!isFull()) {
+      out.ascii(out.size() > START.length() ? "," : "");
+      out.string(name).mark(':').string(detail);
     }
+  }
+
+  private boolean isFull() {
+    return out != null && out.size() >= maxBytes;
+  }
+
+  /** Empty once nothing more is kept, since a path of long names takes long to spell. */
+  private String pointer() {
     StringBuilder pointer = new StringBuilder();
-    for (Object step : path) {
+    for (Object step : isFull() ? List.of() : path) {
       pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1"));
     }
-    out.ascii(out.size() > START.length() ? "," : "");
-    out.string(pointer.toString()).mark(':').string(detail);
+    return pointer.toString();
   }
 
   /** A result that fits must commit, so the details are left out if they do not fit beside it. */

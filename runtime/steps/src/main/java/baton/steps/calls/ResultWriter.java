@@ -120,6 +120,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     requireRoomToNest();
     if (details != null) {
       details.noteValue(value, declared);
+      if (declared.isOpen && hasForm(value, declared)) {
+        details.classes.noteValue(value);
+      }
     }
     if (value instanceof String text) {
       out.string(text);
@@ -130,6 +133,15 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     } else {
       writeByShape(value, declared);
     }
+  }
+
+  /** The rest is written as null or as an error, and a lambda's class has no lasting name. */
+  private static boolean hasForm(Object value, Shape declared) {
+    return shapeOf(value, declared).form != JsonKind.OTHER
+        || isText(value)
+        || value instanceof Number
+        || value instanceof BitSet
+        || value instanceof Map.Entry;
   }
 
   private void requireRoomToNest() {
@@ -242,6 +254,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
             && declared.key().hasSubclass
             && details.noteKeys(map.keySet(), declared.key()))) {
       details.noteOrder(map, declared);
+    }
+    if (details != null && isObject && declared.key().isOpen) {
+      details.classes.noteKeys(map.keySet());
     }
     out.mark(isObject ? '{' : '[');
     int index = 0;

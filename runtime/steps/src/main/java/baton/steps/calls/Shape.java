@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.steps.release.CompilerRelease;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -37,6 +38,9 @@ public final class Shape {
   /** Whether a value's JSON does not show its class, although that need not be this one. */
   final boolean hasSubclass;
 
+  /** Whether a reply has {@link ClassDetails} for it. Those of earlier jars replay without them. */
+  final boolean isOpen;
+
   private volatile Shape element;
   private volatile Shape key;
   private volatile Shape usualInstance;
@@ -58,6 +62,7 @@ public final class Shape {
     form = JsonKind.of(boxed, shapes.isApplicationClass(raw));
     hasSubclass =
         (form == JsonKind.ENTITY || form == JsonKind.PLAIN) && shapes.superclasses.contains(raw);
+    isOpen = ClassDetails.isOpen(raw) && shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
     isScalar =
         switch (form) {
           case OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, ENTITY, SOME_ENTITY, OTHER -> false;
@@ -194,6 +199,20 @@ public final class Shape {
       members = found.toArray(Member[]::new);
     }
     return members;
+  }
+
+  /** Whether the class has a field of that name that the compiler has hidden as a cache. */
+  boolean hasCache(String name) {
+    for (Class<?> type = raw; shapes.isApplicationClass(type); type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (field.getName().equals(name)
+            && field.isSynthetic()
+            && Modifier.isTransient(field.getModifiers())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void collectFields(Class<?> type, Map<String, Field> fields) {

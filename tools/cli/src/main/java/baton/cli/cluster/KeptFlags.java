@@ -1,5 +1,6 @@
 package baton.cli.cluster;
 
+import baton.cli.effects.ClassValues;
 import baton.cli.effects.EffectOptions;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
@@ -82,14 +83,23 @@ final class KeptFlags {
       String value = parts.length == 2 ? parts[1] : flag.equals(OPEN) ? "true" : words.get(++i);
       String[] pair = value.split("=", 2);
       if (!REPEATED.contains(flag)) {
-        values.put(flag, value);
+        put(values, flag, value);
       } else if (pair.length == 2) {
-        values.put(flag + " " + pair[0], pair[1]);
+        put(values, flag + " " + pair[0], pair[1]);
       } else {
         throw new UsageException(flag + " needs NAME=VALUE.");
       }
     }
     return values;
+  }
+
+  /** As at a worker, only a later {@code --set} replaces an earlier one. */
+  private static void put(Map<String, String> values, String key, String value) {
+    values.merge(
+        key,
+        value,
+        (first, second) ->
+            key.startsWith(SET + " ") ? second : ClassValues.combine(key, first, second));
   }
 
   /** The words that give a worker that flag again. */

@@ -28,43 +28,49 @@ public final class EffectOptions {
   private static final String RATE = "--effect-rate";
   private static final String IN_FLIGHT = "--effect-in-flight";
   private static final String BODY = "--effect-body";
-  private static final String ANSWERS = "--effect-answers";
+  static final String ANSWERS = "--effect-answers";
 
   /** The flags that say more of a class that has a URL. */
   public static final Set<String> SETTINGS = Set.of(RATE, IN_FLIGHT, HEADERS_FILE, BODY, ANSWERS);
 
   @Option(
       names = "--effect",
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=URL",
       description = "Post effects of that class there. Those with no URL wait.")
   Map<String, String> urls = new LinkedHashMap<>();
 
   @Option(
       names = RATE,
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=N",
       description = "The most calls a second from the whole cluster, or with N/m a minute.")
   Map<String, String> rates = new LinkedHashMap<>();
 
   @Option(
       names = IN_FLIGHT,
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=N",
       description = "The most calls of the whole cluster that have no response yet.")
   Map<String, String> inFlight = new LinkedHashMap<>();
 
   @Option(
       names = HEADERS_FILE,
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=FILE",
       description = "Add the headers in it, one a line, such as Authorization: Bearer KEY.")
   Map<String, String> headerFiles = new LinkedHashMap<>();
 
   @Option(
       names = BODY,
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=FORM",
       description = "json for the record alone. Default: cloudevent.")
   Map<String, String> bodies = new LinkedHashMap<>();
 
   @Option(
       names = ANSWERS,
+      parameterConsumer = ClassValues.class,
       paramLabel = "CLASS=STATUS,...",
       description = "Statuses that are answers besides 2xx, such as 402.")
   Map<String, String> answers = new LinkedHashMap<>();
@@ -155,7 +161,7 @@ public final class EffectOptions {
                 .map(Integer::parseInt)
                 .orElse(Allowance.ANY));
     Set<Integer> statuses =
-        valueOf(ANSWERS, name, "[2-5]\\d\\d(, ?[2-5]\\d\\d)*", "HTTP statuses, such as 402,409")
+        valueOf(ANSWERS, name, "[2-5]\\d\\d(, ?[2-5]\\d\\d)*", "HTTP statuses, such as 402,404")
             .stream()
             .flatMap(text -> Stream.of(text.split(", ?")))
             .map(Integer::valueOf)

@@ -2,6 +2,7 @@ package baton.cli.effects;
 
 import baton.command.TextFiles;
 import baton.command.UsageException;
+import baton.server.effects.Destination;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,10 @@ final class HeaderFiles {
 
   /** What another kind of file would leave out of the value, and HTTP would send with it. */
   private static final Pattern DECORATED_VALUE = Pattern.compile("[\"'].*|.*[,;]|(.* )?#.*");
+
+  /** Sent as it stands, a misspelt placeholder would give every effect the same key. */
+  private static final Pattern OTHER_PLACEHOLDER =
+      Pattern.compile("(?i)idempotency[-_. ]?key|\\{ *[a-z_][a-z_. -]*}|<[a-z_][a-z_. -]*>");
 
   private HeaderFiles() {}
 
@@ -59,6 +64,10 @@ final class HeaderFiles {
       return "has no value";
     } else if (DECORATED_VALUE.matcher(parts[1]).matches()) {
       return "has quotes around its value, or a comment or punctuation after it";
+    } else if (OTHER_PLACEHOLDER
+        .matcher(parts[1].replace(Destination.KEY_PLACEHOLDER, "key"))
+        .find()) {
+      return "has a placeholder other than " + Destination.KEY_PLACEHOLDER;
     } else if (RESERVED_NAME.matcher(parts[0]).matches()) {
       return "has a header that only Baton may set";
     }

@@ -1,8 +1,8 @@
 package baton.cli.remote;
 
 import baton.command.UsageException;
+import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -21,7 +21,7 @@ import java.util.List;
 final class ArgumentText {
   static final ObjectMapper JSON =
       JsonMapper.builder(
-              JsonFactory.builder()
+              JsonInput.factoryBuilder()
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNumberLength(Integer.MAX_VALUE).build())
                   .build())

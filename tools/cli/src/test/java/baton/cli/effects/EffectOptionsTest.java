@@ -37,6 +37,8 @@ class EffectOptionsTest {
           tulip:              | no value
           Idempotency-Key: tulip | only Baton
           version: tulip      | repeats
+          Key: tulip-{idempotency_key} | a placeholder
+          Key: tulip ${TOKEN} | a placeholder
           """)
   void aWrongHeaderIsRefusedByItsLineAndNotQuoted(String line, String cause) throws IOException {
     Path file = Files.writeString(folder.resolve("headers"), "Version: 2\n" + line);
@@ -67,6 +69,35 @@ class EffectOptionsTest {
     assertThatThrownBy(options::destinations)
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(cause)
+        .hasMessageNotContaining("tulip");
+  }
+
+  @Test
+  void theStatusesOfRepeatedFlagsAddUp() {
+    EffectOptions options =
+        CommandLine.populateCommand(
+            new EffectOptions(),
+            "--effect=A=http://localhost/?a=b",
+            "--effect-answers=A=402",
+            "--effect-answers",
+            "A=404,410");
+
+    assertThat(options.destinations().get("A").answerStatuses()).containsOnly(402, 404, 410);
+    assertThat(options.destinations().get("A").url()).hasQuery("a=b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--effect",
+    "--effect-rate",
+    "--effect-in-flight",
+    "--effect-body",
+    "--effect-headers-file"
+  })
+  void aSecondValueForOneClassIsRefused(String flag) {
+    assertThatThrownBy(
+            () -> CommandLine.populateCommand(new EffectOptions(), flag, "A=1", flag, "A=tulip"))
+        .hasMessageContaining(flag + " A is given twice")
         .hasMessageNotContaining("tulip");
   }
 

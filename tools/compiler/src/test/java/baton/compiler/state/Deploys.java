@@ -210,7 +210,10 @@ final class Deploys {
   void answerEffects(String typeName, String key, String answerJson) {
     OneWorker worker = new OneWorker(present, state);
     for (PendingEffect effect : pendingEffects(typeName, key)) {
-      worker.run(present.catalogue().answer(typeName, key, effect, answerJson).toBytes());
+      worker.run(
+          present
+              .catalogue()
+              .encode(present.catalogue().answer(typeName, key, effect, answerJson)));
     }
     state = worker.store();
   }

@@ -46,6 +46,7 @@ class ResultDetailsTest {
               return new Views(set, map.keySet(), Collections.synchronizedSet(map.navigableKeySet()), Collections.synchronizedMap(map));
             }
             record Views(Set<String> fromMap, Set<String> keys, Set<String> locked, Map<String, Boolean> lockedMap) {}
+            @Workflow public static Object open() { return List.of("a", Optional.of(5L), Map.of(1, 'c')); }
             @Workflow public static Plain plain() { return new Plain(5); }
           }
           """);
@@ -58,7 +59,7 @@ class ResultDetailsTest {
                 + "{'/tariffs/1':'shop.Main$HalfPrice','/owners/a~1b':'shop.Main$Savings'}");
     assertThat(replyOf(JAR, "base")).isEqualTo("'bob', 'details':{}");
     assertThat(replyOf(JAR, "sums")).isEqualTo("{'cy':1}, 'details':{'':null}");
-    assertThat(replyOf(JAR, "best")).endsWith("'details':{'/value':'shop.Main$HalfPrice'}");
+    assertThat(replyOf(JAR, "best")).contains("'details':{", ",'/value':'shop.Main$HalfPrice'");
     assertThat(replyOf(JAR, "dates")).endsWith("'details':{'/0':'1234'}");
     assertThat(replyOf(JAR, "plain")).isEqualTo("{'cents':5}");
   }
@@ -77,6 +78,20 @@ class ResultDetailsTest {
         .endsWith(
             "'details':{'/fromMap':'caseInsensitive','/keys':'caseInsensitive',"
                 + "'/locked':'caseInsensitive','/lockedMap':'caseInsensitive'}");
+  }
+
+  @Test
+  void theyNameTheClassesInAnOpenTypeUnlessTheJarFirstRanWithoutThat() {
+    byte[] earlier = new JarLoader(JAR).with(Map.of(CompilerVersion.RESOURCE, new byte[] {1}));
+
+    assertThat(replyOf(earlier, "open")).isEqualTo("['a',5,{'1':'c'}]");
+    assertThat(replyOf(earlier, "best")).endsWith("'details':{'/value':'shop.Main$HalfPrice'}");
+    assertThat(replyOf(JAR, "open"))
+        .isEqualTo(
+            "['a',5,{'1':'c'}], 'details':{'class:*':'java.lang.String','class:':'java.util.List',"
+                + "'optional:/1':'java.util.Optional','class:/1':'java.lang.Long',"
+                + "'class:/2':'java.util.Map','keys:/2':'java.lang.Integer',"
+                + "'class:/2/1':'java.lang.Character'}");
   }
 
   @Test

@@ -19,6 +19,7 @@ import baton.steps.PendingSummary;
 import baton.steps.Runner;
 import baton.steps.UnreadableState;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
@@ -85,6 +86,9 @@ final class EffectDeliveries {
   /** An operator may have answered what is held for these. */
   private final SequencedSet<StateKey> changedSenders = new LinkedHashSet<>();
 
+  /** The effects from this position on have had no try that their deliveries do not count. */
+  private long rememberedPosition;
+
   private boolean lanesHaveReleased;
   private long durablePosition;
   private int workLeft;
@@ -112,8 +116,10 @@ final class EffectDeliveries {
       Program program,
       int[] owned,
       int mostAnswering,
+      long firstPosition,
       LongSupplier leaderClock) {
     this.mostAnswering = mostAnswering;
+    rememberedPosition = firstPosition;
     this.maxEffectsInFlight = maxEffectsInFlight;
     this.clock = clock;
     this.telemetry = telemetry;
@@ -380,6 +386,8 @@ final class EffectDeliveries {
       if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.lane.isClogged()) {
         // It has served its wait, so a sweep may bring it back at any time.
         release(delivery);
+        rememberedPosition =
+            Math.max(rememberedPosition, EffectIds.positionOf(delivery.effect.id()) + 1);
         its.lane.overflowed(delivery.effect);
         hasLeftAny = true;
       } else {
@@ -396,32 +404,51 @@ final class EffectDeliveries {
     }
     switch (response) {
       case Failed failure -> failed(its, delivery, failure);
+      case Accepted accepted when accepted.isProvisional() && !isFirstWithItsKey(delivery) ->
+          failed(its, delivery, accepted.asProvisionalFailure());
       case Accepted accepted -> submitAnswer(its, delivery, accepted);
     }
   }
 
+  /** A key of the application's own may also be that of another effect, or of a restored run. */
+  private boolean isFirstWithItsKey(Delivery delivery) {
+    return delivery.failures == 0
+        && !delivery.effect.hasOwnKey()
+        && EffectIds.positionOf(delivery.effect.id()) >= rememberedPosition;
+  }
+
   private void submitAnswer(EffectClass its, Delivery delivery, Accepted response) {
-    StateKey sender = delivery.sender;
     int status = response.status();
+    InternalCall.Answer answer;
     try {
-      InternalCall.Answer answer =
-          program
-              .catalogue()
-              .answerIn(sender.typeName(), sender.key(), delivery.effect, status, response.body());
-      int bytes = answer.json().length();
-      its.throttle.answerSubmitted(bytes);
-      submitter.submit(
-          answer,
-          leaderClock.getAsLong(),
-          reply -> {
-            its.throttle.answerEnded(bytes);
-            answered(its, delivery, status, reply);
-          });
-      postWhatFits(its);
-    } catch (BadCall mismatch) {
-      String reason = "the answer does not fit: " + mismatch.getMessage();
-      failed(its, delivery, new Failed(reason, status, 0, false));
+      answer = answerIn(delivery, response);
+    } catch (RuntimeException | StackOverflowError unfit) {
+      // Reading changes nothing, so no response, however odd, is a reason to stop the worker.
+      String reason = unfit instanceof BadCall ? unfit.getMessage() : unfit.toString();
+      failed(its, delivery, new Failed("the answer does not fit: " + reason, status, 0, false));
+      return;
     }
+    int bytes = answer.json().length();
+    its.throttle.answerSubmitted(bytes);
+    submitter.submit(
+        answer,
+        leaderClock.getAsLong(),
+        reply -> {
+          its.throttle.answerEnded(bytes);
+          answered(its, delivery, status, reply);
+        });
+    postWhatFits(its);
+  }
+
+  private InternalCall.Answer answerIn(Delivery delivery, Accepted response) {
+    StateKey sender = delivery.sender;
+    Catalogue catalogue = program.catalogue();
+    if (response.bodyFault() != null
+        && catalogue.answerShape(sender.typeName(), delivery.effect).isPresent()) {
+      throw BadCall.malformed(response.bodyFault());
+    }
+    return catalogue.answerIn(
+        sender.typeName(), sender.key(), delivery.effect, response.status(), response.body());
   }
 
   private void answered(EffectClass its, Delivery delivery, int status, SubmissionReply reply) {

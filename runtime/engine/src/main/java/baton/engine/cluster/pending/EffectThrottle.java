@@ -112,6 +112,8 @@ final class EffectThrottle {
         clock.now() < pausedUntil
             || answeringCount >= maxAnswering
             || answeringBytes >= EffectLane.MAX_BYTES / 2;
-    return mustWait ? 0 : maxPosted - postedCount;
+    // The calls of earlier generations still load the receiver.
+    int openCount = Math.max(postedCount, receivers.callsInFlight().getOrDefault(effectName, 0));
+    return mustWait ? 0 : Math.max(0, maxPosted - openCount);
   }
 }

@@ -8,6 +8,7 @@ import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.state.DatedIds;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.SipHash;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ final class InternalCallSubmitter {
 
   private final DeferredEvents deferred;
   private final AdmissionQueue admission;
+  private final Catalogue catalogue;
   private final long secretKey;
 
   /** By the classes of entity and effect, so that one whose calls are all slow delays no other. */
@@ -43,7 +45,12 @@ final class InternalCallSubmitter {
   private final SplittableRandom random;
 
   InternalCallSubmitter(
-      DeferredEvents deferred, Platform platform, AdmissionQueue admission, long secretKey) {
+      DeferredEvents deferred,
+      Platform platform,
+      AdmissionQueue admission,
+      Catalogue catalogue,
+      long secretKey) {
+    this.catalogue = catalogue;
     this.secretKey = secretKey;
     this.deferred = deferred;
     this.admission = admission;
@@ -61,7 +68,7 @@ final class InternalCallSubmitter {
             : call.typeName();
     Group group =
         gathering.computeIfAbsent(kind, _ -> new Group(kind, new ArrayList<>(), new ArrayList<>()));
-    group.calls.add(new Submission.Call(id, call.toBytes()));
+    group.calls.add(new Submission.Call(id, catalogue.encode(call)));
     group.callbacks.add(callback);
     if (group.calls.size() == MAX_TOGETHER) {
       admit(gathering.remove(kind));
@@ -83,6 +90,7 @@ final class InternalCallSubmitter {
     admission.admit(
         AdmissionQueue.internalClient(group.kind),
         group.calls,
+        catalogue,
         replies -> deferred.add(() -> answer(group.callbacks, replies)));
   }
 

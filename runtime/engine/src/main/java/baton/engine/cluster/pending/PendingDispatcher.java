@@ -59,7 +59,9 @@ public final class PendingDispatcher implements PendingIndex.Observer {
     this.leaderClock = leaderClock;
     firstPosition = start.firstPosition();
     owned = partitions.stream().toArray();
-    submitter = new InternalCallSubmitter(deferred, platform, admission, fingerprintKey);
+    submitter =
+        new InternalCallSubmitter(
+            deferred, platform, admission, program.catalogue(), fingerprintKey);
     int maxAtOnce = Math.min(MAX_AT_ONCE, admission.maxInternalCount());
     wakes = new TimerWakes(clock, telemetry, pending, submitter::submit, owned, maxAtOnce);
     deliveries =
@@ -74,6 +76,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             program,
             owned,
             maxAtOnce,
+            firstPosition,
             this::nowMillis);
   }
 

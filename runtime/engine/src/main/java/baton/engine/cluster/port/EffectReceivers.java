@@ -37,8 +37,32 @@ public interface EffectReceivers {
 
   sealed interface Response {}
 
-  /** The status counts as an answer. Nobody has checked that the body fits the effect. */
-  record Accepted(int status, String body) implements Response {}
+  /**
+   * The status counts as an answer. Nobody has checked that the body fits the effect.
+   *
+   * @param bodyFault why the body could not be decoded, or null
+   */
+  record Accepted(int status, String body, String bodyFault) implements Response {
+    public Accepted(int status, String body) {
+      this(status, body, null);
+    }
+
+    /**
+     * Whether the status can mean "not now". It then says nothing of another request with the same
+     * key, which may be running or have taken effect.
+     */
+    public boolean isProvisional() {
+      return switch (status) {
+        case 408, 409, 423, 425, 429 -> true;
+        default -> status >= 500;
+      };
+    }
+
+    public Failed asProvisionalFailure() {
+      String reason = "status %d, which is no answer if its key may have been sent before: %s";
+      return new Failed(reason.formatted(status, body), status, 0, false);
+    }
+  }
 
   /**
    * @param status zero if there was no response
@@ -70,6 +94,9 @@ public interface EffectReceivers {
     return text;
   }
 
-  /** Does not block. It calls back once on the worker's thread, later but within a bounded time. */
+  /**
+   * Does not block. It calls back once on the worker's thread, later but within a bounded time. If
+   * this process still has a call open for the effect, it may give that call's response.
+   */
   void post(StateKey sender, PendingEffect effect, Consumer<Response> callback);
 }

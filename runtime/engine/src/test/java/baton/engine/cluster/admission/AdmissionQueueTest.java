@@ -13,6 +13,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.InternalCall;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,6 +141,26 @@ class AdmissionQueueTest {
     assertThat(handedBack).containsExactly("pay null", "place null", "close null");
     assertThat(admission.take(4)).map(each -> each.submission().name()).containsExactly("greet");
     assertThat(admission.heldCount()).isEqualTo(1);
+  }
+
+  @Test
+  void aDeployHandsBackTheAnswersThatTheOldCodeRead() {
+    Catalogue before = Catalogue.of(List.of(), List.of());
+    List<InternalCall> handedBack = new ArrayList<>();
+    InternalCall answer = new InternalCall.Answer("Order", "o", "Charge", "e", "{}");
+    admission.codeChanged(before);
+    for (InternalCall call : List.of(answer, new InternalCall.Wake("Order", "sleeper"))) {
+      admission.admit(
+          1,
+          List.of(new Submission.Call(call.key(), call.toBytes())),
+          before,
+          _ -> handedBack.add(call));
+    }
+
+    admission.codeChanged(Catalogue.of(List.of(), List.of()));
+
+    assertThat(handedBack).containsExactly(answer);
+    assertThat(admission.take(2)).map(each -> each.submission().name()).containsExactly("sleeper");
   }
 
   @Test

@@ -68,6 +68,7 @@ class EffectDeliveriesTest implements EffectReceivers {
             fake(Program.class, name -> name.equals("newRunner") ? decoder : List.of()),
             new int[0],
             MAILS,
+            0,
             () -> 0);
     deliveries.sent(MAILER, 1);
     failEverythingFor(100);

@@ -54,6 +54,7 @@ class UnreadableSenderTest {
             program,
             owned,
             1,
+            0,
             () -> 0);
 
     deliveries.sent(SENDER, 0);

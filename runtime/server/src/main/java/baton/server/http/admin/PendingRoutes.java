@@ -14,6 +14,7 @@ import baton.server.http.exchange.ReplyJson;
 import baton.server.http.exchange.Response;
 import baton.steps.PendingEffect;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import baton.steps.program.Program;
@@ -73,6 +74,7 @@ public final class PendingRoutes {
           try {
             submit(
                 exchange,
+                program.catalogue(),
                 program.catalogue().answer(className, key, effect, body),
                 inspected.reply(0).timeMillis(),
                 notPending);
@@ -83,12 +85,17 @@ public final class PendingRoutes {
   }
 
   private void submit(
-      HttpExchange exchange, InternalCall answer, long timeMillis, Refusal notPending) {
+      HttpExchange exchange,
+      Catalogue readWith,
+      InternalCall answer,
+      long timeMillis,
+      Refusal notPending) {
     Submission call =
-        new Submission.Call(DatedIds.of(timeMillis, UUID.randomUUID()), answer.toBytes());
-    calls.submit(
+        new Submission.Call(DatedIds.of(timeMillis, UUID.randomUUID()), readWith.encode(answer));
+    calls.hand(
         exchange,
         List.of(call),
+        readWith,
         callGroup -> {
           SubmissionReply reply = callGroup.reply(0);
           if (reply == null || reply.status() == SubmissionReply.Status.EXPIRED) {
@@ -97,8 +104,9 @@ public final class PendingRoutes {
             throw notPending;
           }
           JsonWriter json = new JsonWriter();
-          return Response.json(
-              ReplyJson.reply(World.internalRequestId(reply.position()), reply, json), json);
+          exchange.respond(
+              Response.json(
+                  ReplyJson.reply(World.internalRequestId(reply.position()), reply, json), json));
         });
   }
 

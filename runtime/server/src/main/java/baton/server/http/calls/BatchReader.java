@@ -29,11 +29,13 @@ final class BatchReader {
   private final Catalogue catalogue;
   private final HttpExchange exchange;
   private final JsonParser json;
+  private final Utf8Offsets offsets;
 
   private BatchReader(Catalogue catalogue, HttpExchange exchange, JsonParser json) {
     this.catalogue = catalogue;
     this.exchange = exchange;
     this.json = json;
+    offsets = new Utf8Offsets(exchange.body());
   }
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
@@ -142,7 +144,7 @@ final class BatchReader {
   }
 
   private int offset() {
-    return (int) json.currentTokenLocation().getByteOffset();
+    return offsets.byteOffsetOf(json.currentTokenLocation().getCharOffset());
   }
 
   private CallEntry finish(Draft draft) {

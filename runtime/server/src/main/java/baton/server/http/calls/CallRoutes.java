@@ -276,7 +276,8 @@ public final class CallRoutes {
     hand(exchange, submissions, null, next);
   }
 
-  private void hand(
+  /** The same for calls that must not run unless the code reads them as {@code readWith} did. */
+  public void hand(
       HttpExchange exchange,
       List<Submission> submissions,
       Catalogue readWith,

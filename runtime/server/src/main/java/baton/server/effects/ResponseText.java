@@ -1,0 +1,45 @@
+package baton.server.effects;
+
+import io.netty.handler.codec.http.HttpUtil;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The body of a response, decoded by the charset that it declares.
+ *
+ * @param fault why the text is not what the receiver meant, or null. The text is then fit only for
+ *     an error message.
+ */
+record ResponseText(String text, String fault) {
+  static ResponseText of(byte[] body, Function<String, Optional<String>> header) {
+    if (body.length == 0) {
+      return new ResponseText("", null);
+    }
+    String encoding = header.apply("Content-Encoding").orElse("");
+    if (encoding.matches("(?i).*(gzip|deflate|compress|br|zstd).*")) {
+      return faulty(body, "it has Content-Encoding " + encoding + ", which Baton did not ask for");
+    }
+    String charset =
+        header
+            .apply("Content-Type")
+            .map(HttpUtil::getCharsetAsSequence)
+            .map(name -> name.toString().replace("\"", "").strip())
+            .orElse("UTF-8");
+    try {
+      return new ResponseText(
+          Charset.forName(charset).newDecoder().decode(ByteBuffer.wrap(body)).toString(), null);
+    } catch (CharacterCodingException _) {
+      return faulty(body, "it is not " + charset + "; its Content-Type must name its charset");
+    } catch (IllegalArgumentException _) {
+      return faulty(body, "its Content-Type names the unknown charset " + charset);
+    }
+  }
+
+  private static ResponseText faulty(byte[] body, String fault) {
+    return new ResponseText(new String(body, StandardCharsets.UTF_8), fault);
+  }
+}

@@ -1,0 +1,138 @@
+package baton.server.effects;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.port.EffectReceivers;
+import baton.engine.cluster.port.EffectReceivers.Accepted;
+import baton.engine.cluster.port.EffectReceivers.Response;
+import baton.engine.state.StateKey;
+import baton.server.spans.Spans;
+import baton.steps.PendingEffect;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class WebhookExchangesTest {
+  private static final String ANSWER = "{\"name\":\"Zoë Müller\"}";
+
+  private final BlockingQueue<Runnable> workerTasks = new LinkedBlockingQueue<>();
+  private final List<Headers> requests = new CopyOnWriteArrayList<>();
+  private HttpServer provider;
+  private EffectReceivers receivers;
+
+  @BeforeEach
+  void start() throws IOException {
+    provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    provider.start();
+    Destination destination =
+        new Destination(
+            URI.create("http://127.0.0.1:" + provider.getAddress().getPort()),
+            Map.of("Request-Id", "shop-{idempotencyKey}"),
+            true,
+            Set.of(402),
+            EffectReceivers.Allowance.UNLIMITED);
+    receivers =
+        new Webhooks(Map.of("Charge", destination), List.of(), Webhooks.USUAL_TIMEOUT)
+            .answeringOn(workerTasks::add, Spans.NONE);
+  }
+
+  @AfterEach
+  void stop() {
+    provider.stop(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "application/json, UTF-8",
+    "application/json; charset=ISO-8859-1, ISO-8859-1",
+    "text/json;Charset=\"windows-1252\"; v=2, windows-1252",
+    "application/json; charset=utf-16, x-UTF-16LE-BOM"
+  })
+  void aBodyIsDecodedByItsDeclaredCharset(String type, String charset) throws Exception {
+    respondWith(200, "Content-Type", type, ANSWER.getBytes(charset));
+
+    assertThat(post(1)).containsExactly(new Accepted(200, ANSWER));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, Content-Type, application/json, not UTF-8",
+    "402, Content-Type, application/json; charset=us-ascii, not us-ascii",
+    "200, Content-Type, application/json; charset=runes, unknown charset",
+    "402, Content-Encoding, gzip, Content-Encoding"
+  })
+  void aBodyThatCannotBeDecodedSaysWhy(int status, String header, String value, String cause)
+      throws Exception {
+    respondWith(status, header, value, ANSWER.getBytes(ISO_8859_1));
+
+    assertThat(((Accepted) post(1).getFirst()).bodyFault()).contains(cause);
+  }
+
+  @Test
+  void theStatusOfAnIllegibleErrorPageStillCounts() throws Exception {
+    respondWith(402, "Content-Type", "text/html", "<p>Refusé".getBytes(ISO_8859_1));
+
+    assertThat(post(1)).containsExactly(new Accepted(402, ""));
+  }
+
+  @Test
+  void theKeyIsFilledInWithinAHeader() throws Exception {
+    respondWith(200, "Content-Type", "text/plain", new byte[0]);
+    post(1);
+
+    assertThat(requests.getFirst().get("Request-Id")).containsExactly("shop-e1");
+  }
+
+  @Test
+  void anEffectWhoseCallIsOpenIsNotPostedBesideIt() throws Exception {
+    respondWith(200, "Content-Type", "text/plain", new byte[0]);
+
+    assertThat(post(2)).containsExactly(new Accepted(200, ""), new Accepted(200, ""));
+    assertThat(requests).hasSize(1);
+    post(1);
+    assertThat(requests).hasSize(2);
+  }
+
+  private List<Response> post(int times) throws InterruptedException {
+    List<Response> responses = new ArrayList<>();
+    for (int i = 0; i < times; i++) {
+      receivers.post(
+          new StateKey("Order", "o"), new PendingEffect("e1", "Charge", "{}"), responses::add);
+    }
+    while (responses.size() < times) {
+      workerTasks.take().run();
+    }
+    return responses;
+  }
+
+  private void respondWith(int status, String header, String value, byte[] body) {
+    provider.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            requests.add(exchange.getRequestHeaders());
+            exchange.getResponseHeaders().add(header, value);
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(body);
+          }
+        });
+  }
+}

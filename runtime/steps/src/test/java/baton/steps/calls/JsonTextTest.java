@@ -1,0 +1,40 @@
+package baton.steps.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.Workflow;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JsonTextTest {
+  public interface Depot {
+    @Workflow
+    static int count(Map<String, Integer> bins) {
+      return bins.size();
+    }
+  }
+
+  @Test
+  void anAnswerKeepsHalfOfASurrogatePair() {
+    assertThat(ResponseReader.answerIn(null, 200, "\"ab\\ud83d\"")).isEqualTo("\"ab\\ud83d\"");
+  }
+
+  /** Keys with a long common beginning overflow Jackson's table of names. */
+  @Test
+  void aMapIsReadAlikeWhateverWasReadBefore() {
+    Catalogue catalogue = Catalogue.of(List.of(Depot.class), List.of());
+    for (int depot = 0; depot < 200; depot++) {
+      String member = "\"warehouse-%06d/%%03d-%%03d-%%03d\":1".formatted(depot);
+      String json =
+          IntStream.range(0, 3_000)
+              .mapToObj(i -> member.formatted(i / 400 + 1, i / 20 % 20 + 1, i % 20 + 1))
+              .collect(Collectors.joining(",", "[{", "}]"));
+
+      assertThat(catalogue.encode("Depot", null, "count", json))
+          .isEqualTo(catalogue.encode("Depot", null, "count", json));
+    }
+  }
+}
