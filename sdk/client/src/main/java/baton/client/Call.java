@@ -29,10 +29,19 @@ public final class Call<R> {
 
   private final JavaType resultType;
 
+  /** Whether that is the workflow's own type, and not one that the caller chose. */
+  private final boolean isDeclared;
+
   /** Where to look for the classes of exceptions, or null to look nowhere. */
   private final ClassLoader application;
 
-  private Call(RequestId id, ObjectNode entry, JavaType resultType, ClassLoader application) {
+  private Call(
+      RequestId id,
+      ObjectNode entry,
+      JavaType resultType,
+      boolean isDeclared,
+      ClassLoader application) {
+    this.isDeclared = isDeclared;
     this.id = id;
     this.entry = entry;
     this.resultType = resultType;
@@ -49,7 +58,11 @@ public final class Call<R> {
       String className, String key, String method, JsonNode arguments) {
     JavaType anyJson = ClientJson.MAPPER.constructType(JsonNode.class);
     return new Call<>(
-        new RequestId(null), entry(className, key, method, arguments.deepCopy()), anyJson, null);
+        new RequestId(null),
+        entry(className, key, method, arguments.deepCopy()),
+        anyJson,
+        false,
+        null);
   }
 
   public static <R> Call<R> of(Workflows.Returning0<R> workflow) {
@@ -116,12 +129,13 @@ public final class Call<R> {
 
   /** The same call under an ID of your own, such as one that you keep across your own restarts. */
   public Call<R> withId(String id) {
-    return new Call<>(new RequestId(Objects.requireNonNull(id)), entry, resultType, application);
+    return new Call<>(
+        new RequestId(Objects.requireNonNull(id)), entry, resultType, isDeclared, application);
   }
 
   /** The same call, with its result read as another type. That may be {@link JsonNode}. */
   public <T> Call<T> returning(Class<T> type) {
-    return new Call<>(id, entry, ClientJson.MAPPER.constructType(type), application);
+    return new Call<>(id, entry, ClientJson.MAPPER.constructType(type), false, application);
   }
 
   public String id() {
@@ -171,9 +185,13 @@ public final class Call<R> {
       throw new Aborted(reply).asOriginal(application);
     }
     try {
+      JsonNode details = reply.json().path("details");
       return (R)
           ResultReader.fromJson(
-              reply.json().get("result"), reply.json().path("details"), resultType);
+              reply.json().get("result"),
+              details,
+              resultType,
+              new OpenParts(details, application, isDeclared));
     } catch (RuntimeException e) { // It may be of a class that the caller takes for an abort.
       throw new UnreadableResult(reply, resultType.toCanonical(), e);
     }
@@ -195,6 +213,7 @@ public final class Call<R> {
             workflow.method().getName(),
             arguments),
         workflow.resultType(),
+        true,
         workflow.owner().getClassLoader());
   }
 

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
  * The contract's JSON forms, on the client's side. Jackson does the scalars. The rest is walked
@@ -41,6 +43,8 @@ final class ClientJson {
   static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
+                  // A map's keys can overflow the table of names, and valid JSON then fails.
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                   .streamReadConstraints( // A worker bounds its replies, and each must be readable.
                       StreamReadConstraints.builder()
                           .maxNumberLength(Integer.MAX_VALUE)
@@ -52,12 +56,15 @@ final class ClientJson {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
+  private static final Pattern BACKSLASH_OR_SURROGATE =
+      Pattern.compile("(?i)\\\\(?:\\\\|u(d[89a-f]\\p{XDigit}{2}))");
+
   private ClientJson() {}
 
   /** Every fraction becomes a decimal, but for the negative zero, which no decimal is. */
   static JsonNode parse(byte[] json) throws IOException {
     try (JsonParser parser =
-        new JsonParserDelegate(MAPPER.createParser(json)) {
+        new JsonParserDelegate(MAPPER.createParser(textOf(json))) {
           @Override
           public boolean isNaN() throws IOException {
             return getText().equals("-0.0"); // So Jackson reads it as a double.
@@ -66,6 +73,17 @@ final class ClientJson {
       JsonNode tree = MAPPER.readTree(parser);
       return tree == null ? MissingNode.getInstance() : tree;
     }
+  }
+
+  /** Jackson takes half of a surrogate pair in a name only if it is not escaped. */
+  private static String textOf(byte[] json) {
+    return BACKSLASH_OR_SURROGATE
+        .matcher(new String(json, StandardCharsets.UTF_8))
+        .replaceAll(
+            escape ->
+                escape.group(1) == null
+                    ? "$0"
+                    : Character.toString(Integer.parseInt(escape.group(1), 16)));
   }
 
   static JsonNode toJson(Object value, JavaType type) {
@@ -94,7 +112,8 @@ final class ClientJson {
       return new TextNode("-0.0"); // As a number it would be read as a decimal, which has one zero.
     } else if (value instanceof Collection<?> || value.getClass().isArray()) {
       ArrayNode array = MAPPER.createArrayNode();
-      elements(value).forEach(element -> array.add(toJson(element, content(type))));
+      StableOrder.of(elements(value), type)
+          .forEach(element -> array.add(toJson(element, content(type))));
       return array;
     } else if (value instanceof Map<?, ?> map) {
       return mapToJson(map, type);
@@ -136,6 +155,7 @@ final class ClientJson {
         throw new IllegalStateException(e);
       }
     }
+    ExactArguments.requireRemadeAlike(value, object, type);
     return object;
   }
 
@@ -146,6 +166,10 @@ final class ClientJson {
     List<Field> fields = fields(type.getSuperclass());
     for (Field field : type.getDeclaredFields()) {
       if (!field.isSynthetic() && !Modifier.isStatic(field.getModifiers())) {
+        if (fields.stream().anyMatch(inherited -> inherited.getName().equals(field.getName()))) {
+          throw new IllegalArgumentException(
+              field + " hides an inherited field, which JSON has no name for");
+        }
         field.setAccessible(true);
         fields.add(field);
       }
@@ -160,7 +184,7 @@ final class ClientJson {
         .resolveMemberType(field.getGenericType(), declaring.getBindings());
   }
 
-  private static Collection<?> elements(Object container) {
+  static Collection<?> elements(Object container) {
     if (container instanceof Collection<?> collection) {
       return collection;
     }

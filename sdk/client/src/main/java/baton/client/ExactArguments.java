@@ -1,10 +1,13 @@
 package baton.client;
 
 import baton.Entity;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -29,6 +32,23 @@ final class ExactArguments {
       throw refusal(value, declared, "its order would be lost, so copy it to a list");
     } else if (isOpen(value, declared) && !isNatural(value)) {
       throw refusal(value, declared, "declare its type, or use a String, Long, List or Map");
+    }
+  }
+
+  /** Makes it as a worker would, from copies of its fields. */
+  static void requireRemadeAlike(Object value, JsonNode json, JavaType type) {
+    try {
+      Optional<Remaking> remaking =
+          type.isRecordType()
+              ? Optional.of(Remaking.ofRecord(value.getClass()))
+              : Remaking.ofPlainClass(value.getClass());
+      if (remaking.isPresent()) {
+        remaking.get().make(ResultReader.fieldsOfArgument(json, type));
+      }
+    } catch (Remaking.Changed e) {
+      throw refusal(value, type, e.getMessage() + ", so move that work to a method of its own");
+    } catch (ReflectiveOperationException | JsonProcessingException | IllegalArgumentException e) {
+      // Only a worker can tell whether it can be made, and it aborts the call if not.
     }
   }
 

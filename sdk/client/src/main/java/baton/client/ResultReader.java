@@ -17,8 +17,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.time.ZoneId;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Date;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** Makes the Java value of one result. A part's place is its JSON pointer, as in the reply. */
 final class ResultReader {
@@ -53,16 +56,25 @@ final class ResultReader {
    */
   private final JsonNode details;
 
-  private ResultReader(JsonNode details) {
+  private final OpenParts openParts;
+
+  private ResultReader(JsonNode details, OpenParts openParts) {
     this.details = details;
+    this.openParts = openParts;
   }
 
-  static Object fromJson(JsonNode json, JsonNode details, JavaType type) {
+  static Object fromJson(JsonNode json, JsonNode details, JavaType type, OpenParts openParts) {
     try {
-      return new ResultReader(details).read(json, type, "");
+      return new ResultReader(details, openParts).read(json, type, "");
     } catch (ReflectiveOperationException | JsonProcessingException e) {
       throw new IllegalArgumentException(e.toString(), e);
     }
+  }
+
+  static Map<Field, Object> fieldsOfArgument(JsonNode json, JavaType type)
+      throws ReflectiveOperationException, JsonProcessingException {
+    JsonNode none = MAPPER.createObjectNode();
+    return new ResultReader(none, new OpenParts(none, null, false)).valuesOfFields(json, type, "");
   }
 
   private Object read(JsonNode json, JavaType type, String place)
@@ -70,8 +82,16 @@ final class ResultReader {
     Class<?> raw = type.getRawClass();
     if (raw == JsonNode.class) {
       return json;
+    } else if (OpenParts.isOpen(raw)) {
+      return readOpen(json, type, place);
     } else if (raw == Optional.class) {
-      return Optional.ofNullable(read(json, type.containedTypeOrUnknown(0), place));
+      JavaType inner = type.containedTypeOrUnknown(0);
+      return Optional.ofNullable(
+          OpenParts.isOpen(inner.getRawClass())
+              ? readBare(json, inner, place)
+              : read(json, inner, place));
+    } else if (raw == AtomicReference.class) {
+      throw new IllegalArgumentException("a reply leaves out what an AtomicReference holds");
     } else if (raw == OptionalInt.class) {
       return json.isNull() ? OptionalInt.empty() : OptionalInt.of(json.asInt());
     } else if (raw == OptionalLong.class) {
@@ -103,7 +123,13 @@ final class ResultReader {
           : raw.getMethod("parse", CharSequence.class).invoke(null, json.asText());
     } else if (raw == Date.class) {
       return readDate(place);
-    } else if (isJdk(raw) || raw.isEnum()) {
+    } else if (raw.isEnum()) {
+      return Stream.of(raw.getEnumConstants())
+          .filter(constant -> ((Enum<?>) constant).name().equals(json.asText()))
+          .findAny()
+          .orElseThrow(
+              () -> new IllegalArgumentException(raw.getName() + " has no constant " + json));
+    } else if (isJdk(raw)) {
       return MAPPER.treeToValue(json, type);
     }
     for (Class<?> variant : variantsOf(raw)) {
@@ -114,6 +140,40 @@ final class ResultReader {
     }
     JavaType actual = actualType(type, place);
     return json.isTextual() ? readEntity(json.asText(), actual) : readFields(json, actual, place);
+  }
+
+  private Object readOpen(JsonNode json, JavaType declared, String place)
+      throws ReflectiveOperationException, JsonProcessingException {
+    Class<?> optional = openParts.optionalAt(place);
+    if (optional == null) {
+      return readBare(json, declared, place);
+    }
+    return read(json, MAPPER.constructType(optional), place);
+  }
+
+  /** Reads a part of an open type, without any optional around it. */
+  private Object readBare(JsonNode json, JavaType declared, String place)
+      throws ReflectiveOperationException, JsonProcessingException {
+    return json.isNull() ? null : readAs(openParts.classAt(place, json), json, declared, place);
+  }
+
+  /** A null class leaves the choice to Jackson. */
+  private Object readAs(Class<?> actual, JsonNode json, JavaType declared, String place)
+      throws ReflectiveOperationException, JsonProcessingException {
+    if (actual == null) {
+      return MAPPER.treeToValue(json, declared);
+    }
+    return Entity.class.isAssignableFrom(actual)
+        ? Entities.named(actual.asSubclass(Entity.class), json.asText().split("/", 2)[1])
+        : read(json, MAPPER.constructType(actual), place);
+  }
+
+  private Object readKey(String name, JavaType type, String placeOfMap)
+      throws ReflectiveOperationException, JsonProcessingException {
+    JsonNode json = new TextNode(name);
+    return OpenParts.isOpen(type.getRawClass())
+        ? readAs(openParts.classOfKeysAt(placeOfMap), json, type, NOWHERE)
+        : read(json, type, NOWHERE);
   }
 
   private Object readPart(JsonNode whole, String name, JavaType type, String placeOfWhole)
@@ -182,7 +242,7 @@ final class ResultReader {
       return sorted;
     } else if (type.hasRawClass(Iterable.class)) {
       return values;
-    } else if (type.hasRawClass(Set.class)) {
+    } else if (raw == Set.class || raw == HashSet.class) {
       return new LinkedHashSet<>(values);
     }
     Collection<Object> collection = MAPPER.readValue("[]", type);
@@ -208,7 +268,7 @@ final class ResultReader {
     }
     for (Map.Entry<String, JsonNode> entry : json.properties()) {
       map.put(
-          read(new TextNode(entry.getKey()), key(type), NOWHERE),
+          readKey(entry.getKey(), key(type), place),
           readPart(json, entry.getKey(), content(type), place));
     }
     String order = details.path(place).asText("");
@@ -216,6 +276,8 @@ final class ResultReader {
     if (raw.isAssignableFrom(TreeMap.class)
         && (SortedMap.class.isAssignableFrom(raw) || !order.isEmpty())) {
       return filled(new TreeMap<>(ReplyOrder.of(order, new ArrayList<>(map.keySet()))), map);
+    } else if (raw.isInstance(map)) {
+      return map;
     }
     return filled(
         MAPPER.readValue(
@@ -243,17 +305,23 @@ final class ResultReader {
     return Entities.named(found.asSubclass(Entity.class), classAndKey[1]);
   }
 
-  private Object readFields(JsonNode json, JavaType type, String place)
+  private Map<Field, Object> valuesOfFields(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
     Map<Field, Object> values = new LinkedHashMap<>();
     for (Field field : fields(type.getRawClass())) {
-      values.put(field, readPart(json, field.getName(), typeOf(field, type), place));
+      // A worker leaves out the transient fields that are caches.
+      if (json.has(field.getName()) || !Modifier.isTransient(field.getModifiers())) {
+        values.put(field, readPart(json, field.getName(), typeOf(field, type), place));
+      }
     }
+    return values;
+  }
+
+  private Object readFields(JsonNode json, JavaType type, String place)
+      throws ReflectiveOperationException, JsonProcessingException {
+    Map<Field, Object> values = valuesOfFields(json, type, place);
     if (type.isRecordType()) {
-      Class<?>[] components = values.keySet().stream().map(Field::getType).toArray(Class<?>[]::new);
-      Constructor<?> canonical = type.getRawClass().getDeclaredConstructor(components);
-      canonical.setAccessible(true);
-      return canonical.newInstance(values.values().toArray());
+      return Remaking.ofRecord(type.getRawClass()).make(values);
     }
     Object object = Instantiator.of(type.getRawClass());
     for (Map.Entry<Field, Object> entry : values.entrySet()) {

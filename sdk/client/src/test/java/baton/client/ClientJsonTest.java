@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.Entity;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DayOfWeek;
@@ -41,7 +42,7 @@ class ClientJsonTest {
     JsonNode json = ClientJson.toJson(new Ok<>(Duration.ofSeconds(1)), type);
 
     assertThat(json).hasToString("{\"@type\":\"Ok\",\"value\":\"PT1S\"}");
-    assertThat(ResultReader.fromJson(json, json.path("details"), type))
+    assertThat(ResultReader.fromJson(json, json.path("details"), type, null))
         .isEqualTo(new Ok<>(Duration.ofSeconds(1)));
   }
 
@@ -210,6 +211,21 @@ class ClientJsonTest {
     assertThat(resultOf("-0.0", Double.class).toString()).isEqualTo("-0.0");
     assertThat(resultOf("-0.0", Float.class).toString()).isEqualTo("-0.0");
     assertThat(resultOf("1.50", BigDecimal.class)).hasToString("1.50");
+  }
+
+  @Test
+  void aReplyIsReadAlikeWhateverWasReadBefore() throws Exception {
+    for (int depot = 0; depot < 200; depot++) {
+      ObjectNode bins = ClientJson.MAPPER.createObjectNode();
+      for (int i = 0; i < 3_000; i++) {
+        bins.put(
+            "warehouse-%06d/%03d-%03d-%03d"
+                .formatted(depot, i / 400 + 1, i / 20 % 20 + 1, i % 20 + 1),
+            1);
+      }
+      assertThat(resultOf(bins.toString(), JsonNode.class)).isEqualTo(bins);
+    }
+    assertThat(resultOf("{\"a\\ud83d\": 1}", JsonNode.class).has("a\ud83d")).isTrue();
   }
 
   record Owners(Map<Account, Long> sums) {}

@@ -7,6 +7,7 @@ import baton.Entity;
 import baton.Run;
 import baton.RunStatus;
 import baton.World;
+import baton.steps.calls.ClassDetails;
 import baton.steps.calls.KeyOrders;
 import baton.steps.calls.TextForms;
 import baton.testkit.state.Fields;
@@ -43,6 +44,8 @@ public final class Results {
 
   /** The names and indexes that lead to the part that is being written. */
   private final Deque<Object> path = new ArrayDeque<>();
+
+  private final ClassDetails classes = new ClassDetails(this::pointer, details::put);
 
   public Results() {
     this(new DeclaredTypes());
@@ -91,19 +94,28 @@ public final class Results {
   }
 
   private void noteDetail(String detail) {
+    details.put(pointer(), detail);
+  }
+
+  private String pointer() {
     StringBuilder pointer = new StringBuilder();
     path.forEach(
         step -> pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1")));
-    details.put(pointer.toString(), detail);
+    return pointer.toString();
   }
 
   private JsonNode node(Object value, JavaType declared) {
+    boolean isOpen = value != null && ClassDetails.isOpen(declared.getRawClass());
+    if (isOpen) {
+      classes.noteValue(value);
+    }
     if (value instanceof Date date) {
       noteDetail(Long.toString(date.getTime()));
     } else if (isOfSubclass(value, declared)) {
       noteDetail(value.getClass().getName());
     } else if (value instanceof Collection || value instanceof Map) {
-      KeyOrders.detailOf(value, declared.getRawClass()).ifPresent(this::noteDetail);
+      KeyOrders.detailOf(value, isOpen ? ClassDetails.classOf(value) : declared.getRawClass())
+          .ifPresent(this::noteDetail);
     }
     return switch (value) {
       case null -> NODES.nullNode();
@@ -123,7 +135,8 @@ public final class Results {
       case OptionalLong optional -> only(optional.stream().boxed());
       case OptionalDouble optional -> only(optional.stream().boxed());
       case BitSet bits -> array(bits.stream().boxed().toList(), types.of(Object.class));
-      case Map.Entry<?, ?> entry when Fields.isJdk(entry) -> entry(entry);
+      case Map.Entry<?, ?> entry when Fields.isJdk(entry) ->
+          entry(entry, types.of(Object.class), types.of(Object.class));
       case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
       case Map<?, ?> map ->
           map(map, types.argument(declared, Map.class, 0), types.argument(declared, Map.class, 1));
@@ -157,10 +170,10 @@ public final class Results {
     return node(numbers.findFirst().orElse(null), types.of(Object.class));
   }
 
-  private JsonNode entry(Map.Entry<?, ?> entry) {
+  private JsonNode entry(Map.Entry<?, ?> entry, JavaType keyType, JavaType valueType) {
     ObjectNode object = NODES.objectNode();
-    object.set("key", part("key", entry.getKey(), types.of(Object.class)));
-    return object.set("value", part("value", entry.getValue(), types.of(Object.class)));
+    object.set("key", part("key", entry.getKey(), keyType));
+    return object.set("value", part("value", entry.getValue(), valueType));
   }
 
   private JsonNode array(Collection<?> elements, JavaType elementType) {
@@ -170,6 +183,17 @@ public final class Results {
   }
 
   private JsonNode map(Map<?, ?> map, JavaType keyType, JavaType valueType) {
+    if (!map.keySet().stream().allMatch(Results::canBeName)) {
+      ArrayNode entries = NODES.arrayNode();
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        path.addLast(entries.size());
+        entries.add(entry(entry, keyType, valueType));
+        path.removeLast();
+      }
+      return entries;
+    } else if (ClassDetails.isOpen(keyType.getRawClass())) {
+      classes.noteKeys(map.keySet());
+    }
     ObjectNode object = NODES.objectNode();
     map.forEach(
         (key, value) -> {
@@ -183,6 +207,15 @@ public final class Results {
           object.set(name, part(name, value, valueType));
         });
     return isOrdered(map) ? specified(object) : object;
+  }
+
+  private static boolean canBeName(Object key) {
+    return switch (key) {
+      case null -> false;
+      case Enum<?> _, Entity _ -> true;
+      case Collection<?> _, Map<?, ?> _, Map.Entry<?, ?> _, Optional<?> _, BitSet _ -> false;
+      default -> Fields.isJdk(key) && !key.getClass().isArray();
+    };
   }
 
   /** Of a read-only view, only the spliterator tells. */

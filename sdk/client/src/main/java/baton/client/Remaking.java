@@ -1,0 +1,144 @@
+package baton.client;
+
+import baton.Entity;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Makes an object again from its fields, as the other side of a call must. That runs its
+ * constructor a second time, which gives another value if it escapes, scales or hashes what it
+ * gets.
+ *
+ * @param fields those that the maker's parameters stand for, in their order
+ */
+record Remaking(Executable maker, List<Field> fields) {
+  /** The new object is not the one whose fields were given. */
+  static final class Changed extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Changed(Field field) {
+      super("making it again from its fields changes '" + field.getName() + "'");
+    }
+  }
+
+  private static final Set<String> FACTORIES = Set.of("of", "valueOf", "create", "from");
+
+  static Remaking ofRecord(Class<?> type) throws NoSuchMethodException {
+    List<Field> fields = ClientJson.fields(type);
+    Class<?>[] types = fields.stream().map(Field::getType).toArray(Class<?>[]::new);
+    return new Remaking(type.getDeclaredConstructor(types), fields);
+  }
+
+  /**
+   * The most visible constructor or factory that takes the most fields. A worker checks the outcome
+   * of every other way to make a plain class itself.
+   */
+  static Optional<Remaking> ofPlainClass(Class<?> type) {
+    Stream<Method> factories =
+        Stream.of(type.getDeclaredMethods())
+            .filter(each -> Modifier.isStatic(each.getModifiers()) && each.getReturnType() == type)
+            .filter(each -> FACTORIES.contains(each.getName()));
+    return Stream.<Executable>concat(Stream.of(type.getDeclaredConstructors()), factories)
+        .filter(maker -> !Modifier.isPrivate(maker.getModifiers()))
+        .map(maker -> new Remaking(maker, fieldsTakenBy(maker, ClientJson.fields(type))))
+        .filter(each -> each.fields.size() == each.maker.getParameterCount())
+        .max(
+            Comparator.comparing((Remaking each) -> Modifier.isPublic(each.maker.getModifiers()))
+                .thenComparing(each -> each.fields.size())
+                .thenComparing(each -> each.maker instanceof Constructor));
+  }
+
+  /** Leaves out a parameter that could stand for several fields, or for none. */
+  private static List<Field> fieldsTakenBy(Executable maker, List<Field> all) {
+    List<Field> taken = new ArrayList<>();
+    for (Parameter parameter : maker.getParameters()) {
+      List<Field> fitting =
+          all.stream()
+              .filter(field -> field.getType() == parameter.getType())
+              .filter(
+                  field ->
+                      !parameter.isNamePresent() || field.getName().equals(parameter.getName()))
+              .toList();
+      if (fitting.size() == 1 && !taken.containsAll(fitting)) {
+        taken.addAll(fitting);
+      }
+    }
+    return taken;
+  }
+
+  /** Throws {@link Changed} unless each of the fields ends with the given value. */
+  Object make(Map<Field, Object> values) throws ReflectiveOperationException {
+    Object[] arguments = fields.stream().map(values::get).toArray();
+    List<Object> given =
+        contentsOfAll(Arrays.asList(arguments)); // A maker may change them in place.
+    maker.setAccessible(true);
+    Object made =
+        maker instanceof Constructor<?> constructor
+            ? constructor.newInstance(arguments)
+            : ((Method) maker).invoke(null, arguments);
+    for (int i = 0; i < arguments.length; i++) {
+      if (!isSame(given.get(i), contentsOf(fields.get(i).get(made)))) {
+        throw new Changed(fields.get(i));
+      }
+    }
+    return made;
+  }
+
+  /** A set arrives as a list where only a collection is declared. */
+  private static boolean isSame(Object given, Object kept) {
+    return given instanceof List<?> list && kept instanceof Set<?> set
+        ? list.size() == set.size() && set.containsAll(list)
+        : Objects.equals(given, kept);
+  }
+
+  /** A copy that is compared by its parts, since arrays, queues and plain classes are not. */
+  private static Object contentsOf(Object value) throws IllegalAccessException {
+    if (value == null || value instanceof Enum) {
+      return value;
+    } else if (value instanceof Entity || value instanceof CharSequence) {
+      return value.toString();
+    } else if (value instanceof Optional<?> optional) {
+      return contentsOf(optional.orElse(null));
+    } else if (value instanceof Map<?, ?> map) {
+      return contentsOf(map.entrySet());
+    } else if (value instanceof Map.Entry<?, ?> entry) {
+      return contentsOfAll(Arrays.asList(entry.getKey(), entry.getValue()));
+    } else if (value instanceof Set<?> set) {
+      return new HashSet<>(contentsOfAll(set));
+    } else if (value instanceof Collection || value.getClass().isArray()) {
+      return contentsOfAll(ClientJson.elements(value));
+    } else if (ClientJson.isJdk(value.getClass())) {
+      return value;
+    }
+    List<Object> parts = new ArrayList<>(List.of(value.getClass()));
+    for (Field field : ClientJson.fields(value.getClass())) {
+      if (!Modifier.isTransient(field.getModifiers())) {
+        parts.add(contentsOf(field.get(value)));
+      }
+    }
+    return parts;
+  }
+
+  private static List<Object> contentsOfAll(Collection<?> values) throws IllegalAccessException {
+    List<Object> contents = new ArrayList<>();
+    for (Object value : values) {
+      contents.add(contentsOf(value));
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,108 @@
+package baton.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.client.BatonClient;
+import baton.client.Call;
+import baton.client.UnreadableResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import values.ClientSamples;
+import values.ClientSamples.Caption;
+import values.ClientSamples.Comment;
+import values.ClientSamples.Money;
+
+/** The Java client gives exactly the other side's value, or says that it cannot. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class ClientValuesTest {
+  @Parameter boolean isCompiled;
+
+  private TestServer server;
+  private BatonClient client;
+
+  @BeforeEach
+  void serve(@TempDir Path folder) throws IOException {
+    Path copies = Files.createDirectory(folder.resolve("values"));
+    try (Stream<Path> classes = Files.list(Path.of("target/test-classes/values"))) {
+      for (Path file : classes.toList()) {
+        Files.copy(file, copies.resolve(file.getFileName()));
+      }
+    }
+    server = (isCompiled ? Testkit.compiled(folder) : Testkit.plain(folder)).serve();
+    client = BatonClient.connect(server.url());
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void aResultOfAnOpenTypeHasTheClassesThatWereReturned() {
+    for (long seed = 0; seed < 150; seed++) {
+      assertThat(client.call(Call.of(ClientSamples::drawn, seed)))
+          .isEqualTo(ClientSamples.drawn(seed));
+    }
+    assertUnreadable(Call.of(ClientSamples::mixedKeys));
+  }
+
+  @Test
+  void anEnumIsReadByItsNameWhateverItsAnnotationsSay() {
+    assertThat(client.call(Call.of(ClientSamples::statuses))).isEqualTo(ClientSamples.statuses());
+  }
+
+  @Test
+  void aConstructorDoesNotChangeAValueTwice() {
+    assertThat(client.call(Call.of(ClientSamples::comment, " a "))).isEqualTo(new Comment("a"));
+    assertThat(client.call(Call.of(ClientSamples::post, new Comment("a"), new Caption("b"))))
+        .isEqualTo("ab");
+
+    assertUnreadable(Call.of(ClientSamples::comment, "R&D"));
+    assertThatThrownBy(() -> Call.of(ClientSamples::post, new Comment("R&D"), new Caption("b")))
+        .hasMessageContaining("changes 'html'");
+    assertThatThrownBy(() -> Call.of(ClientSamples::post, new Comment("a"), new Caption("R&D")))
+        .hasMessageContaining("changes 'html'");
+  }
+
+  private void assertUnreadable(Call<?> call) {
+    assertThatThrownBy(() -> client.call(call)).isInstanceOf(UnreadableResult.class);
+  }
+
+  @Test
+  void aClassWithACachePassesBothWays() {
+    Money money = new Money(500);
+
+    assertThat(money.hashCode()).isEqualTo(500);
+    assertThat(client.call(Call.of(ClientSamples::pay, money)))
+        .isEqualTo(money)
+        .hasSameHashCodeAs(money);
+  }
+
+  @Test
+  void aCollectionWithNoOrderIsSentInOneThatEveryJvmAgreesOn() {
+    assertThat(
+            client.call(
+                Call.of(ClientSamples::book, Set.of("zx", "b", "qa", "ak", "m", "cc", "x"))))
+        .isEqualTo("akbccmqaxzx");
+    assertThat(client.call(Call.of(ClientSamples::book, Map.of(1, "c", 2, "a", 3, "b").values())))
+        .isEqualTo("abc");
+    assertThat(client.call(Call.of(ClientSamples::book, new LinkedHashSet<>(List.of("b", "a")))))
+        .isEqualTo("ba");
+  }
+}
