@@ -215,6 +215,7 @@ public final class Compiler {
     HideStandIns.run(application);
     SureCompareAndSets.run(application);
     Set<JumpInsnNode> shortcuts = StringTests.shortcuts(application);
+    Set<JumpInsnNode> generalShortcuts = StringTests.shortcutsForAnyClass(application);
     Meters.insert(application);
 
     // These analyses come before the passes that add code or rename types, which would mislead
@@ -222,7 +223,8 @@ public final class Compiler {
     boolean holdsBuilders = Builders.areHeld(application);
     MarkMovableArguments.run(application);
     Set<String> valueRecords =
-        FindValueRecords.of(application, CompareIdentities.run(application, shortcuts));
+        FindValueRecords.of(
+            application, CompareIdentities.run(application, shortcuts, generalShortcuts));
     ArrayBarriers.insert(application);
     DepthMeter depth = new DepthMeter(application);
 

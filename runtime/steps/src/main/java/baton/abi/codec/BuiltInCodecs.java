@@ -130,7 +130,7 @@ final class BuiltInCodecs {
   }
 
   private TypeCodec add(int tag, TypeCodec codec) {
-    if (tag < Tags.FIRST_BUILT_IN || byTag.set(tag, codec) != null) {
+    if (tag < Tags.FIRST_BUILT_IN || tag == Tags.LOST_IDENTITY || byTag.set(tag, codec) != null) {
       throw new IllegalStateException("tag " + tag + " is taken");
     }
     codec.tag = tag;

@@ -19,7 +19,7 @@ class ClassCodec extends TypeCodec {
   private final boolean isLock;
 
   ClassCodec(Class<?> type, Sort sort, Encodable prototype) {
-    super(sort != Sort.FREE_RECORD, true);
+    super(!sort.isStoredAsCopies(), true);
     this.type = type;
     this.sort = sort;
     this.prototype = prototype;

@@ -6,6 +6,7 @@ import baton.abi.JdkNames;
 import baton.abi.LoweredLambda;
 import baton.abi.codec.TypeDescription.Sort;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +42,7 @@ public final class CodecTable {
   private final Map<Class<?>, TypeCodec> hashCodes = new LinkedHashMap<>();
   private final Set<Class<?>> escapedHashes;
   private final List<Class<?>> classes;
+  final CompilerRelease compiler;
   private final RetiredFields retired;
   private final TypeCodec[] stateCodecs;
   private final TypeCodec[] referenceCodecs;
@@ -55,7 +58,14 @@ public final class CodecTable {
 
   /** Has only the built-in codecs. */
   public CodecTable() {
-    this(List.of(), List.of(), RetiredFields.NONE, TypeDictionary.EMPTY, null, null);
+    this(
+        List.of(),
+        List.of(),
+        RetiredFields.NONE,
+        TypeDictionary.EMPTY,
+        null,
+        null,
+        CompilerRelease.NEWEST);
   }
 
   /**
@@ -72,7 +82,9 @@ public final class CodecTable {
       RetiredFields retired,
       TypeDictionary inherited,
       ConstantEvaluator evaluator,
-      Set<Class<?>> escapedHashes) {
+      Set<Class<?>> escapedHashes,
+      CompilerRelease compiler) {
+    this.compiler = compiler;
     this.escapedHashes = escapedHashes;
     this.retired = retired;
     stateCodecs = new TypeCodec[entityTypes.size()];
@@ -88,15 +100,45 @@ public final class CodecTable {
     }
     entityTypes.forEach(type -> addEntity(type, entityClasses.get(type.name())));
     classes.forEach(this::addClass);
-    Constants.register(this, classes, evaluator);
+    if (compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      inherited.entries().forEach(entry -> noteEarlierLayout(entry.description()));
+    }
+    Map<String, String> presentNames = Constants.register(this, classes, evaluator);
     Stream.concat(Stream.of(String.class, Object.class), classes.stream())
         .forEach(this::addClassCodec);
     if (escapedHashes != null) {
       classes.forEach(this::addHashCode);
     }
     List<TypeCodec> own = ownCodecs();
-    dictionary = inherited.with(own.stream().map(codec -> codec.description).toList());
-    byStoredTag = number(own);
+    TypeDictionary numbered = inherited.with(own.stream().map(codec -> codec.description).toList());
+    byStoredTag = number(own, numbered);
+    dictionary = renameConstants(numbered, name -> presentNames.getOrDefault(name, name));
+  }
+
+  /**
+   * Whether a record has an identity depends on the code of each version, and what is stored must
+   * not. So its copies stay known as copies, and its constants keep their names.
+   */
+  private void noteEarlierLayout(TypeDescription layout) {
+    if (byName.get(new TypeDescription(Sort.OBJECT, layout.name())) instanceof TypeCodec codec) {
+      codec.mayLackIdentity |= codec.hasIdentity && layout.sort() == Sort.FREE_RECORD;
+      codec.namesConstants |= !codec.hasIdentity && layout.sort() == Sort.OBJECT;
+    }
+  }
+
+  /** Every number is given out by now, so only a review and the next version see these names. */
+  private TypeDictionary renameConstants(TypeDictionary numbered, UnaryOperator<String> renaming) {
+    UnaryOperator<TypeDescription> change =
+        was -> was.sort() == Sort.CONSTANT ? was.as(was.sort(), renaming.apply(was.name())) : was;
+    replaceKeys(byName, change);
+    replaceKeys(constantNames, renaming);
+    return numbered.withDescriptions(change);
+  }
+
+  private static <K, V> void replaceKeys(Map<K, V> map, UnaryOperator<K> change) {
+    Map<K, V> before = new HashMap<>(map);
+    map.clear();
+    before.forEach((key, value) -> map.put(change.apply(key), value));
   }
 
   /** The first few get tags of one byte, so those that are seldom stored come last. */
@@ -115,7 +157,7 @@ public final class CodecTable {
   private static int rarity(TypeCodec codec) {
     return switch (codec.description.sort()) {
       case REFERENCE -> 0;
-      case OBJECT, FREE_RECORD ->
+      case OBJECT, FREE_RECORD, SEPARATE_RECORD ->
           LoweredLambda.class.isAssignableFrom(((ClassCodec) codec).type) ? 4 : 1;
       case CONSTANT -> codec.readHead(null) instanceof Enum ? 2 : 4;
       case STATE -> 3;
@@ -124,12 +166,12 @@ public final class CodecTable {
     };
   }
 
-  private TypeCodec[] number(List<TypeCodec> own) {
+  private TypeCodec[] number(List<TypeCodec> own, TypeDictionary numbered) {
     List<TypeCodec> readers = new ArrayList<>(BuiltInCodecs.byTag());
     Map<TypeDescription, Integer> tags = new HashMap<>();
-    for (TypeDictionary.Entry entry : dictionary.entries()) {
+    for (TypeDictionary.Entry entry : numbered.entries()) {
       tags.put(entry.description(), readers.size());
-      readers.add(readerOf(entry));
+      readers.add(readerOf(entry, readers.size()));
     }
     for (TypeCodec codec : own) {
       codec.storedTag = tags.get(codec.description);
@@ -194,6 +236,15 @@ public final class CodecTable {
     constants.put(value, codec);
     constantNames.put(names.getFirst(), value);
     captures.put(value, FunctionCaptures.of(value));
+  }
+
+  /** It is written as a copy, but can be found by those names, which another version may store. */
+  void addCopiedConstant(Object value, List<String> names) {
+    for (String name : names) {
+      TypeCodec codec = SimpleCodec.constant(value);
+      codec.description = new TypeDescription(Sort.CONSTANT, name);
+      byName.put(codec.description, codec);
+    }
   }
 
   private void add(TypeCodec codec, Sort sort, List<String> names) {
@@ -281,6 +332,11 @@ public final class CodecTable {
         || (Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()));
   }
 
+  /** Whether objects of this class have an identity, but some may have been stored without one. */
+  public boolean mayLackIdentity(Class<?> type) {
+    return byClass.get(type) instanceof TypeCodec codec && codec.mayLackIdentity;
+  }
+
   /** Of the class files that it was compiled from. Empty if it has no entities. */
   public Optional<Integer> classFilesDigest() {
     return classes().stream()
@@ -351,9 +407,9 @@ public final class CodecTable {
     return codecStoredAs(Tags.FIRST_OWN + dictionaryNumber);
   }
 
-  private TypeCodec readerOf(TypeDictionary.Entry entry) {
+  private TypeCodec readerOf(TypeDictionary.Entry entry, int storedTag) {
     TypeDescription stored = entry.description();
-    boolean isClass = stored.sort() == Sort.FREE_RECORD || stored.sort() == Sort.THROWABLE;
+    boolean isClass = stored.sort().isStoredAsCopies() || stored.sort() == Sort.THROWABLE;
     TypeCodec current =
         byName.get(new TypeDescription(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new MigratingCodec.Gone(stored.name());
@@ -366,8 +422,19 @@ public final class CodecTable {
       default ->
           current != null && stored.equals(current.description)
               ? current
-              : new MigratingCodec(entry, (ClassCodec) current, retired);
+              : migrating(entry, storedTag, (ClassCodec) current);
     };
+  }
+
+  /** A migrated object must behave as it will once it has been stored and read again. */
+  private TypeCodec migrating(TypeDictionary.Entry entry, int storedTag, ClassCodec current) {
+    TypeCodec codec = new MigratingCodec(entry, current, retired);
+    codec.storedTag = storedTag;
+    if (current != null && compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      codec.isMarked = current.isMarked;
+      codec.mayLackIdentity = current.hasIdentity && entry.description().sort() == Sort.FREE_RECORD;
+    }
+    return codec;
   }
 
   private static Object skipKey(ValueReader in, Object gone) {

@@ -3,12 +3,16 @@ package baton.abi.codec;
 import baton.Renamed;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.Tracked;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,29 +24,61 @@ import java.util.stream.IntStream;
  * Finds the constants: all the objects that the application's statics hold. Every worker has its
  * own, and shares them among its entities, so they are frozen. They are not copied into messages or
  * stored state, but written by name. The name is that of the static field, plus a number for an
- * object that lies beneath it.
+ * object that lies beneath it. Every record has a name and a number, whether or not this version
+ * observes its identity.
  */
 final class Constants {
   private static final int MOST_ROUNDS = 10;
 
+  /**
+   * An object beneath a static.
+   *
+   * @param place its number in the walk
+   * @param rank its number if those with an identity are counted first. Frozen marks are made from
+   *     this, and so are the names in a jar from before 0.3.1
+   */
+  private record Part(Object value, int place, int rank) {
+    static List<Part> numbered(List<Object> walked) {
+      List<Part> parts = new ArrayList<>();
+      IntStream.range(0, walked.size())
+          .boxed()
+          .sorted(Comparator.comparing(place -> walked.get(place) instanceof ValueRecord))
+          .forEachOrdered(place -> parts.add(new Part(walked.get(place), place, parts.size())));
+      return parts;
+    }
+
+    boolean hasIdentity() {
+      return !(value instanceof ValueRecord);
+    }
+  }
+
   private final CodecTable codecs;
   private final StaticContents contents;
+
+  private final Set<Object> named = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<String, String> presentNames = new HashMap<>();
 
   private Constants(CodecTable codecs) {
     this.codecs = codecs;
     contents = new StaticContents(codecs);
   }
 
-  static void register(CodecTable codecs, List<Class<?>> classes, ConstantEvaluator evaluator) {
+  /**
+   * A jar from before 0.3.1 numbers the objects beneath a static in another way. For such a jar
+   * this returns the name that later ones have for each of its names.
+   */
+  static Map<String, String> register(
+      CodecTable codecs, List<Class<?>> classes, ConstantEvaluator evaluator) {
     Constants constants = new Constants(codecs);
     List<Field> statics = classes.stream().flatMap(type -> staticsOf(type).stream()).toList();
     for (Field field : statics) {
       if (field.isEnumConstant() || isSingleton(field)) {
-        codecs.addConstant(StoredClasses.read(field, null), namesOf(field));
+        constants.addNames(StoredClasses.read(field, null), namesOf(field));
       }
     }
     statics.forEach(constants::add);
     constants.evaluateLazyOnes(evaluator);
+    return constants.presentNames;
   }
 
   /**
@@ -88,10 +124,13 @@ final class Constants {
     evaluator.setEvaluated(lazy, true);
     List<Object> made =
         new StaticContents(codecs)
-            .beneath(lazy).stream().filter(each -> !codecs.isConstant(each)).toList();
-    for (int i = 0; i < made.size(); i++) {
-      if (!MarkWord.isFrozen(MarkWord.of(made.get(i)))) {
-        MarkWord.set(made.get(i), nameOf(name + "#value" + i));
+            .beneath(lazy).stream()
+                .filter(each -> !codecs.isConstant(each) && !named.contains(each))
+                .toList();
+    List<Part> parts = Part.numbered(made);
+    for (Part part : parts) {
+      if (part.hasIdentity() && !MarkWord.isFrozen(MarkWord.of(part.value))) {
+        MarkWord.set(part.value, nameOf(name + "#value" + part.rank));
       }
     }
     if (value == ConstantEvaluator.FAILED
@@ -102,9 +141,9 @@ final class Constants {
       evaluator.setEvaluated(lazy, false);
       return false;
     }
-    for (int i = 0; i < made.size(); i++) {
-      codecs.addConstant(made.get(i), List.of(name + "#value" + i));
-      freezeEntries(made.get(i));
+    for (Part part : parts) {
+      addPart(part, List.of(name + "#value"));
+      freezeEntries(part.value);
     }
     return true;
   }
@@ -137,7 +176,8 @@ final class Constants {
    * constant that also holds it, and that a deploy may remove.
    */
   private static boolean isSingleton(Field field) {
-    return StoredClasses.read(field, null) instanceof Tracked value
+    Object value = StoredClasses.read(field, null);
+    return (value instanceof Tracked || value instanceof ValueRecord)
         && !(value instanceof Enum)
         && value.getClass().getName().startsWith(field.getDeclaringClass().getName());
   }
@@ -161,17 +201,39 @@ final class Constants {
     List<Object> found = contents.beneath(root);
     if (!isRootNamed
         && root != null
-        && codecs.constantFor(root) != null
+        && (codecs.isConstant(root) || named.contains(root))
         && (found.isEmpty() || found.getFirst() != root)) {
-      codecs.addConstant(root, names);
+      addNames(root, names);
     }
-    for (int i = 0; i < found.size(); i++) {
-      List<String> own = found.get(i) == root ? names : suffixed(names, "#" + i);
-      MarkWord.set(found.get(i), nameOf(own.getFirst()));
-      freezeEntries(found.get(i));
-      if (!isRootNamed || found.get(i) != root) {
-        codecs.addConstant(found.get(i), own);
+    for (Part part : Part.numbered(found)) {
+      boolean isRoot = part.value == root;
+      if (part.hasIdentity()) {
+        MarkWord.set(part.value, nameOf(names.getFirst() + (isRoot ? "" : "#" + part.rank)));
+        freezeEntries(part.value);
       }
+      if (!isRoot) {
+        addPart(part, suffixed(names, "#"));
+      } else if (!isRootNamed) {
+        addNames(root, names);
+      }
+    }
+  }
+
+  private void addPart(Part part, List<String> prefixes) {
+    if (codecs.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      addNames(part.value, suffixed(prefixes, Integer.toString(part.place)));
+    } else {
+      addNames(part.value, suffixed(prefixes, Integer.toString(part.rank)));
+      prefixes.forEach(prefix -> presentNames.put(prefix + part.rank, prefix + part.place));
+    }
+  }
+
+  private void addNames(Object value, List<String> names) {
+    named.add(value);
+    if (!(value instanceof ValueRecord) || codecs.codecOf(value).namesConstants) {
+      codecs.addConstant(value, names);
+    } else if (codecs.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      codecs.addCopiedConstant(value, names);
     }
   }
 
@@ -190,7 +252,7 @@ final class Constants {
     }
   }
 
-  private static long nameOf(String name) {
+  static long nameOf(String name) {
     long digest = 0;
     for (int i = 0; i < name.length(); i++) {
       digest = MarkWord.name(digest, name.charAt(i));

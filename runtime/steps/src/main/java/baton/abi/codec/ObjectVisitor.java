@@ -18,6 +18,9 @@ public interface ObjectVisitor {
     return false;
   }
 
+  /** Meets a value such as a {@link ValueRecord}, in a walk that enters constants. */
+  default void meetWithoutIdentity(Object value) {}
+
   /** Meets a reference to an entity that can be deleted. */
   default void meetDeletable(Entity reference) {}
 }

@@ -64,6 +64,14 @@ public final class StaticContents implements ObjectVisitor {
     return met.add(value) && found.add(value);
   }
 
+  /** Another version may give a record an identity, and that must not move any place. */
+  @Override
+  public void meetWithoutIdentity(Object value) {
+    if (value instanceof ValueRecord) {
+      meet(value, null);
+    }
+  }
+
   @Override
   public boolean tolerate(Object value) {
     if (!BuiltInCodecs.constants().containsKey(value) && meet(value, null)) {

@@ -23,6 +23,9 @@ final class Tags {
 
   static final int FIRST_BUILT_IN = 8;
 
+  /** Precedes an object whose identity was not stored. No built-in codec may take it. */
+  static final int LOST_IDENTITY = 69;
+
   /** In stored state, a tag from here on is this plus a number of the {@link TypeDictionary}. */
   static final int FIRST_OWN = 104;
 

@@ -21,11 +21,21 @@ abstract class TypeCodec {
   /** Whether sharing and cycles among its values survive. */
   final boolean hasIdentity;
 
+  /** Whether what it reads gets a mark. An old layout goes by the class as it is now. */
+  boolean isMarked;
+
+  /** Whether its class has an identity, but may have objects that were stored without one. */
+  boolean mayLackIdentity;
+
+  /** Whether its class has no identity, and its constants are written by name all the same. */
+  boolean namesConstants;
+
   /** Whether {@link #writeBody} has anything to write. */
   final boolean hasBody;
 
   TypeCodec(boolean hasIdentity, boolean hasBody) {
     this.hasIdentity = hasIdentity;
+    isMarked = hasIdentity;
     this.hasBody = hasBody;
   }
 

@@ -23,7 +23,13 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
     /** The class itself, as an array or an {@code EnumMap} names it. */
     CLASS,
     /** The hash code of a class. Nothing is written under it, but it counts as stored. */
-    HASH_CODE
+    HASH_CODE,
+    /** What was a {@link #FREE_RECORD}, until a deploy said that each copy is a separate object. */
+    SEPARATE_RECORD;
+
+    boolean isStoredAsCopies() {
+      return this == FREE_RECORD || this == SEPARATE_RECORD;
+    }
   }
 
   /** The type is the first letter of the JVM's descriptor, with L for every reference. */
@@ -31,6 +37,10 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
 
   TypeDescription(Sort sort, String name) {
     this(sort, name, 0, List.of());
+  }
+
+  TypeDescription as(Sort otherSort, String otherName) {
+    return new TypeDescription(otherSort, otherName, baseTag, members);
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package baton.abi.codec;
 
+import baton.abi.codec.TypeDescription.Sort;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,17 +72,28 @@ public final class TypeDictionary {
    * Makes the objects of the classes with those names read as another, which drops their fields.
    */
   public TypeDictionary withLayoutsReadAs(String className, Predicate<String> isReplaced) {
-    List<Entry> all = new ArrayList<>(entries);
-    all.replaceAll(
-        entry -> {
-          TypeDescription was = entry.description;
-          return was.sort() == TypeDescription.Sort.OBJECT && isReplaced.test(was.name())
-              ? new Entry(
-                  new TypeDescription(was.sort(), className, was.baseTag(), was.members()),
-                  entry.initialValues)
-              : entry;
-        });
-    return new TypeDictionary(all, inInitialValues);
+    return withDescriptions(
+        was ->
+            was.sort() == Sort.OBJECT && isReplaced.test(was.name())
+                ? was.as(Sort.OBJECT, className)
+                : was);
+  }
+
+  /** Makes each copy that is stored so far, of the records with those names, a separate object. */
+  public TypeDictionary withCopiesSeparate(Predicate<String> isSeparate) {
+    return withDescriptions(
+        was ->
+            was.sort() == Sort.FREE_RECORD && isSeparate.test(was.name())
+                ? was.as(Sort.SEPARATE_RECORD, was.name())
+                : was);
+  }
+
+  TypeDictionary withDescriptions(UnaryOperator<TypeDescription> change) {
+    return new TypeDictionary(
+        entries.stream()
+            .map(entry -> new Entry(change.apply(entry.description), entry.initialValues))
+            .toList(),
+        inInitialValues);
   }
 
   /** How many layouts are read as that class. */

@@ -2,9 +2,11 @@ package baton.abi.codec;
 
 import baton.Entity;
 import baton.abi.journal.Aliases;
+import baton.abi.journal.LostIdentities;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +17,7 @@ import java.util.function.LongPredicate;
 public final class ValueReader {
   private static final int SEEN_CAPACITY = 256;
 
-  private record Waiting(TypeCodec codec, Object value, boolean isInDroppedField) {}
+  private record Waiting(TypeCodec codec, Object value, long mark, boolean isInDroppedField) {}
 
   final CodecTable codecs;
   final EntityStubs stubs;
@@ -32,6 +34,21 @@ public final class ValueReader {
   private long newMark;
   private LongPredicate thaws = _ -> false;
   private boolean hasEarlierName;
+
+  /**
+   * What a migration gives a frozen object must be frozen too, under names that all the object's
+   * copies agree on. This is the name of the object that is being filled, or zero if it has none.
+   */
+  private long frozenOwner;
+
+  /** A hash of that name and of the layouts of the records that were read into it, or zero. */
+  private long frozenPath;
+
+  /**
+   * A hash of the owner and the field, if this reads a frozen object's initial value. Else zero.
+   */
+  private long frozenField;
+
   private String lastString;
   private int depth;
   private long valueCount;
@@ -72,6 +89,8 @@ public final class ValueReader {
     stored = false;
     lastString = null;
     depth = 0;
+    frozenOwner = 0;
+    frozenPath = 0;
     if (seenCount > SEEN_CAPACITY) {
       seen = new Object[SEEN_CAPACITY];
     }
@@ -96,7 +115,7 @@ public final class ValueReader {
         || layout.type != stub.getClass()) {
       throw new MalformedBytes("this is not the state of " + stub);
     }
-    readBody(layout, stub);
+    readBody(layout, stub, newMark);
     CompiledEntity entity = (CompiledEntity) stub;
     entity.batonMark(MarkWord.IN_STATE);
     entity.batonSizeBound = bytes.readUnsigned();
@@ -138,6 +157,7 @@ public final class ValueReader {
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;
+    apart.frozenField = frozenOwner == 0 ? 0 : MarkWord.name(frozenOwner, Constants.nameOf(field));
     apart.census = census == null ? null : census.forPart();
     Object value = apart.readValue();
     if (apart.locks != null) {
@@ -185,11 +205,11 @@ public final class ValueReader {
   public Object readValue() {
     int tag = readTag();
     valueCount += tag == Tags.NULL ? 0 : 1;
-    if (tag >= Tags.FIRST_BUILT_IN) {
+    if (tag >= Tags.FIRST_BUILT_IN && tag != Tags.LOST_IDENTITY) {
       TypeCodec codec = readCodec(tag);
       return codec instanceof ReferenceCodec reference
           ? reference.readHead(this)
-          : readWhole(codec, newMark);
+          : readWhole(codec, markOfNext(codec));
     }
     return switch (tag) {
       case Tags.NULL -> null;
@@ -199,6 +219,7 @@ public final class ValueReader {
       case Tags.INTEGER -> readInt();
       case Tags.LONG -> readLong();
       case Tags.FROZEN -> readFrozen();
+      case Tags.LOST_IDENTITY -> readWithLostIdentity();
       default -> throw new MalformedBytes("no value begins with the tag " + tag);
     };
   }
@@ -253,6 +274,10 @@ public final class ValueReader {
     return codecs.build();
   }
 
+  public CompilerRelease compiler() {
+    return codecs.compiler;
+  }
+
   Class<?> readClass() {
     Object value = readValue();
     if (value instanceof Class<?> numbered) {
@@ -301,6 +326,32 @@ public final class ValueReader {
     return readWhole(readCodec(readTag()), thaws.test(name) ? newMark : name);
   }
 
+  /** The mark of a value that was not written as a frozen one. */
+  private long markOfNext(TypeCodec codec) {
+    if (frozenField != 0) {
+      return MarkWord.name(frozenField, bytes.remaining());
+    } else if (frozenPath != 0 && codec.hasBody && !codec.hasIdentity) {
+      frozenPath = MarkWord.name(frozenPath, codec.storedTag);
+      return frozenPath;
+    }
+    return newMark;
+  }
+
+  private Object readWithLostIdentity() {
+    Object value = readValue();
+    if (codecs.mayLackIdentity(value.getClass())) {
+      noteLostIdentity(value);
+    } else {
+      noteEarlierForm();
+    }
+    return value;
+  }
+
+  private void noteLostIdentity(Object value) {
+    LostIdentities.add(value);
+    countHeap(LostIdentities.HEAP_BYTES);
+  }
+
   private Object readWhole(TypeCodec codec, long mark) {
     int number = seenCount;
     int place = bytes.remaining();
@@ -316,6 +367,10 @@ public final class ValueReader {
     depth--;
     if (hasIdentity) {
       seen[number] = value;
+    } else if (codec.mayLackIdentity) {
+      noteLostIdentity(value);
+    }
+    if (codec.isMarked) {
       MarkWord.set(value, mark);
     }
     if (census != null) {
@@ -323,28 +378,44 @@ public final class ValueReader {
     }
     boolean hasBody = codec.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {
-      waiting.add(new Waiting(codec, value, isInDroppedField()));
+      waiting.add(new Waiting(codec, value, mark, isInDroppedField()));
     } else if (hasBody) {
-      readBody(codec, value);
+      readBody(codec, value, mark);
     } else if (depth == 0) {
       readWaiting();
     }
     return value;
   }
 
-  private void readBody(TypeCodec codec, Object value) {
+  private void readBody(TypeCodec codec, Object value, long mark) {
     depth++;
-    codec.readBody(this, value);
+    fill(codec, value, mark);
     if (--depth == 0) {
       readWaiting();
     }
+  }
+
+  private void fill(TypeCodec codec, Object value, long mark) {
+    if (frozenOwner == 0 && !MarkWord.isFrozen(mark)) {
+      codec.readBody(this, value);
+      return;
+    }
+    long outerPath = frozenPath;
+    long outerOwner = frozenOwner;
+    boolean freezesParts =
+        MarkWord.isFrozen(mark) && stored && codecs.compiler.isAtLeast(CompilerRelease.V0_3_1);
+    frozenOwner = freezesParts ? mark : 0;
+    frozenPath = freezesParts ? MarkWord.name(mark, ~codec.storedTag) : 0;
+    codec.readBody(this, value);
+    frozenOwner = outerOwner;
+    frozenPath = outerPath;
   }
 
   private void readWaiting() {
     depth++;
     for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
       setInDroppedField(next.isInDroppedField);
-      next.codec.readBody(this, next.value);
+      fill(next.codec, next.value, next.mark);
     }
     depth--;
   }

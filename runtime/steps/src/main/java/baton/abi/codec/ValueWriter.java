@@ -3,6 +3,7 @@ package baton.abi.codec;
 import baton.Deletable;
 import baton.Entity;
 import baton.abi.journal.Aliases;
+import baton.abi.journal.LostIdentities;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayDeque;
@@ -309,10 +310,20 @@ public final class ValueWriter {
     if (codec == null) {
       writeUnknown(value);
     } else if (!codec.hasIdentity) {
-      writeWhole(codec, value);
+      writeWithoutIdentity(codec, value);
     } else if (walk.meet(value, holder)) {
       writeOnce(codec, value);
     }
+  }
+
+  private void writeWithoutIdentity(TypeCodec codec, Object value) {
+    if (entersConstants) {
+      walk.meetWithoutIdentity(value);
+    } else if (codec.namesConstants && codecs.constantFor(value) instanceof TypeCodec constant) {
+      writeTag(constant);
+      return;
+    }
+    writeWhole(codec, value);
   }
 
   private void writeUnknown(Object value) {
@@ -339,6 +350,10 @@ public final class ValueWriter {
       return;
     }
     nextNumber++;
+    if (codec.mayLackIdentity && !omitsNames && LostIdentities.includes(value)) {
+      bytes.writeByte(Tags.LOST_IDENTITY);
+      countHeap(LostIdentities.HEAP_BYTES);
+    }
     if (frozen && !omitsNames) {
       bytes.writeByte(Tags.FROZEN);
       long alias = Aliases.of(value, mark);

@@ -14,6 +14,7 @@ import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.FieldRetirement;
 import baton.steps.upgrade.HashChanges;
+import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
@@ -81,7 +82,10 @@ public final class Compatibility {
                 unpacked,
                 inherited(
                     retired,
-                    WaitChanges.withoutDropped(present.codecs(), consent),
+                    IdentityChanges.withConsent(
+                        WaitChanges.withoutDropped(present.codecs(), consent),
+                        compiled.codecs(),
+                        consent),
                     versionOf(present).history())),
             false);
     DeployChanges changes =

@@ -34,6 +34,7 @@ import baton.steps.release.CompilerRelease;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.EndedCaches;
+import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.KeyCheck;
 import baton.steps.upgrade.SearchPlan;
 import java.lang.invoke.MethodType;
@@ -110,7 +111,9 @@ public final class CompiledProgram implements Program {
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
       TypeDictionary dictionary = TypeDictionary.fromBytes(loader.entry(TypeDictionary.RESOURCE));
       Set<Class<?>> hashes = loader.entry(CodeGraph.RESOURCE) == null ? null : escapedHashes;
-      codecs = new CodecTable(classes, entityTypes, retired, dictionary, lazyConstants, hashes);
+      codecs =
+          new CodecTable(
+              classes, entityTypes, retired, dictionary, lazyConstants, hashes, compiler);
       depthLimit = Math.min(depthLimit, lazyConstants.finish());
       catalogue = Catalogue.of(classes, entityTypes, compiler);
     } finally {
@@ -297,8 +300,11 @@ public final class CompiledProgram implements Program {
     ProgramSandbox now = new ProgramSandbox(this, typesByName());
     KeyCheck keys = new KeyCheck(was, now, SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)));
     EndedCaches caches = new EndedCaches(was.codecs(), now.codecs());
+    IdentityChanges identities = new IdentityChanges(was.codecs(), now.codecs());
     return (type, key, state) ->
-        keys.obstacleIn(type, key, state).or(() -> caches.obstacleIn(was, now, type, key, state));
+        keys.obstacleIn(type, key, state)
+            .or(() -> caches.obstacleIn(was, now, type, key, state))
+            .or(() -> identities.obstacleIn(now, type, key, state));
   }
 
   private Map<String, EntityType> typesByName() {

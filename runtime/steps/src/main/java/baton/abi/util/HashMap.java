@@ -10,6 +10,7 @@ import baton.abi.journal.Restorable;
 import baton.abi.util.HashTable.Link;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
+import baton.steps.release.CompilerRelease;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.Map;
@@ -157,7 +158,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   private Link<K, V> findSame(Object key, int hash) {
     Link<K, V> first = table.first(hash);
     for (Link<K, V> link = first; link != null; link = table.next(link, first)) {
-      if (Identity.same(key, link.key)) {
+      if (Identity.isKnownSame(key, link.key)) {
         return link;
       }
     }
@@ -170,7 +171,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         || (MarkWord.isFrozen(MarkWord.of(key))
             && (hasUnfrozenKeys || !TableKeys.isFiledByName(key)))) {
       for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
-        if (Identity.same(key, link.key)) {
+        if (Identity.isKnownSame(key, link.key)) {
           return link;
         }
       }
@@ -178,6 +179,12 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
       // where the entities live, and a charge must not.
       for (int i = 0; mayBeOutdated && i < table.count; i++) {
         JdkLoops.collided();
+      }
+    }
+    // Buckets differ between processes, so a key that may be this one is sought among all.
+    if (Lookalikes.concerns(key)) {
+      for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
+        Lookalikes.requireDistinct(key, link.key);
       }
     }
     return null;
@@ -245,8 +252,16 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     for (Link<K, V> link : links) {
       link.owner = this;
       int storedHash = storesHashes ? in.uncounted().readInt() : 0;
-      link.hash =
-          storesHashes && !TableKeys.isSimple(link.key) ? storedHash : TableKeys.hashOf(link.key);
+      if (TableKeys.isSimple(link.key)
+          || !(storesHashes || in.compiler().isAtLeast(CompilerRelease.V0_3_1))) {
+        link.hash = TableKeys.hashOf(link.key);
+      } else if (storesHashes) {
+        link.hash = storedHash;
+      } else {
+        // A deploy has given the key a hashCode. To call it here would charge whichever request
+        // happens to decode the entity, so it waits for the first search.
+        staleBuild = ~in.build();
+      }
       noteKey(link.key);
       table.append(link);
     }

@@ -29,6 +29,18 @@ public final class Identity {
    * have no identity that Java promises, so equal ones count as the same.
    */
   public static boolean same(Object first, Object second) {
+    boolean isSame = isKnownSame(first, second);
+    if (!isSame && first instanceof Tracked) {
+      Lookalikes.requireDistinct(first, second);
+    }
+    return isSame;
+  }
+
+  /**
+   * The same, but false of two {@link Lookalikes}. It is for code that then goes on to compare
+   * their contents, as {@code a == b || a.equals(b)} does.
+   */
+  public static boolean isKnownSame(Object first, Object second) {
     if (first instanceof BigDecimal
         || first instanceof BigInteger
         || first instanceof UUID

@@ -57,6 +57,7 @@ public final class Upgrade {
   private final IndexChanges indexes;
   private final DroppedValues dropped;
   private final WaitChanges waits;
+  private final IdentityChanges identities;
   private final Set<String> obstacles = new LinkedHashSet<>();
 
   /** Null until it is needed. */
@@ -75,6 +76,7 @@ public final class Upgrade {
     indexes = new IndexChanges(old, next, mapping, stored);
     dropped = new DroppedValues(old, mapping, stored, indexes);
     waits = new WaitChanges(mapping, stored);
+    identities = new IdentityChanges(old.codecs(), next.codecs());
   }
 
   /**
@@ -107,6 +109,7 @@ public final class Upgrade {
             stored.classes().stream()
                 .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
                 .map(this::describeNewOrdinals),
+            identities.sentences(stored).stream(),
             waits.remarks().stream(),
             indexes.sentences().stream())
         .flatMap(sentences -> sentences)
@@ -215,7 +218,9 @@ public final class Upgrade {
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
     Set<String> orders = escapedOrders(changed, consent);
     List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
-    return new SearchPlan(names, Stream.concat(changed.stream(), lost.stream()).toList(), orders);
+    List<Ref> searched =
+        Stream.of(changed, lost, identities.searchedClasses(stored)).flatMap(List::stream).toList();
+    return new SearchPlan(names, searched, orders);
   }
 
   private Set<String> escapedOrders(List<Ref> changed, AcceptedLosses consent) {

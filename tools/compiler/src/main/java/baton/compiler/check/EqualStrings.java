@@ -67,7 +67,15 @@ final class EqualStrings {
 
   private final Set<Term> computed = new HashSet<>();
 
+  /** False if the two sides stand for equal objects of any class. */
+  private final boolean areStrings;
+
   EqualStrings(Method method, MethodFlow flow, Application application) {
+    this(method, flow, application, true);
+  }
+
+  EqualStrings(Method method, MethodFlow flow, Application application, boolean areStrings) {
+    this.areStrings = areStrings;
     this.method = method;
     this.flow = flow;
     this.application = application;
@@ -269,7 +277,8 @@ final class EqualStrings {
       case MethodInsnNode call when areEqual && COMPARISONS.contains(call.name) -> Term.of(0);
       case MethodInsnNode call -> new Term(call.name + call.desc, operands, size);
       case FieldInsnNode field -> new Term(field.owner + "." + field.name, operands, size);
-      case TypeInsnNode test when opcode == INSTANCEOF && operands.equals(List.of(STRING)) ->
+      case TypeInsnNode test
+          when areStrings && opcode == INSTANCEOF && operands.equals(List.of(STRING)) ->
           Term.of(hierarchy.isSubtype("java/lang/String", test.desc) ? 1 : 0);
       case LdcInsnNode constant -> new Term(List.of(constant.cst), operands, size);
       case IntInsnNode number when opcode != NEWARRAY -> Term.of(number.operand);

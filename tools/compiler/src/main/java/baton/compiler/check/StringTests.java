@@ -84,10 +84,20 @@ public final class StringTests {
 
   /** The tests in the user's code that may take equal strings for the same one. */
   public static Set<JumpInsnNode> shortcuts(Application application) {
+    return shortcuts(application, ownMethodsWithTests(application), true);
+  }
+
+  /** The tests, in dependencies too, whose answer does not matter for any two equal objects. */
+  public static Set<JumpInsnNode> shortcutsForAnyClass(Application application) {
+    return shortcuts(application, methodsWithTests(application).toList(), false);
+  }
+
+  private static Set<JumpInsnNode> shortcuts(
+      Application application, List<Method> methods, boolean areStrings) {
     Set<JumpInsnNode> shortcuts = new HashSet<>();
-    for (Method method : ownMethodsWithTests(application)) {
+    for (Method method : methods) {
       MethodFlow flow = new MethodFlow(method, application.hierarchy());
-      EqualStrings equal = new EqualStrings(method, flow, application);
+      EqualStrings equal = new EqualStrings(method, flow, application, areStrings);
       Instructions.identityTests(method.node()).stream()
           .filter(test -> flow.before(test) != null && equal.makeNoDifference(test))
           .forEach(shortcuts::add);
@@ -96,9 +106,13 @@ public final class StringTests {
   }
 
   private static List<Method> ownMethodsWithTests(Application application) {
-    return application.methods().stream()
+    return methodsWithTests(application)
         .filter(method -> !application.isDependency(method.owner()))
-        .filter(method -> !Instructions.identityTests(method.node()).isEmpty())
         .toList();
+  }
+
+  private static Stream<Method> methodsWithTests(Application application) {
+    return application.methods().stream()
+        .filter(method -> !Instructions.identityTests(method.node()).isEmpty());
   }
 }

@@ -21,6 +21,7 @@ import static org.objectweb.asm.Opcodes.LRETURN;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.RETURN;
 
+import baton.abi.codec.Reassigned;
 import baton.abi.journal.Journal;
 import baton.abi.util.Identity;
 import baton.abi.values.Barriers;
@@ -100,8 +101,8 @@ public final class FieldBarriers {
           && !classes.isFree(field.owner())
           && !isTooEarly) {
         boolean initialises = flow != null && flow.operand(write, 1).isThis();
-        if (!initialises && !hierarchy.isEntity(field.owner().name)) {
-          guarded.add(field.node());
+        if (!initialises && !hierarchy.isEntity(field.owner().name) && guarded.add(field.node())) {
+          field.node().visitAnnotation(Type.getDescriptor(Reassigned.class), true);
         }
         method.node().instructions.set(write, callOfSetter(field));
       }

@@ -26,20 +26,25 @@ public final class CompareIdentities {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Set<JumpInsnNode> shortcuts;
+  private final Set<JumpInsnNode> generalShortcuts;
   private final Set<String> compared = new TreeSet<>();
 
-  private CompareIdentities(Application application, Set<JumpInsnNode> shortcuts) {
+  private CompareIdentities(
+      Application application, Set<JumpInsnNode> shortcuts, Set<JumpInsnNode> generalShortcuts) {
     this.application = application;
     this.shortcuts = shortcuts;
+    this.generalShortcuts = generalShortcuts;
     hierarchy = application.hierarchy();
   }
 
   /**
    * Returns the application's classes that may be on both sides of an {@code ==}. Equal strings
-   * count as the same in a dependency, and in the user's tests that are among the shortcuts.
+   * count as the same in a dependency, and in the user's tests that are among the shortcuts. The
+   * general shortcuts may be false of any two objects that are alike.
    */
-  public static Set<String> run(Application application, Set<JumpInsnNode> shortcuts) {
-    CompareIdentities pass = new CompareIdentities(application, shortcuts);
+  public static Set<String> run(
+      Application application, Set<JumpInsnNode> shortcuts, Set<JumpInsnNode> generalShortcuts) {
+    CompareIdentities pass = new CompareIdentities(application, shortcuts, generalShortcuts);
     application.methods().forEach(pass::rewrite);
     return pass.compared;
   }
@@ -61,7 +66,11 @@ public final class CompareIdentities {
         code.call(Identity.class, "isSurelySame");
       } else {
         boolean isByValue = application.isDependency(method.owner()) || shortcuts.contains(jump);
-        code.call(Identity.class, isByValue ? "same" : "sameUnlessEqualStrings");
+        if (generalShortcuts.contains(jump) || precedesOrInEquals(method, jump, left, right)) {
+          code.call(Identity.class, "isKnownSame");
+        } else {
+          code.call(Identity.class, isByValue ? "same" : "sameUnlessEqualStrings");
+        }
         String rightType = right.type().getInternalName();
         hierarchy.subtypes(left.type().getInternalName()).stream()
             .filter(type -> hierarchy.isSubtype(type.name, rightType))
@@ -102,6 +111,16 @@ public final class CompareIdentities {
         && next.getOpcode() == ICONST_1
         && nextInstruction(next).getOpcode() == IRETURN
         && nextInstruction(jump.label).getOpcode() != ICONST_0;
+  }
+
+  /** The other usual form, {@code return this == other || ...}. */
+  private static boolean precedesOrInEquals(
+      Method method, JumpInsnNode jump, Slot left, Slot right) {
+    return method.node().name.equals("equals")
+        && (left.isThis() || right.isThis())
+        && jump.getOpcode() == IF_ACMPEQ
+        && nextInstruction(jump.label).getOpcode() == ICONST_1
+        && nextInstruction(jump).getOpcode() != ICONST_0;
   }
 
   private static AbstractInsnNode nextInstruction(AbstractInsnNode instruction) {

@@ -101,6 +101,11 @@ final class Deploys {
     jar = entries.with(Map.of(name, main));
   }
 
+  /** A worker over the present code and a copy of the state. */
+  OneWorker newWorker() {
+    return new OneWorker(present, state);
+  }
+
   Review lastReview() {
     return review;
   }

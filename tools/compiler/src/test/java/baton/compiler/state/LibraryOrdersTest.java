@@ -118,6 +118,11 @@ class LibraryOrdersTest {
   }
 
   private byte[] jarOf(String source, String library) {
+    return jarOf(folder, source, library);
+  }
+
+  /** Compiles {@code Main} in that folder, with {@code Lib} as a dependency. */
+  static byte[] jarOf(Path folder, String source, String library) {
     try {
       Path main = Files.writeString(folder.resolve("Main.java"), source);
       Path classes = folder.resolve("lib" + library.hashCode());

@@ -14,6 +14,7 @@ import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -67,6 +68,11 @@ final class OneWorker implements Host {
             ? aborted.errorJson()
             : ((Outcome.Committed) outcome).resultJson(),
         UTF_8);
+  }
+
+  /** The turns and the allocated bytes of the last transaction, which count against its limits. */
+  List<Long> charges() {
+    return List.of(runner.usage().turns(), runner.usage().allocatedBytes());
   }
 
   /** The state that the last transaction decoded or searched. */
