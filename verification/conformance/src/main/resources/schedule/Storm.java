@@ -104,6 +104,16 @@ public final class Storm {
     return made("t" + Request.time().toEpochMilli() / 16).turn() + (steps > 1 ? dial(number).turn() : 0);
   }
 
+  /** Makes a key from the dial's value, which nobody else wants, and then at times aborts. */
+  @Workflow
+  public static String issue(int number, int steps) {
+    Dial receipt = new Dial(Request.id() + "#" + dial(number).turn());
+    if (steps > 2) {
+      throw new IllegalStateException(receipt.key());
+    }
+    return receipt.key();
+  }
+
   /** Only reads that key, so that many such requests get through. */
   @Workflow(readOnly = true)
   public static boolean glance(int number, int steps) {

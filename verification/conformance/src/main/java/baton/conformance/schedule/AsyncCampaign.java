@@ -19,6 +19,7 @@ public enum AsyncCampaign {
   CALLBACKS(Scenarios::exchange),
   SIZES(Scenarios::archive),
   PATTERNS(Scenarios::tills),
+  RECEIPTS(Scenarios::receipts),
   GALLERY(Scenarios::gallery),
   /**
    * It crashes once a reservation is overtaken, which a crash at a random time hardly ever meets.

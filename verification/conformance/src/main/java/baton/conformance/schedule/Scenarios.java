@@ -399,6 +399,20 @@ public final class Scenarios {
     return numbered("storm " + kinds, Storms.FORMS, calls);
   }
 
+  /** Requests whose keys come from the time and from counters, and so change with each try. */
+  public static Scenario receipts(SplittableRandom random) {
+    List<String> all = List.of("issue", "issue", "stamp", "tally", "chase", "turn", "watch");
+    List<String> kinds = random.ints(3, 0, all.size()).mapToObj(all::get).toList();
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, 3).forEach(dial -> calls.add(Call.of("Storm", "open", dial)));
+    for (int left = 30 + random.nextInt(120); left > 0; left--) {
+      String kind = kinds.get(random.nextInt(kinds.size()));
+      calls.add(
+          Call.of("Storm", kind, random.nextInt(1 + random.nextInt(3)), 1 + random.nextInt(3)));
+    }
+    return numbered("receipts " + kinds, Storms.FORMS, calls);
+  }
+
   /** A storm in which later requests keep reading the keys that a slow one will write. */
   public static Scenario forecasts(SplittableRandom random) {
     List<Call> calls = new ArrayList<>();

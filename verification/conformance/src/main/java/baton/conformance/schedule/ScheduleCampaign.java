@@ -57,6 +57,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
   private boolean hasRaces;
 
   @Option(
+      names = "--receipts",
+      description = "Run requests whose keys come from the time and from counters.")
+  private boolean hasReceipts;
+
+  @Option(
       names = "--callbacks",
       description = "Run an application whose stored collections call entities to compare.")
   private boolean hasCallbacks;
@@ -80,6 +85,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
             Map.entry(hasIndexes, AsyncCampaign.INDEXES),
             Map.entry(hasPending, AsyncCampaign.PENDING),
             Map.entry(hasRaces, AsyncCampaign.RACES),
+            Map.entry(hasReceipts, AsyncCampaign.RECEIPTS),
             Map.entry(isSteady, AsyncCampaign.STEADY))
         .filter(Map.Entry::getKey)
         .map(Map.Entry::getValue)

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Waits in simulated time where a loan takes long, as it does among workers that are short of
- * processors, or very many. The failures are in docs/known-issues.md.
+ * processors, or very many. The failure is in docs/known-issues.md.
  */
 @Tag("campaign")
 class SlowLoansTest {
@@ -48,13 +48,13 @@ class SlowLoansTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private FleetSimulation fleet;
+  private FleetSimulation.Measured lastRun;
   private int requestCount;
 
   /** Whether a queue collapses depends on timing, so it takes several seeds to show. */
   @Test
-  void knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips() {
-    assertThatThrownBy(() -> IntStream.rangeClosed(1, 20).forEach(this::requireTimelyWalks))
-        .hasMessageFindingMatch("posts have no answer|the longest walk");
+  void longChainsThroughAHotObjectDoNotWaitForEachOthersRoundTrips() {
+    IntStream.rangeClosed(1, 20).forEach(this::requireTimelyWalks);
   }
 
   private void requireTimelyWalks(int seed) {
@@ -81,10 +81,14 @@ class SlowLoansTest {
         60 * MILLI);
 
     double amongMany = meanWaitOfPairsAmong(STONE_COUNT);
+    assertThat(amongMany).as("the control").isLessThan(2 * SECOND);
+    assertThat(lastRun.counters().get("recalls")).as("the control's recalls").isLessThan(200);
+
     double amongFew = meanWaitOfPairsAmong(1_000);
 
-    assertThatThrownBy(() -> assertThat(amongFew).isLessThan(2 * amongMany))
-        .isInstanceOf(AssertionError.class);
+    assertThat(lastRun.counters().get("recalls")).as("hosts pull objects from each other").isGreaterThan(2_000);
+    assertThatThrownBy(() -> assertThat(amongFew).as("the wait among few").isLessThan(2 * amongMany))
+        .hasMessageContaining("the wait among few");
   }
 
   private double meanWaitOfPairsAmong(int count) {
@@ -106,6 +110,7 @@ class SlowLoansTest {
             .mapToObj(n -> STONES.submission("r" + requestCount++, calls.apply(n)))
             .toList();
     FleetSimulation.Measured run = fleet.run(submissions, callsPerSecond, 10);
+    lastRun = run;
     assertThat(run.replies()).allMatch(reply -> reply.status() == SubmissionReply.Status.COMMITTED);
     return IntStream.range(0, count)
         .mapToLong(n -> run.answeredMicros()[n] - run.sentMicros()[n])

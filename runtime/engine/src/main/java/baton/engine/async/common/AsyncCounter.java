@@ -100,6 +100,10 @@ public enum AsyncCounter {
   HURRIED_ASKS,
   /** Times that a batch stayed open for the answer to one. */
   BATCH_PAUSES,
+  /** Times that a cohort kept its positions while it fetched. */
+  COHORT_FETCHES,
+  /** Runs on copies, which only found the keys of a cohort. */
+  DRY_RUNS,
   GROUPS_HANDED_OVER,
   /** Recalls that had to wait for an older request. */
   PINNED_RECALLS,

@@ -42,6 +42,8 @@ import java.util.Map;
  * @param strikesBeforeChasing a request is chased once this many strikes in a row found one key
  *     each
  * @param looksBeforeHurry a queue's asks are hurried after this many looks ahead in vain
+ * @param futileFetches a request joins a cohort once it has fetched this many objects in vain
+ * @param maxFollows or has waited this often behind others that lacked the same object
  * @param strikesBeforeOverdue a request with this many bars younger ones from its objects
  * @param strikesBeforeReserving after this many more for later stamps, it gets a position ahead of
  *     all others
@@ -79,6 +81,8 @@ public record AsyncTuning(
     @Range(min = 0) int gatheringWindows,
     @Range(min = 1) int strikesBeforeChasing,
     @Range(min = 0) int looksBeforeHurry,
+    @Range(min = 1) int futileFetches,
+    @Range(min = 1) int maxFollows,
     @Range(min = 1) int strikesBeforeOverdue,
     @Range(min = 0) int strikesBeforeReserving,
     @Range(min = 1) int firstLead,
@@ -115,6 +119,8 @@ public record AsyncTuning(
           /* gatheringWindows= */ 3,
           /* strikesBeforeChasing= */ 2,
           /* looksBeforeHurry= */ 2,
+          /* futileFetches= */ 1,
+          /* maxFollows= */ 18,
           /* strikesBeforeOverdue= */ 18,
           /* strikesBeforeReserving= */ 3,
           /* firstLead= */ 1 << 10,

@@ -30,10 +30,10 @@ import java.util.Set;
  * positions from the sequencer, and runs them in turn. One that cannot finish is struck alone. It
  * keeps its age, pins what it needs, and joins a later batch once all of that is here.
  *
- * <p>Each further step is surer than the last. After some strikes a request is <em>overdue</em>: it
- * bars younger ones from its objects, gets a batch of its own, and keeps that position while it
- * fetches, or else a key made from the time could starve it. After some more it reserves a
- * position.
+ * <p>Each further step is surer than the last. Requests that strikes do not help run together in
+ * {@link Cohorts}. After some strikes a request is <em>overdue</em>: it bars younger ones from its
+ * objects, gets a batch of its own, and keeps that position while it fetches, or else a key made
+ * from the time could starve it. After some more it reserves a position.
  *
  * <p>A <em>slow</em> host is the same, with the full limits in place of the budget, and a few
  * requests at a time. So a heavy request holds up only those that need its objects. It runs before
@@ -101,6 +101,7 @@ public final class BatchHost {
   private final Chases chases;
   private final SerialFetches serialFetches;
   private final RemoteReads remoteReads;
+  private final Cohorts cohorts;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -122,10 +123,11 @@ public final class BatchHost {
   private final ArrayDeque<Parcel> resumable = new ArrayDeque<>();
   private List<HostBatch> closed = new ArrayList<>();
 
-  /** Null, or a batch that has positions left, and waits for a hurried ask. */
+  /** Null, or a batch that has positions left, and waits for a hurried ask or is a cohort. */
   private HostBatch paused;
 
   private int activeCount;
+  private int overdueCount;
   private long countedPinCount;
   private int unrunCount;
 
@@ -158,6 +160,9 @@ public final class BatchHost {
     chases = new Chases(context, self, marker, executor, residents, policy, counters);
     remoteReads = new RemoteReads(context, executor, residents, outbox, counters);
     serialFetches = new SerialFetches(context, outbox, counters);
+    DryRun dryRun =
+        new DryRun(context, self, marker, executor, residents, run.standIns(), counters);
+    cohorts = new Cohorts(tuning, residents, fetcher, serialFetches, dryRun);
     timeMillis = context.first().timeMillis();
   }
 
@@ -210,7 +215,9 @@ public final class BatchHost {
     while (!resumable.isEmpty()) {
       runAlone(resumable.getFirst().kept, resumable.remove());
     }
-    if (paused != null) {
+    if (paused != null && paused.isCohort) {
+      runCohort(paused);
+    } else if (paused != null) {
       runMembers(paused);
     } else if (turns.poll() instanceof Turn turn) {
       take(turn);
@@ -267,7 +274,7 @@ public final class BatchHost {
       markedEpoch = epoch;
       outbox.sendMark(epoch);
     }
-    return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, sealQueued());
+    return isSlow ? wakeAtNanos : Math.min(wakeAtNanos, Math.min(sealQueued(), sealCohort()));
   }
 
   private long advanceConvoys() {
@@ -279,7 +286,7 @@ public final class BatchHost {
   }
 
   private boolean hasWork() {
-    return !turns.isEmpty()
+    return (paused == null && !turns.isEmpty())
         || !resumable.isEmpty()
         || !unsaved.hasSavedTheLastEpoch()
         || mayBeginSlowRun();
@@ -470,7 +477,28 @@ public final class BatchHost {
   }
 
   private void requeue(Parcel parcel) {
-    ready.addRetry(parcel, sealCount);
+    parcel.needsCohort |= fetchesInVain(parcel) || parcel.followCount >= tuning.maxFollows();
+    if (!parcel.needsCohort) {
+      ready.addRetry(parcel, sealCount);
+    } else if (parcel.join.luggage().isEmpty()) {
+      cohorts.add(parcel);
+    } else {
+      unpackAndRetry(parcel); // What its scout took by mistake may be what another member needs.
+    }
+  }
+
+  private boolean fetchesInVain(Parcel parcel) {
+    return parcel.futileCount >= tuning.futileFetches();
+  }
+
+  /** Returns when to try again. */
+  private long sealCohort() {
+    if (!hasRoomForReplies()) {
+      return AsyncContext.NEVER;
+    } else if (nowNanos >= cohorts.dueNanos()) {
+      seal(cohorts.open(), 0);
+    }
+    return cohorts.dueNanos();
   }
 
   /** Returns when to try again. */
@@ -539,6 +567,10 @@ public final class BatchHost {
         runAlone(batch, parcel);
       }
       return;
+    } else if (batch.isCohort) {
+      batch.patienceEndNanos = cohorts.begin(nowNanos);
+      runCohort(batch);
+      return;
     }
     batch.patienceEndNanos = nowNanos + 1_000L * SEAL_GAPS_IN_A_PAUSE * tuning.sealMicros();
     runMembers(batch);
@@ -581,6 +613,36 @@ public final class BatchHost {
     }
     ready.closed(batch);
     unrunCount--;
+    close(batch);
+  }
+
+  /**
+   * Once its time is up, the members that lack an object wait for the next cohort. But the oldest
+   * is struck, so that it becomes overdue in the end.
+   */
+  private void runCohort(HostBatch batch) {
+    boolean mayWait = nowNanos < batch.patienceEndNanos;
+    paused = batch;
+    if (mayWait && cohorts.isFetching()) {
+      return;
+    }
+    while (hasRoomIn(batch) && cohorts.next() instanceof Parcel parcel) {
+      require(parcel.arrivedAtSeal <= batch.number, "a request came before its seal", parcel);
+      HostRun.Verdict verdict = run.run(parcel, batch, batch.nextPosition());
+      long addedBytes = run.takeAddedBytes();
+      if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run)) {
+        counters.increment(AsyncCounter.COHORT_FETCHES);
+        return;
+      } else if (verdict == HostRun.Verdict.MISSING && !mayWait && batch.usedCount > 0) {
+        break;
+      }
+      cohorts.ran();
+      conclude(parcel, batch, verdict);
+      batch.usedCount++;
+      batch.addedBytes += addedBytes;
+    }
+    paused = null;
+    cohorts.close(nowNanos);
     close(batch);
   }
 
@@ -671,6 +733,7 @@ public final class BatchHost {
       counters.times().add(WaitStage.HOST, batch.sealedNanos - parcel.arrivedNanos, 1);
       parcel.hostWait = run.contention().waitOf(parcel, isSlow, nowNanos);
       batch.finished.add(parcel);
+      cohorts.noteFinished();
       if (parcel.reply != null
           && parcel.reply.body().length
               >= Math.min(AsyncContext.MIN_COUNTED_MESSAGE_BYTES, tuning.largeBytes())) {
@@ -713,6 +776,12 @@ public final class BatchHost {
             ? verdict == HostRun.Verdict.LATE
             : !(isExcused || run.isBehindAnother())) {
           strike(parcel);
+        } else {
+          parcel.followCount++;
+        }
+        parcel.noteLacked(run.firstLacked());
+        if (isSlow && !parcel.isOverdue && fetchesInVain(parcel)) {
+          makeOverdue(parcel); // It runs alone in any case, and each further try is long.
         }
         reconsider(parcel);
       }
@@ -758,13 +827,26 @@ public final class BatchHost {
     }
   }
 
+  /**
+   * Overdue requests fetch one after another, so one that would have company tries a cohort first.
+   */
   private void strike(Parcel parcel) {
-    if (++parcel.strikeCount == tuning.strikesBeforeOverdue()) {
-      fetcher.unpackToWrite(parcel);
-      parcel.isOverdue = true;
-      remoteReads.forget(parcel);
-      parcel.pins.forEach(ObjectPin::bar);
+    if (parcel.isOverdue || parcel.strikeCount + 1 < tuning.strikesBeforeOverdue()) {
+      parcel.strikeCount++;
+    } else if (isSlow || parcel.hasRunInCohort || (overdueCount == 0 && cohorts.isEmpty())) {
+      makeOverdue(parcel);
+    } else {
+      parcel.needsCohort = true;
     }
+  }
+
+  private void makeOverdue(Parcel parcel) {
+    fetcher.unpackToWrite(parcel);
+    parcel.strikeCount = tuning.strikesBeforeOverdue();
+    parcel.isOverdue = true;
+    overdueCount++;
+    remoteReads.forget(parcel);
+    parcel.pins.forEach(ObjectPin::bar);
   }
 
   private void forwardToSlowHost(Parcel parcel) {
@@ -790,6 +872,7 @@ public final class BatchHost {
 
   private void leave(Parcel parcel) {
     activeCount--;
+    overdueCount -= parcel.isOverdue ? 1 : 0;
     if (parcel.anchor != null) {
       parcel.anchor.residence.anchoredCount--;
     }

@@ -89,6 +89,8 @@ final class Convoys {
     if (isHalted) {
       counters.increment(AsyncCounter.STRUCK_IN_A_CONVOY);
       convoy.behind.add(parcel);
+      parcel.noteLacked(convoy.lacked);
+      parcel.followCount++;
     }
     return isHalted;
   }

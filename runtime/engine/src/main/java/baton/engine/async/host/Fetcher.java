@@ -9,6 +9,7 @@ import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Loan;
+import baton.engine.async.wire.Need;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeSet;
@@ -110,6 +111,21 @@ final class Fetcher {
       slot.residence.expectedSweeps = SWEEPS_FOR_A_GUESS;
     }
     return asks;
+  }
+
+  /**
+   * Asks for what a cohort is about to use, if there is ample room. Returns null unless an answer
+   * is due.
+   */
+  HostedSlot prefetch(Need need) {
+    HostedSlot slot = residents.findEvenIfMissing(need.type(), need.key());
+    if ((slot == null || (!slot.allows(false) && slot.residence.reservedBytes == 0))
+        && hasAmpleRoom()) {
+      slot = residents.open(need.type(), need.key());
+      ask(slot, need.writes(), Residence.YOUNGEST, Demand.GUESS, 0);
+      slot.residence.isForCohort = true;
+    }
+    return slot != null && slot.residence.awaitsAnswer() ? slot : null;
   }
 
   /** Turns its luggage into pins. What there is no room for goes home, to be fetched later. */

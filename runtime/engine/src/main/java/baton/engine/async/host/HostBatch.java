@@ -22,6 +22,10 @@ public final class HostBatch {
   final boolean isAlone;
 
   final boolean isReserving;
+
+  /** Whether it takes its requests from {@link Cohorts}. */
+  final boolean isCohort;
+
   final List<Parcel> finished = new ArrayList<>();
 
   /** The residents that its logged calls used. Only their names may be read by another thread. */
@@ -53,18 +57,23 @@ public final class HostBatch {
   BatchSources sources;
 
   HostBatch(int size) {
-    this(size, null, false);
+    this(size, null, false, false);
   }
 
   HostBatch(Parcel member, boolean isReserving) {
-    this(1, member, isReserving);
+    this(1, member, isReserving, false);
   }
 
-  private HostBatch(int size, Parcel member, boolean isReserving) {
+  private HostBatch(int size, Parcel member, boolean isReserving, boolean isCohort) {
     this.size = size;
     this.member = member;
     isAlone = member != null;
     this.isReserving = isReserving;
+    this.isCohort = isCohort;
+  }
+
+  static HostBatch ofCohort(int size) {
+    return new HostBatch(size, null, false, true);
   }
 
   long nextPosition() {

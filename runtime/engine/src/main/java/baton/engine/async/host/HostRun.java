@@ -222,6 +222,16 @@ final class HostRun {
     return touched.size() + lacked.size();
   }
 
+  /** What the last run lacked, in order. All but the first are guesses. */
+  List<Need> lacked() {
+    return lacked;
+  }
+
+  /** Others may use them between its runs. */
+  RunAhead<HostedSlot> standIns() {
+    return standIns;
+  }
+
   Facts facts() {
     return facts;
   }
@@ -476,7 +486,8 @@ final class HostRun {
     writeScores[type] =
         Math.clamp(
             writeScores[type] + (isWritten(slot) ? 1 : -1), -MAX_WRITE_SCORE, MAX_WRITE_SCORE);
-    if (isWritten(slot) && policy.isDoneWith(slot)) {
+    // A cohort may ask for an object again before the encoder has returned it.
+    if (isWritten(slot) && !batch.isCohort && policy.isDoneWith(slot)) {
       residents.sendHomeWith(parcel, slot);
       batch.returnsResidents = true;
       return;

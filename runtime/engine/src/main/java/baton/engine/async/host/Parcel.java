@@ -102,6 +102,20 @@ public final class Parcel {
   int leadCount;
   boolean isOverdue;
 
+  /** How often it has been put off without a strike, behind others that lacked the same object. */
+  int followCount;
+
+  /** How many objects it has waited for that no run has used since. */
+  int futileCount;
+
+  // Null, or the last object for which it was put off, and the last run that had used that by then.
+  private HostedSlot lastLacked;
+  private long lastLackedRun;
+
+  // See Cohorts.
+  boolean needsCohort;
+  boolean hasRunInCohort;
+
   // For Contention: its runs on this host, and the time of the first.
   int attemptCount;
   long firstAttemptNanos;
@@ -158,6 +172,15 @@ public final class Parcel {
     if (slot != null) {
       slot.residence.anchoredCount++;
     }
+  }
+
+  /** It is put off for want of that object, which may be null. */
+  void noteLacked(HostedSlot slot) {
+    if (lastLacked != null && lastLacked != slot && lastLacked.lastRun == lastLackedRun) {
+      futileCount++;
+    }
+    lastLacked = slot;
+    lastLackedRun = slot == null ? 0 : slot.lastRun;
   }
 
   boolean hasLostAnchor() {

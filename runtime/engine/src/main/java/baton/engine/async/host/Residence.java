@@ -77,6 +77,9 @@ final class Residence {
   /** Whether a request has changed it since it came. */
   boolean wasWritten;
 
+  /** Whether a cohort asked for it. If that one does not use it, the next may. */
+  boolean isForCohort;
+
   /** Whether a scout has named it, so that it came for no counter. */
   boolean wasNamed;
 
@@ -109,6 +112,11 @@ final class Residence {
   /** See {@link Demand}. */
   int weight() {
     return Math.clamp(recentUses() + Math.max(pins.size(), anchoredCount), 0, Integer.MAX_VALUE);
+  }
+
+  /** Whether it has been asked for, and an answer is due within one round trip. */
+  boolean awaitsAnswer() {
+    return reservedBytes > 0 && !isDelayed;
   }
 
   boolean isRecalled() {

@@ -245,7 +245,7 @@ final class ResidentPolicy {
     tellOwner(slot);
 
     residence.expectedSweeps = Math.max(0, residence.expectedSweeps - 1);
-    boolean staysLong = !slot.allows(true) || keeping.keeps(slot);
+    boolean staysLong = !slot.allows(true) || keeping.keeps(slot) || residence.isForCohort;
     int patience = (staysLong ? SWEEPS_FOR_A_LONG_STAY : 1) + slot.sizeBytes() / BYTES_FOR_A_SWEEP;
     if (residence.idleSweeps >= patience
         && residence.expectedSweeps == 0
@@ -291,6 +291,7 @@ final class ResidentPolicy {
         || !slot.allows(true)
         || residence.useCount > 1
         || residence.isKept
+        || residence.isForCohort
         || residence.expectedSweeps > 0) {
       return true;
     }

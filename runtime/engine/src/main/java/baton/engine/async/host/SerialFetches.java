@@ -47,10 +47,10 @@ final class SerialFetches {
 
   /** Whether an answer is due within one round trip. */
   boolean isUnderWay() {
-    return last != null && last.reservedBytes > 0 && !last.isDelayed;
+    return last != null && last.awaitsAnswer();
   }
 
-  private void hurry(HostedSlot slot) {
+  void hurry(HostedSlot slot) {
     last = slot.residence;
     if (isUnderWay()) {
       counters.increment(AsyncCounter.HURRIED_ASKS);
