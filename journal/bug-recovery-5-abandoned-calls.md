@@ -20,7 +20,7 @@ so [those refusals now come after a pause](bug-overload-long-waits.md#posts-that
 
 ## Long reads
 
-This is open. On four cores, 300 clients each sent one read of 6 million turns, and sent it again after 2 s. None was answered in 50 s. With 4 s, 33 were at the start, and none in the next 30 s.
+This stayed open until [stress-8](bug-stress-8-resent-long-reads.md), which also renamed its test. On four cores, 300 clients each sent one read of 6 million turns, and sent it again after 2 s. None was answered in 50 s. With 4 s, 33 were at the start, and none in the next 30 s.
 As writes, 285 of the same calls were answered in 50 s, since a retry finds the stored reply.
 
 A long call leaves the admission queue at once, and waits for its rehearsal. Nothing is dropped from that second queue, so each attempt makes it longer.

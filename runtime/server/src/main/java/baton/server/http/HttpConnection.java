@@ -392,6 +392,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void userEventTriggered(ChannelHandlerContext ignored, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       isClientDone = true;
+      // A client that has closed its socket looks just like one that has only finished sending.
+      unanswered.forEach(HttpExchange::abandon);
       isFinished = false;
       abandonArriving(Refusal.malformed("the request was cut short"));
       closeIfStreamIsUnwanted();

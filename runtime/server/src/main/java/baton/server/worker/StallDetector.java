@@ -27,6 +27,13 @@ final class StallDetector {
     }
   }
 
+  /** One call of a post got its reply at that time, which may be long ago. */
+  synchronized void progressedAt(long nanos) {
+    if (nanos - progressNanos > 0) {
+      progressNanos = nanos;
+    }
+  }
+
   synchronized boolean isStalled(long nowNanos) {
     return waitingCount > 0 && nowNanos - progressNanos > STALL_NANOS;
   }

@@ -81,6 +81,7 @@ final class WorkerBackend implements Backend {
 
   @Override
   public boolean isReady() {
+    stalls.progressedAt(engine.repliedNanos());
     return engine.hasServedWithin(LONGEST_READY_PAUSE)
         && !isDraining()
         && !stalls.isStalled(System.nanoTime());

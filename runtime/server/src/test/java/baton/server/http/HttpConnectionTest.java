@@ -38,6 +38,22 @@ class HttpConnectionTest extends ServerFixture {
   }
 
   @Test
+  void theCallsOfAClientThatClosesItsSocketAreNoLongerAwaited() throws Exception {
+    start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, LONG, LONG));
+    backend.keepsCallGroups = true;
+    RawClient client = connect();
+    client.send(post(SAY, "[\"a\"]"));
+    CallGroup calls = backend.kept.take();
+    assertThat(calls.isAwaited()).isTrue();
+
+    client.socket.close();
+
+    while (calls.isAwaited()) {
+      Thread.sleep(10); // The test's time limit fails it.
+    }
+  }
+
+  @Test
   void aLongPipelineIsServedToItsEnd() throws Exception {
     RawClient client = connect();
     client.send(post(SAY, "[\"a\"]").repeat(1_000));

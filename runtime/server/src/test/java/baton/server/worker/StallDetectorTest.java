@@ -10,6 +10,16 @@ class StallDetectorTest {
   private final StallDetector detector = new StallDetector();
 
   @Test
+  void aPostWhoseCallsGetRepliesOneByOneIsNoStall() {
+    detector.submitted(100 * SECOND);
+    detector.progressedAt(50 * SECOND);
+    assertThat(detector.isStalled(104 * SECOND)).isFalse();
+    detector.progressedAt(119 * SECOND);
+    assertThat(detector.isStalled(120 * SECOND)).isFalse();
+    assertThat(detector.isStalled(125 * SECOND)).isTrue();
+  }
+
+  @Test
   void onlyAReplyOrAnEmptyQueueEndsAStall() {
     for (int second = 100; second < 103; second++) {
       detector.submitted(second * SECOND);

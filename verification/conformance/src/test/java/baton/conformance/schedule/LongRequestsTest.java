@@ -1,5 +1,8 @@
 package baton.conformance.schedule;
 
+import baton.engine.batch.ClientRequest;
+import baton.engine.cluster.settings.AdmissionSettings;
+import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,11 +88,27 @@ class LongRequestsTest {
               }
               """));
 
+  private static final long HOUR = 3_600 * EventLoop.SECOND;
+
+  /** A submission whose client gives up at the deadline. */
+  private record Attempt(long client, Submission submission, long deadlineMicros, LongSupplier clock) implements ClientRequest {
+    @Override
+    public boolean isAwaited() {
+      return clock.getAsLong() < deadlineMicros;
+    }
+
+    @Override
+    public long maxWaitMillis() {
+      return AdmissionSettings.DEFAULT.maxQueueMillis();
+    }
+  }
+
   private final AsyncSimulator.Options options = new AsyncSimulator.Options();
   private SerialRun serial;
   private AsyncSimulator cluster;
   private long timeMillis;
   private int requestCount;
+  private boolean mayRefuse;
 
   @BeforeEach
   void open() {
@@ -204,17 +223,15 @@ class LongRequestsTest {
     }
   }
 
-  /** In docs/known-issues.md. All sixty reads would take 12 s, and their clients try for 30. */
+  /** All sixty reads would take 12 s, and their clients try for 30. */
   @Test
-  void knownIssueAbandonedReadsStillRunAndCrowdOutTheirRetries() {
+  void abandonedReadsDoNotCrowdOutTheirRetries() {
     start(Tuning.DEFAULT, 1);
     cluster.letSlowRunsTake(200 * EventLoop.MILLI);
-    record Attempt(Submission read, long deadlineMicros) {}
     IntFunction<Attempt> send =
         client -> {
           Submission read = PAYROLLS.submission("", Call.on("Payroll", "p", "forecast", client));
-          cluster.submit(0, read);
-          return new Attempt(read, cluster.nowMicros() + 2 * EventLoop.SECOND);
+          return attempt(client, read, 2 * EventLoop.SECOND);
         };
     Map<Integer, Attempt> waiting = new TreeMap<>();
     IntStream.range(0, 60).forEach(client -> waiting.put(client, send.apply(client)));
@@ -222,13 +239,59 @@ class LongRequestsTest {
     while (!waiting.isEmpty() && cluster.nowMicros() < 30 * EventLoop.SECOND) {
       Set<Submission> answered = Collections.newSetFromMap(new IdentityHashMap<>());
       cluster.runBatch(0).answers().forEach(answer -> answered.add(answer.submission()));
-      waiting.values().removeIf(attempt -> answered.contains(attempt.read));
+      waiting.values().removeIf(attempt -> answered.contains(attempt.submission));
       waiting.replaceAll(
           (client, last) -> cluster.nowMicros() < last.deadlineMicros ? last : send.apply(client));
     }
 
-    assertThat(waiting).as("the first few are answered in time").hasSizeLessThan(60);
-    assertThatThrownBy(() -> assertThat(waiting).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(waiting).isEmpty();
+  }
+
+  @Test
+  void theBacklogOfClientsThatHaveGoneIsDropped() {
+    mayRefuse = true;
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
+    for (int n = 0; n < 300; n++) {
+      attempt(n % 3, stamp(), EventLoop.SECOND);
+    }
+
+    cluster.runWithoutTheLog(20 * EventLoop.SECOND);
+
+    assertThat(cluster.total("heavy_requests")).isBetween(1L, 10L);
+    submit(Call.of("Payroll", "stamp"));
+    assertThat(runAll()).hasSize(301).last().matches(LongRequestsTest::isCommitted);
+  }
+
+  @Test
+  void oneClientsBacklogIsNotRefusedAndDoesNotHoldUpAnother() {
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
+    for (int n = 0; n < 100; n++) {
+      attempt(1, stamp(), HOUR);
+    }
+    cluster.runWithoutTheLog(EventLoop.SECOND);
+    long countBefore = cluster.total("heavy_requests");
+
+    String id = attempt(2, stamp(), HOUR).submission.name();
+
+    assertThat(runUntilAnswered(id, 1_000, _ -> {})).matches(LongRequestsTest::isCommitted);
+    assertThat(cluster.total("heavy_requests") - countBefore).isLessThan(6);
+    assertThat(runAll()).hasSizeGreaterThan(90).allMatch(LongRequestsTest::isCommitted);
+  }
+
+  @Test
+  void callsThatWouldWaitLongForOtherClientsAreRefusedAndHaveNoEffect() {
+    mayRefuse = true;
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
+    for (int client = 0; client < 100; client++) {
+      attempt(client, stamp(), HOUR);
+    }
+
+    long committedCount = runAll().stream().filter(LongRequestsTest::isCommitted).count();
+
+    assertThat(committedCount).isBetween(5L, 20L).isEqualTo(cluster.total("heavy_requests"));
   }
 
   @Test
@@ -316,6 +379,16 @@ class LongRequestsTest {
     return reply != null && reply.status() == SubmissionReply.Status.COMMITTED;
   }
 
+  private Submission stamp() {
+    return serial.submissionOf(new Scenario.Request("r" + requestCount++, Call.of("Payroll", "stamp")));
+  }
+
+  private Attempt attempt(long client, Submission submission, long patienceMicros) {
+    Attempt attempt = new Attempt(client, submission, cluster.nowMicros() + patienceMicros, cluster::nowMicros);
+    cluster.submit(0, attempt);
+    return attempt;
+  }
+
   private void submit(Call call) {
     cluster.submit(0, serial.submissionOf(new Scenario.Request("r" + requestCount++, call)));
   }
@@ -330,7 +403,9 @@ class LongRequestsTest {
 
   private List<AsyncSimulator.Answer> runBatch() {
     AsyncSimulator.Result result = cluster.runBatch(++timeMillis);
-    serial.check(result);
+    List<AsyncSimulator.Answer> judged =
+        result.answers().stream().filter(answer -> !mayRefuse || answer.reply() != null).toList();
+    serial.check(new AsyncSimulator.Result(result.logged(), judged));
     return result.answers();
   }
 }

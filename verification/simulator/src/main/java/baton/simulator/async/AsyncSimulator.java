@@ -154,8 +154,12 @@ public final class AsyncSimulator {
   }
 
   public void submit(int worker, Submission submission) {
+    submit(worker, new Sent(submission));
+  }
+
+  public void submit(int worker, ClientRequest request) {
     unansweredCount++;
-    cluster.submit(worker, new Sent(submission));
+    cluster.submit(worker, request);
   }
 
   /** Deals them out to the workers in turn, which keeps them roughly in order. */

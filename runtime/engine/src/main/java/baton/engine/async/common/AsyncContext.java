@@ -17,6 +17,7 @@ import java.util.OptionalInt;
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
  * @param largerHost a slow host with clearly more memory than this worker has, if there is one
+ * @param queuesHeavyAtOrigins false while the cluster version lacks the messages for that
  */
 public record AsyncContext(
     Program program,
@@ -26,7 +27,8 @@ public record AsyncContext(
     Tuning budgets,
     Batch first,
     long fingerprintKey,
-    OptionalInt largerHost) {
+    OptionalInt largerHost,
+    boolean queuesHeavyAtOrigins) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -60,12 +62,16 @@ public record AsyncContext(
         budgets,
         first,
         fingerprintKey,
-        OptionalInt.empty());
+        OptionalInt.empty(), /* queuesHeavyAtOrigins= */ true);
   }
 
   public AsyncContext withLargerHost(int address) {
     return new AsyncContext(
-        program, types, topology, tuning, budgets, first, fingerprintKey, OptionalInt.of(address));
+        program, types, topology, tuning, budgets, first, fingerprintKey, OptionalInt.of(address), queuesHeavyAtOrigins);
+  }
+
+  public AsyncContext withQueuesHeavyAtOrigins(boolean queues) {
+    return new AsyncContext(program, types, topology, tuning, budgets, first, fingerprintKey, largerHost, queues);
   }
 
   /** What a request may use anywhere but on a slow host. */

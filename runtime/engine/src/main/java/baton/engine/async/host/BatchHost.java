@@ -172,6 +172,10 @@ public final class BatchHost {
   }
 
   public void receive(Input input) {
+    input.parcels().forEach(parcel -> parcel.arrivedNanos = nowNanos);
+    if (isSlow) {
+      backlog.addAll(input.parcels()); // One of the messages may withdraw one.
+    }
     for (AsyncMessage message : input.messages()) {
       switch (message) {
         case AsyncMessage.Granted granted -> {
@@ -186,6 +190,7 @@ public final class BatchHost {
         case AsyncMessage.Recall recall ->
             residents.recall(recall.type(), recall.key(), recall.age(), ready.readyCount());
         case AsyncMessage.Placed placed -> place(placed);
+        case AsyncMessage.Withdraw(long age) -> withdraw(age);
         case AsyncMessage.Cut(int next) -> turns.add(new Turn(null, null, next));
         case AsyncMessage.Show show -> turns.add(new Turn(null, show, 0));
         case AsyncMessage.Shown shown -> remoteReads.shown(shown);
@@ -199,9 +204,10 @@ public final class BatchHost {
         default -> throw new IllegalStateException("not for a host: " + message);
       }
     }
-    prefetcher.beforeAdmitting(input.parcels());
-    input.parcels().forEach(parcel -> parcel.arrivedNanos = nowNanos);
-    input.parcels().forEach(isSlow ? backlog::add : this::admit);
+    if (!isSlow) {
+      prefetcher.beforeAdmitting(input.parcels());
+      input.parcels().forEach(this::admit);
+    }
   }
 
   /**
@@ -851,23 +857,35 @@ public final class BatchHost {
 
   private void forwardToSlowHost(Parcel parcel) {
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
-    outbox.sendToOrigin(parcel.join.age(), new AsyncMessage.Heavy(parcel.join.age()));
     fetcher.unpackToWrite(parcel);
-    forward(
-        parcel,
-        isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self()));
+    int host =
+        isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self());
+    // Nothing counts the keys of those that wait. Those that few runs have found are soon found again.
+    AsyncMessage.Join join = onward(parcel, (long) AsyncContext.MAX_UNCOUNTED_KEYS * parcel.attemptCount);
+    if (context.queuesHeavyAtOrigins() && !isSlow) {
+      outbox.sendToOrigin(join.age(), new AsyncMessage.Referred(join.age(), host, join.moves(), join.needs()));
+    } else {
+      outbox.sendToOrigin(join.age(), new AsyncMessage.Heavy(join.age()));
+      outbox.send(host, join);
+    }
+    leave(parcel);
+  }
+
+  private void withdraw(long age) {
+    if (backlog.removeIf(parcel -> parcel.join.age() == age)) {
+      outbox.sendToOrigin(age, new AsyncMessage.Withdrawn(age));
+    }
   }
 
   private void forward(Parcel parcel, int host) {
+    outbox.send(host, onward(parcel, Long.MAX_VALUE));
+    leave(parcel);
+  }
+
+  private AsyncMessage.Join onward(Parcel parcel, long maxNeedCount) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
     remoteReads.undo(parcel);
-    // Nothing counts a slow host's backlog. Keys that few runs have found are soon found again.
-    long maxNeedCount =
-        context.topology().isSlowHost(host)
-            ? (long) AsyncContext.MAX_UNCOUNTED_KEYS * parcel.attemptCount
-            : Long.MAX_VALUE;
-    outbox.send(host, parcel.onward(maxNeedCount));
-    leave(parcel);
+    return parcel.onward(maxNeedCount);
   }
 
   private void leave(Parcel parcel) {

@@ -90,6 +90,15 @@ final class HeldAnswers {
     }
   }
 
+  /** Tells its client to retry. That says nothing of the state, so it waits for no manifest. */
+  void handBack(OpenRequest request) {
+    answers.add(new RequestAnswer(request.client, null));
+  }
+
+  boolean hasAnswers() {
+    return !answers.isEmpty();
+  }
+
   void committed(AsyncMessage.Committed committed) {
     require(committed.settledPosition() >= settledPosition, "the settled position only rises");
     settledPosition = committed.settledPosition();

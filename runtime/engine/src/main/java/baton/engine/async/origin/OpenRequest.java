@@ -21,6 +21,9 @@ final class OpenRequest {
 
   boolean isHeavy;
 
+  /** Null unless a host has referred it to a slow one. */
+  HeavyQueue heavyQueue;
+
   /** Null for a look-up or an inspection. */
   final StandingPolicy.Score score;
 

@@ -48,6 +48,7 @@ import java.util.function.Consumer;
  */
 public final class RequestOrigin {
   private static final int PLANNED_AT_ONCE = 32;
+  private static final long HEAVY_SWEEP_NANOS = 50_000_000;
 
   private final AsyncContext context;
   private final AsyncCodec codec;
@@ -81,10 +82,15 @@ public final class RequestOrigin {
   private int markedEpoch;
 
   /**
-   * Open requests at slow hosts. The window leaves them out, or their backlog would keep quick ones
+   * Open requests that are known to be heavy. The window leaves them out, or their backlog would keep quick ones
    * waiting.
    */
   private int heavyCount;
+
+  /** By slow host. */
+  private final Map<Integer, HeavyQueue> heavyQueues = new LinkedHashMap<>();
+
+  private long nextHeavySweepNanos = Long.MIN_VALUE;
 
   public RequestOrigin(
       AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
@@ -209,13 +215,20 @@ public final class RequestOrigin {
         scout.ran(request, result);
         request.hostWait = result.hostWait();
         answer(request, result.batchPosition(), result.reply(), result.log());
+        if (request.heavyQueue != null) {
+          request.heavyQueue.ended(request, /* hasRun= */ true, nowNanos);
+        }
       }
       case AsyncMessage.Heavy(long age) -> {
-        if (byAge.get(age) instanceof OpenRequest request && !request.isHeavy) {
-          request.isHeavy = true;
-          heavyCount++;
-          releaseRoom(request);
+        if (byAge.get(age) instanceof OpenRequest request) {
+          noteHeavy(request);
         }
+      }
+      case AsyncMessage.Referred referred -> queueHeavy(requestOf(referred.age()), referred);
+      case AsyncMessage.Withdrawn(long age) -> {
+        OpenRequest request = requestOf(age);
+        handBack(request);
+        request.heavyQueue.ended(request, /* hasRun= */ false, nowNanos);
       }
       case AsyncMessage.Cut(int next) -> {
         require(next == epoch + 1 && markedEpoch == epoch, "one snapshot is under way at a time");
@@ -241,7 +254,7 @@ public final class RequestOrigin {
   public long advance(long monotonicNanos) {
     nowNanos = monotonicNanos;
     departUnplanned();
-    long deadlineNanos = closeOverdueBatches();
+    long deadlineNanos = Math.min(closeOverdueBatches(), sweepHeavyQueues());
     if (markedEpoch < epoch && hasClosedEarlierEpochs()) {
       markedEpoch = epoch;
       outbox.sendMark(epoch);
@@ -250,6 +263,7 @@ public final class RequestOrigin {
         && (nowNanos >= nextSealNanos || unsealed.size() >= context.tuning().maxBatchSize())) {
       seal();
     }
+    deadlineNanos = answers.hasAnswers() ? nowNanos : deadlineNanos;
     return Math.min(unsealed.isEmpty() ? AsyncContext.NEVER : nextSealNanos, deadlineNanos);
   }
 
@@ -520,6 +534,42 @@ public final class RequestOrigin {
       request.score.room.replied(reply == null ? 0 : reply.body().length);
       releaseRoom(request);
     }
+  }
+
+  private void noteHeavy(OpenRequest request) {
+    if (!request.isHeavy) {
+      request.isHeavy = true;
+      heavyCount++;
+      releaseRoom(request);
+    }
+  }
+
+  private void queueHeavy(OpenRequest request, AsyncMessage.Referred referred) {
+    require(request.heavyQueue == null, "a request is referred once", referred);
+    noteHeavy(request);
+    request.heavyQueue =
+        heavyQueues.computeIfAbsent(
+            referred.slowHost(), host -> new HeavyQueue(host, outbox, this::handBack, nowNanos));
+    AsyncMessage.Join join =
+        new AsyncMessage.Join(request.age, request.submission(), request.fingerprint, /* isRouted= */ true, referred.moves(), /* luggage= */ List.of(), referred.needs());
+    request.heavyQueue.add(request, join, nowNanos);
+  }
+
+  /** Returns when to do so again. */
+  private long sweepHeavyQueues() {
+    if (nowNanos >= nextHeavySweepNanos) {
+      nextHeavySweepNanos = nowNanos + HEAVY_SWEEP_NANOS;
+      heavyQueues.values().forEach(queue -> queue.sweep(nowNanos));
+      heavyQueues.values().removeIf(HeavyQueue::isEmpty);
+    }
+    return heavyQueues.isEmpty() ? AsyncContext.NEVER : nextHeavySweepNanos;
+  }
+
+  private void handBack(OpenRequest heavy) {
+    byAge.remove(heavy.age);
+    heavyCount--;
+    scout.ended(heavy);
+    answers.handBack(heavy);
   }
 
   private void releaseRoom(OpenRequest request) {

@@ -184,10 +184,15 @@ final class Scout {
               : result.host();
       request.score.gathering.ran(host, moveCount > 0, request.sentMillis, timeMillis);
     }
-    keysLeft += request.countedKeyCount;
+    ended(request);
     counters.incrementIf(request.isPredicted(), AsyncCounter.PREDICTED_REQUESTS);
     guesses.note(
         request.guesses, request.guessedClasses, request.usefulClasses | result.usefulClasses());
+  }
+
+  /** The request has run, or never will. */
+  void ended(OpenRequest request) {
+    keysLeft += request.countedKeyCount;
   }
 
   /**

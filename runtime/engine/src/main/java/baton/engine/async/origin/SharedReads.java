@@ -41,6 +41,21 @@ public final class SharedReads {
     public Submission submission() {
       return members.getFirst().submission();
     }
+
+    @Override
+    public long client() {
+      return members.getFirst().client();
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return members.stream().anyMatch(ClientRequest::isAwaited);
+    }
+
+    @Override
+    public long maxWaitMillis() {
+      return members.getFirst().maxWaitMillis();
+    }
   }
 
   private final long patienceNanos;

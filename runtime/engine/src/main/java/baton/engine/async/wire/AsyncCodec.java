@@ -57,6 +57,9 @@ public final class AsyncCodec {
   private static final int SHOW = 30;
   private static final int SHOWN = 31;
   private static final int HURRY = 32;
+  private static final int REFERRED = 34;
+  private static final int WITHDRAW = 35;
+  private static final int WITHDRAWN = 36;
 
   private static final List<Demand> DEMANDS = List.of(Demand.values());
 
@@ -128,6 +131,12 @@ public final class AsyncCodec {
               .writeUnsigned(m.bytes())
               .writeUnsigned(m.weight());
       case AsyncMessage.Heavy m -> out.writeByte(HEAVY).writeUnsigned(m.age());
+      case AsyncMessage.Referred m -> {
+        out.writeByte(REFERRED).writeUnsigned(m.age()).writeUnsigned(m.slowHost());
+        writeList(out.writeUnsigned(m.moves()), m.needs(), AsyncCodec::writeNeed);
+      }
+      case AsyncMessage.Withdraw m -> out.writeByte(WITHDRAW).writeUnsigned(m.age());
+      case AsyncMessage.Withdrawn m -> out.writeByte(WITHDRAWN).writeUnsigned(m.age());
       case AsyncMessage.Delayed m ->
           out.writeByte(DELAYED).writeUnsigned(m.type().number()).writeString(m.key());
       case AsyncMessage.Used m ->
@@ -328,6 +337,9 @@ public final class AsyncCodec {
           new AsyncMessage.Refused(
               readType(in), in.readString(), (int) in.readSigned(), readInt(in), readInt(in));
       case HEAVY -> new AsyncMessage.Heavy(in.readUnsigned());
+      case REFERRED -> new AsyncMessage.Referred(in.readUnsigned(), readInt(in), readInt(in), readList(in, this::readNeed));
+      case WITHDRAW -> new AsyncMessage.Withdraw(in.readUnsigned());
+      case WITHDRAWN -> new AsyncMessage.Withdrawn(in.readUnsigned());
       case DELAYED -> new AsyncMessage.Delayed(readType(in), in.readString());
       case USED -> new AsyncMessage.Used(readInt(in), readInt(in), readInt(in), readInt(in));
       case REASSIGNED -> new AsyncMessage.Reassigned(readInt(in), readInt(in));

@@ -165,6 +165,14 @@ public sealed interface AsyncMessage {
   /** The request has gone to a slow host, whose result may overtake this. */
   record Heavy(long age) implements ToOrigin {}
 
+  /** The request is heavy, and has no luggage left. Its origin is to send it to that slow host. */
+  record Referred(long age, int slowHost, int moves, List<Need> needs) implements ToOrigin {}
+
+  /** Nobody awaits the request. A slow host that has not taken it on answers {@link Withdrawn}. */
+  record Withdraw(long age) implements AsyncMessage {}
+
+  record Withdrawn(long age) implements ToOrigin {}
+
   /**
    * A request comes to a host, with its cold objects.
    *

@@ -30,6 +30,9 @@ import java.util.function.Predicate;
  * ten thousand expensive calls delays itself, and hardly the others.
  */
 public final class AdmissionQueue {
+  /** The counter of submissions that have a reply, even if the rest of their group has none yet. */
+  public static final String ANSWERED = "submissions_answered";
+
   /**
    * How many submissions a client may add to a batch in one turn. An HTTP batch of the usual size
    * then goes in whole, which suits it, since it is answered only as a whole.
@@ -185,7 +188,7 @@ public final class AdmissionQueue {
       Consumer<SubmissionReply[]> callback,
       BooleanSupplier isAwaited) {
     SubmissionGroup group =
-        new SubmissionGroup(client, submissions, readWith, callback, isAwaited, clock.realMillis());
+        new SubmissionGroup(client, submissions, readWith, callback, isAwaited, clock.realMillis(), isInternal(client) ? Long.MAX_VALUE : settings.maxQueueMillis());
     groups.add(group);
     singleCount += group.size() == 1 ? 1 : 0;
     heldCount += submissions.size();
@@ -368,7 +371,9 @@ public final class AdmissionQueue {
   }
 
   public void answer(List<RequestAnswer> answers) {
+    int handedBackCount = 0;
     for (RequestAnswer answer : answers) {
+      handedBackCount += answer.reply() == null ? 1 : 0;
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) answer.request();
       SubmissionGroup group = queued.group();
       // The replies are stored, so a client that is told to retry gets the same ones later.
@@ -377,7 +382,10 @@ public final class AdmissionQueue {
       }
       resolve(queued, group.isFull() ? null : answer.reply());
     }
-    telemetry.count("submissions_answered", answers.size());
+    telemetry.count(ANSWERED, answers.size() - handedBackCount);
+    if (handedBackCount > 0) {
+      telemetry.count("submissions_handed_back", handedBackCount);
+    }
   }
 
   /**

@@ -12,12 +12,28 @@ import java.util.function.Consumer;
 final class SubmissionGroup {
   /** One of a group's submissions. */
   record QueuedSubmission(SubmissionGroup group, int index, Submission submission)
-      implements ClientRequest {}
+      implements ClientRequest {
+    @Override
+    public long client() {
+      return group.client;
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return group.isAwaited();
+    }
+
+    @Override
+    public long maxWaitMillis() {
+      return group.maxWaitMillis;
+    }
+  }
 
   private static final int OVERHEAD_BYTES = 64;
 
   private final long client;
   private final long admittedMillis;
+  private final long maxWaitMillis;
   private final Catalogue readWith;
   private final Consumer<SubmissionReply[]> callback;
   private final BooleanSupplier isAwaited;
@@ -39,7 +55,8 @@ final class SubmissionGroup {
       Catalogue readWith,
       Consumer<SubmissionReply[]> callback,
       BooleanSupplier isAwaited,
-      long admittedMillis) {
+      long admittedMillis, long maxWaitMillis) {
+    this.maxWaitMillis = maxWaitMillis;
     this.isAwaited = isAwaited;
     this.client = client;
     this.readWith = readWith;

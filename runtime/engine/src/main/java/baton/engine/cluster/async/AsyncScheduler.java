@@ -1,5 +1,6 @@
 package baton.engine.cluster.async;
 
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.Envelope;
@@ -315,7 +316,8 @@ public final class AsyncScheduler implements Scheduler {
 
   private void serve(AsyncControl.Serve serve) {
     served = serve;
-    AsyncContext own = contextFrom(serve.first());
+    int version = context.channel().roster().version();
+    AsyncContext own = contextFrom(serve.first()).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
     if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
       own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
     }

@@ -71,7 +71,7 @@ public final class CallGroup {
     }
   }
 
-  /** Its request has had a response, or its connection has closed. */
+  /** Its request has had a response, or its client has closed the connection. */
   public void abandon() {
     isAbandoned = true;
   }

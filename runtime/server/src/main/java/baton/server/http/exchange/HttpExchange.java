@@ -79,6 +79,7 @@ public final class HttpExchange {
   private boolean mayHaveRun;
   private long arrivedNanos;
   private CallGroup handed;
+  private boolean isAbandoned;
   private Response response;
 
   public HttpExchange(
@@ -252,7 +253,18 @@ public final class HttpExchange {
     hold((long) SUBMISSION_OVERHEAD_BYTES * callGroup.submissions().size());
     onTimeout = callGroup::retryRest;
     handed = callGroup;
+    if (isAbandoned) {
+      callGroup.abandon();
+    }
     return backend.submit(callGroup);
+  }
+
+  /** Its client seems to have gone, so a busy worker may refuse it. It still gets a response. */
+  public void abandon() {
+    isAbandoned = true;
+    if (handed != null) {
+      handed.abandon();
+    }
   }
 
   /** Some of its calls have run or may run, so it can no longer be rejected as a whole. */
