@@ -1,9 +1,9 @@
 package baton.server.worker;
 
-import baton.engine.cluster.admission.AdmissionQueue;
 import baton.abi.values.RunnerThread;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;

@@ -85,7 +85,18 @@ class ChangingKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"byTime", "byNumber", "byTotal", "byChance", "bySharedTime", "unlessTaken", "unlessDeclined", "existing", "inTwoSteps"})
+  @ValueSource(
+      strings = {
+        "byTime",
+        "byNumber",
+        "byTotal",
+        "byChance",
+        "bySharedTime",
+        "unlessTaken",
+        "unlessDeclined",
+        "existing",
+        "inTwoSteps"
+      })
   void itKeepsUpWithKeysThatHoldStill(String workflow) {
     FleetSimulation.Measured control = run(CALL_COUNT, n -> Call.on("Till", "t", "byId", n));
 

@@ -1,15 +1,13 @@
 package baton.conformance.schedule;
 
-import baton.engine.batch.ClientRequest;
-import baton.engine.cluster.settings.AdmissionSettings;
-import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.settings.AdmissionSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.waits.HostWait;
@@ -29,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +90,9 @@ class LongRequestsTest {
   private static final long HOUR = 3_600 * EventLoop.SECOND;
 
   /** A submission whose client gives up at the deadline. */
-  private record Attempt(long client, Submission submission, long deadlineMicros, LongSupplier clock) implements ClientRequest {
+  private record Attempt(
+      long client, Submission submission, long deadlineMicros, LongSupplier clock)
+      implements ClientRequest {
     @Override
     public boolean isAwaited() {
       return clock.getAsLong() < deadlineMicros;
@@ -380,11 +381,13 @@ class LongRequestsTest {
   }
 
   private Submission stamp() {
-    return serial.submissionOf(new Scenario.Request("r" + requestCount++, Call.of("Payroll", "stamp")));
+    return serial.submissionOf(
+        new Scenario.Request("r" + requestCount++, Call.of("Payroll", "stamp")));
   }
 
   private Attempt attempt(long client, Submission submission, long patienceMicros) {
-    Attempt attempt = new Attempt(client, submission, cluster.nowMicros() + patienceMicros, cluster::nowMicros);
+    Attempt attempt =
+        new Attempt(client, submission, cluster.nowMicros() + patienceMicros, cluster::nowMicros);
     cluster.submit(0, attempt);
     return attempt;
   }

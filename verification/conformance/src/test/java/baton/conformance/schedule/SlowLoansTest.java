@@ -86,8 +86,11 @@ class SlowLoansTest {
 
     double amongFew = meanWaitOfPairsAmong(1_000);
 
-    assertThat(lastRun.counters().get("recalls")).as("hosts pull objects from each other").isGreaterThan(2_000);
-    assertThatThrownBy(() -> assertThat(amongFew).as("the wait among few").isLessThan(2 * amongMany))
+    assertThat(lastRun.counters().get("recalls"))
+        .as("hosts pull objects from each other")
+        .isGreaterThan(2_000);
+    assertThatThrownBy(
+            () -> assertThat(amongFew).as("the wait among few").isLessThan(2 * amongMany))
         .hasMessageContaining("the wait among few");
   }
 

@@ -62,16 +62,26 @@ public record AsyncContext(
         budgets,
         first,
         fingerprintKey,
-        OptionalInt.empty(), /* queuesHeavyAtOrigins= */ true);
+        OptionalInt.empty(),
+        /* queuesHeavyAtOrigins= */ true);
   }
 
   public AsyncContext withLargerHost(int address) {
     return new AsyncContext(
-        program, types, topology, tuning, budgets, first, fingerprintKey, OptionalInt.of(address), queuesHeavyAtOrigins);
+        program,
+        types,
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey,
+        OptionalInt.of(address),
+        queuesHeavyAtOrigins);
   }
 
   public AsyncContext withQueuesHeavyAtOrigins(boolean queues) {
-    return new AsyncContext(program, types, topology, tuning, budgets, first, fingerprintKey, largerHost, queues);
+    return new AsyncContext(
+        program, types, topology, tuning, budgets, first, fingerprintKey, largerHost, queues);
   }
 
   /** What a request may use anywhere but on a slow host. */

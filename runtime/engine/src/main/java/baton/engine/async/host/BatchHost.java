@@ -860,10 +860,13 @@ public final class BatchHost {
     fetcher.unpackToWrite(parcel);
     int host =
         isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self());
-    // Nothing counts the keys of those that wait. Those that few runs have found are soon found again.
-    AsyncMessage.Join join = onward(parcel, (long) AsyncContext.MAX_UNCOUNTED_KEYS * parcel.attemptCount);
+    // Nothing counts the keys of those that wait. Those that few runs have found are soon found
+    // again.
+    AsyncMessage.Join join =
+        onward(parcel, (long) AsyncContext.MAX_UNCOUNTED_KEYS * parcel.attemptCount);
     if (context.queuesHeavyAtOrigins() && !isSlow) {
-      outbox.sendToOrigin(join.age(), new AsyncMessage.Referred(join.age(), host, join.moves(), join.needs()));
+      outbox.sendToOrigin(
+          join.age(), new AsyncMessage.Referred(join.age(), host, join.moves(), join.needs()));
     } else {
       outbox.sendToOrigin(join.age(), new AsyncMessage.Heavy(join.age()));
       outbox.send(host, join);

@@ -1,6 +1,5 @@
 package baton.engine.async.host;
 
-import java.util.LinkedHashSet;
 import static baton.engine.async.common.Invariants.require;
 
 import baton.engine.async.common.AsyncContext;
@@ -10,6 +9,7 @@ import baton.engine.run.ValueSlot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -195,7 +195,8 @@ final class Cohorts {
   /** Dry runs go less and less far while they neither find keys nor let many members run. */
   private void adaptDepth() {
     if (lastMissed != null) {
-      depth = Math.max(MIN_DEPTH, Math.max(depth / 2, DEPTH_GROWTH * Math.max(ranCount, askedCount)));
+      depth =
+          Math.max(MIN_DEPTH, Math.max(depth / 2, DEPTH_GROWTH * Math.max(ranCount, askedCount)));
     }
   }
 

@@ -1,10 +1,10 @@
 package baton.engine.async.origin;
 
+import static baton.engine.async.common.Invariants.require;
+
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.batch.ClientRequest;
-import static baton.engine.async.common.Invariants.require;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -69,7 +69,10 @@ final class HeavyQueue {
   private long lastEndNanos;
   private long lastGapNanos;
 
-  /** The shorter of the last two gaps between results, since one long run is no overload. Zero until there are two. */
+  /**
+   * The shorter of the last two gaps between results, since one long run is no overload. Zero until
+   * there are two.
+   */
   private long turnNanos;
 
   /** {@code handedBack} must tell the request's client to retry. */
@@ -123,7 +126,10 @@ final class HeavyQueue {
   }
 
   private void sendMore(long nowNanos) {
-    int maxCount = turnNanos == 0 ? MIN_SENT : Math.clamp(AdmissionWindow.TARGET_NANOS / turnNanos, MIN_SENT, MAX_SENT);
+    int maxCount =
+        turnNanos == 0
+            ? MIN_SENT
+            : Math.clamp(AdmissionWindow.TARGET_NANOS / turnNanos, MIN_SENT, MAX_SENT);
     while (sent.size() < maxCount && !waiting.isEmpty()) {
       Entry inTurn = lines.firstEntry().getValue().entries.element();
       Entry next = goesFirst(waiting.getLast(), inTurn, nowNanos) ? waiting.getLast() : inTurn;
@@ -163,10 +169,15 @@ final class HeavyQueue {
     }
   }
 
-  /** A short wait is no sign of overload, so a client that sends and leaves is still served. A write waits longer, since it is of use without its reply. */
+  /**
+   * A short wait is no sign of overload, so a client that sends and leaves is still served. A write
+   * waits longer, since it is of use without its reply.
+   */
   private static boolean isAbandoned(Entry entry, long nowNanos) {
     long waitedNanos = nowNanos - entry.sinceNanos;
-    return (entry.request.submission().isRead() ? waitedNanos > AdmissionWindow.TARGET_NANOS : isLong(waitedNanos, entry))
+    return (entry.request.submission().isRead()
+            ? waitedNanos > AdmissionWindow.TARGET_NANOS
+            : isLong(waitedNanos, entry))
         && !entry.client().isAwaited();
   }
 

@@ -82,8 +82,8 @@ public final class RequestOrigin {
   private int markedEpoch;
 
   /**
-   * Open requests that are known to be heavy. The window leaves them out, or their backlog would keep quick ones
-   * waiting.
+   * Open requests that are known to be heavy. The window leaves them out, or their backlog would
+   * keep quick ones waiting.
    */
   private int heavyCount;
 
@@ -551,7 +551,14 @@ public final class RequestOrigin {
         heavyQueues.computeIfAbsent(
             referred.slowHost(), host -> new HeavyQueue(host, outbox, this::handBack, nowNanos));
     AsyncMessage.Join join =
-        new AsyncMessage.Join(request.age, request.submission(), request.fingerprint, /* isRouted= */ true, referred.moves(), /* luggage= */ List.of(), referred.needs());
+        new AsyncMessage.Join(
+            request.age,
+            request.submission(),
+            request.fingerprint,
+            /* isRouted= */ true,
+            referred.moves(),
+            /* luggage= */ List.of(),
+            referred.needs());
     request.heavyQueue.add(request, join, nowNanos);
   }
 

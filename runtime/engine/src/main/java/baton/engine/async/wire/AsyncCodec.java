@@ -337,7 +337,9 @@ public final class AsyncCodec {
           new AsyncMessage.Refused(
               readType(in), in.readString(), (int) in.readSigned(), readInt(in), readInt(in));
       case HEAVY -> new AsyncMessage.Heavy(in.readUnsigned());
-      case REFERRED -> new AsyncMessage.Referred(in.readUnsigned(), readInt(in), readInt(in), readList(in, this::readNeed));
+      case REFERRED ->
+          new AsyncMessage.Referred(
+              in.readUnsigned(), readInt(in), readInt(in), readList(in, this::readNeed));
       case WITHDRAW -> new AsyncMessage.Withdraw(in.readUnsigned());
       case WITHDRAWN -> new AsyncMessage.Withdrawn(in.readUnsigned());
       case DELAYED -> new AsyncMessage.Delayed(readType(in), in.readString());

@@ -188,7 +188,14 @@ public final class AdmissionQueue {
       Consumer<SubmissionReply[]> callback,
       BooleanSupplier isAwaited) {
     SubmissionGroup group =
-        new SubmissionGroup(client, submissions, readWith, callback, isAwaited, clock.realMillis(), isInternal(client) ? Long.MAX_VALUE : settings.maxQueueMillis());
+        new SubmissionGroup(
+            client,
+            submissions,
+            readWith,
+            callback,
+            isAwaited,
+            clock.realMillis(),
+            isInternal(client) ? Long.MAX_VALUE : settings.maxQueueMillis());
     groups.add(group);
     singleCount += group.size() == 1 ? 1 : 0;
     heldCount += submissions.size();

@@ -55,7 +55,8 @@ final class SubmissionGroup {
       Catalogue readWith,
       Consumer<SubmissionReply[]> callback,
       BooleanSupplier isAwaited,
-      long admittedMillis, long maxWaitMillis) {
+      long admittedMillis,
+      long maxWaitMillis) {
     this.maxWaitMillis = maxWaitMillis;
     this.isAwaited = isAwaited;
     this.client = client;

@@ -1,6 +1,5 @@
 package baton.engine.cluster.async;
 
-import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.Envelope;
@@ -9,6 +8,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.Ordering;
 import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.scheduling.Scheduler;
@@ -317,7 +317,8 @@ public final class AsyncScheduler implements Scheduler {
   private void serve(AsyncControl.Serve serve) {
     served = serve;
     int version = context.channel().roster().version();
-    AsyncContext own = contextFrom(serve.first()).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
+    AsyncContext own =
+        contextFrom(serve.first()).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
     if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
       own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
     }
