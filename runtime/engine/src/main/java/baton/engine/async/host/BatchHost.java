@@ -611,15 +611,21 @@ public final class BatchHost {
       }
     }
     decideAll();
-    paused = mayPause(batch) ? batch : null;
-    if (paused != null) {
-      require(!batch.returnsResidents, "an object's return goes before the next ask for it");
-      counters.increment(AsyncCounter.BATCH_PAUSES);
+    if (mayPause(batch)) {
+      pause(batch, AsyncCounter.BATCH_PAUSES);
       return;
     }
+    paused = null;
     ready.closed(batch);
     unrunCount--;
     close(batch);
+  }
+
+  /** Leaves a batch open, cohort or not. Residents may come and go before it runs on. */
+  private void pause(HostBatch batch, AsyncCounter reason) {
+    require(!batch.returnsResidents, "an object's return goes before the next ask for it");
+    counters.increment(reason);
+    paused = batch;
   }
 
   /**
@@ -628,7 +634,6 @@ public final class BatchHost {
    */
   private void runCohort(HostBatch batch) {
     boolean mayWait = nowNanos < batch.patienceEndNanos;
-    paused = batch;
     if (mayWait && cohorts.isFetching()) {
       return;
     }
@@ -637,7 +642,7 @@ public final class BatchHost {
       HostRun.Verdict verdict = run.run(parcel, batch, batch.nextPosition());
       long addedBytes = run.takeAddedBytes();
       if (verdict == HostRun.Verdict.MISSING && mayWait && cohorts.fetch(run)) {
-        counters.increment(AsyncCounter.COHORT_FETCHES);
+        pause(batch, AsyncCounter.COHORT_FETCHES);
         return;
       } else if (verdict == HostRun.Verdict.MISSING && !mayWait && batch.usedCount > 0) {
         break;
