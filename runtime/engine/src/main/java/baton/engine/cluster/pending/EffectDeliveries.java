@@ -23,6 +23,8 @@ import baton.steps.calls.Catalogue;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -102,7 +104,7 @@ final class EffectDeliveries {
   private long sweepBeganPosition;
   private long recountMillis = MIN_MILLIS_BETWEEN_SWEEPS;
 
-  /** Whether an effect was left in the store. A lane's count cannot tell, being an estimate. */
+  /** Whether an effect may be left in the store. A lane's count cannot tell, being an estimate. */
   private boolean hasLeftAny;
 
   EffectDeliveries(
@@ -151,6 +153,8 @@ final class EffectDeliveries {
     if (held.containsKey(name)) {
       changedSenders.add(name);
     }
+    // An answer may move its sender to a part of the index that the sweep has passed.
+    hasLeftAny |= sweep != null;
   }
 
   /** Every transaction before that position is committed. */
@@ -287,7 +291,12 @@ final class EffectDeliveries {
     if (lastSendPosition >= durablePosition) {
       sent(sender, lastSendPosition);
     }
-    for (PendingEffect effect : unheldEffectsOf(sender)) {
+    List<PendingEffect> effects = new ArrayList<>(unheldEffectsOf(sender));
+    if (effects.size() > 1 && classes.values().stream().anyMatch(each -> each.lane.hasOverflow())) {
+      // In a fixed order, those that were evicted for failing would take all the room again.
+      Collections.rotate(effects, random.nextInt(effects.size()));
+    }
+    for (PendingEffect effect : effects) {
       // One that was sent since the sweep began is counted when it is noted.
       if (!hold(sender, effect, false) && EffectIds.positionOf(effect.id()) < sweepBeganPosition) {
         classNamed(effect.name()).lane.sweepPassed(effect);

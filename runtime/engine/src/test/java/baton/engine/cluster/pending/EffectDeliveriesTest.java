@@ -10,6 +10,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
+import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,10 +31,13 @@ import org.junit.jupiter.api.Test;
 class EffectDeliveriesTest implements EffectReceivers {
   private static final StateKey MAILER = new StateKey("Mailer", "m");
   private static final int MAILS = 500;
+  private static final long SWEEP_MILLIS = 1_000_000;
 
   private final List<PendingEffect> pending = new ArrayList<>();
   private final List<PendingEffect> posted = new ArrayList<>();
   private final Queue<Consumer<Response>> unanswered = new ArrayDeque<>();
+  private Overlay overlay;
+  private PendingIndex index;
   private WorkerClock clock;
   private EffectDeliveries deliveries;
   private Failed failure = new Failed("refused");
@@ -44,6 +49,15 @@ class EffectDeliveriesTest implements EffectReceivers {
     for (int i = 0; i < MAILS; i++) {
       pending.add(new PendingEffect(EffectIds.of(1, 1, i, "Mailer/m"), "Mail", "{}"));
     }
+    start(new int[0]);
+    deliveries.sent(MAILER, 1);
+    failEverythingFor(100);
+    assertThat(posted).isEqualTo(pending);
+    posted.clear();
+    decodings = 0;
+  }
+
+  private void start(int[] owned) {
     Platform platform =
         fake(Platform.class, name -> name.equals("receivers") ? this : (Object) nanos);
     Runner decoder =
@@ -53,8 +67,9 @@ class EffectDeliveriesTest implements EffectReceivers {
               decodings++;
               return List.copyOf(pending);
             });
-    Overlay overlay = new Overlay(_ -> null);
+    overlay = new Overlay(_ -> null);
     overlay.write(MAILER, new PendingSummary(PendingSummary.NONE, 1, 1).appendTo(new byte[1]));
+    index = new PendingIndex(overlay);
     clock = new WorkerClock(platform);
     deliveries =
         new EffectDeliveries(
@@ -62,19 +77,47 @@ class EffectDeliveriesTest implements EffectReceivers {
             clock,
             new Telemetry(platform, Long.MAX_VALUE),
             platform,
-            new PendingIndex(overlay),
+            index,
             null,
             null,
             fake(Program.class, name -> name.equals("newRunner") ? decoder : List.of()),
-            new int[0],
+            owned,
             MAILS,
             0,
-            () -> 0);
-    deliveries.sent(MAILER, 1);
-    failEverythingFor(100);
-    assertThat(posted).isEqualTo(pending);
-    posted.clear();
-    decodings = 0;
+            () -> owned.length == 0 ? 0 : SWEEP_MILLIS);
+  }
+
+  @Test
+  void aSenderThatAnAnswerMovesBehindTheSweepIsStillFound() {
+    PendingSummary old = new PendingSummary(PendingSummary.NONE, 1, 1);
+    PendingSummary recent = new PendingSummary(PendingSummary.NONE, SWEEP_MILLIS, 1);
+    start(IntStream.range(0, Partitions.COUNT).toArray());
+    index.update(MAILER, PendingSummary.NOTHING, old);
+    for (int i = 0; i < 10_000; i++) { // These keep the sweep between the two ages for some ticks.
+      index.update(
+          new StateKey("Mailer", "m" + i),
+          PendingSummary.NOTHING,
+          new PendingSummary(PendingSummary.NONE, SWEEP_MILLIS - 10_000, 1));
+      overlay.write(new StateKey("Mailer", "m" + i), PendingSummary.NOTHING.appendTo(new byte[1]));
+    }
+    deliveries.tick(2);
+    assertThat(posted).isEmpty();
+
+    index.update(MAILER, old, recent);
+    deliveries.changed(MAILER);
+    failEverythingFor(5_000);
+
+    assertThat(posted).containsAll(pending);
+  }
+
+  @Test
+  void anEffectBehindMoreFailingOnesThanALaneHoldsIsTried() {
+    send("Mail", 4_000, "x".repeat(10_000));
+    start(new int[] {Partitions.of(MAILER.key())});
+    index.update(MAILER, PendingSummary.NOTHING, new PendingSummary(PendingSummary.NONE, 1, 1));
+    failEverythingFor(600_000);
+
+    assertThat(posted.stream().map(PendingEffect::id).distinct().count()).isEqualTo(pending.size());
   }
 
   @Test
