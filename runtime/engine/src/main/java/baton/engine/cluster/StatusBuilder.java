@@ -50,9 +50,11 @@ final class StatusBuilder {
     telemetry.count("recoveries", 1);
   }
 
-  WorkerStatus status(WorkerStatus.Phase phase, int room, Optional<Generation> current) {
+  WorkerStatus status(
+      WorkerStatus.Phase phase, int room, int expectedWorkers, Optional<Generation> current) {
     Map<String, Long> counters = telemetry.counters();
     Map<String, Long> gauges = new TreeMap<>();
+    gauges.put("expected_workers", (long) expectedWorkers);
     gauges.put("queued_submissions", (long) admission.queuedCount());
     gauges.put("unanswered_submissions", (long) admission.heldCount());
     if (current.isEmpty()) {

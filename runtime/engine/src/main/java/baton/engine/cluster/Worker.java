@@ -276,7 +276,8 @@ public final class Worker {
   }
 
   public WorkerStatus status() {
-    return statusBuilder.status(phase(), room(), roles.generation());
+    return statusBuilder.status(
+        phase(), room(), settings.current().membership().expectedWorkers(), roles.generation());
   }
 
   private int room() {

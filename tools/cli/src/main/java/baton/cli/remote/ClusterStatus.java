@@ -3,6 +3,7 @@ package baton.cli.remote;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.ProgramCache;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,8 +16,28 @@ final class ClusterStatus {
 
   private final JsonNode json;
 
+  private final List<URI> absentWorkers;
+
   ClusterStatus(JsonNode json) {
+    this(json, List.of());
+  }
+
+  /** The absent workers are those that the operator named, and that do not serve. */
+  ClusterStatus(JsonNode json, List<URI> absentWorkers) {
     this.json = json;
+    this.absentWorkers = absentWorkers;
+  }
+
+  ClusterStatus withAbsent(List<URI> workers) {
+    return new ClusterStatus(json, workers);
+  }
+
+  boolean hasLogNodes() {
+    return json.path("hasLogNodes").asBoolean();
+  }
+
+  int memberCount() {
+    return json.path("members").size();
   }
 
   /** False if asking again could tell more. */
@@ -30,6 +51,13 @@ final class ClusterStatus {
     if (!isServing()) {
       problems.add("The worker that answered is not serving.");
     }
+    int expected = json.at("/gauges/expected_workers").asInt();
+    if (isServing() && memberCount() < expected) {
+      problems.add(
+          "Only %d of the %d workers of --expect-workers are members."
+              .formatted(memberCount(), expected));
+    }
+    absentWorkers.forEach(url -> problems.add("No worker serves at " + url + "."));
     if (json.path("hasOutdatedCode").asBoolean()) {
       problems.add("The code is outdated: " + ProgramCache.OUTDATED + ".");
     }
@@ -101,13 +129,13 @@ final class ClusterStatus {
     return version == 0 ? List.of() : List.of(line, "");
   }
 
-  private boolean isServing() {
+  boolean isServing() {
     return json.path("phase").asText().equals("serving");
   }
 
   /** An empty list is normal under {@code baton dev}, whose log is in local files. */
   private boolean lacksLogNodes() {
-    return json.path("hasLogNodes").asBoolean() && json.path("logNodes").isEmpty();
+    return hasLogNodes() && json.path("logNodes").isEmpty();
   }
 
   private List<String> silentMembers() {

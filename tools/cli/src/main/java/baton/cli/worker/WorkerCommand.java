@@ -88,7 +88,8 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--expect-workers",
       paramLabel = "N",
-      description = "A cold start waits a little longer while there are fewer. Default: 1.")
+      description =
+          "A cold start waits a little longer while there are fewer, and `baton status` fails. Default: 1.")
   int expectedWorkers = 1;
 
   @Option(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.URI;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterStatusTest {
@@ -38,6 +40,20 @@ class ClusterStatusTest {
     assertThat(status.isComplete()).isFalse();
     assertThat(status.problems()).containsExactly("No report came from w1.");
     assertThat(status.lines()).anyMatch(line -> line.matches("w1 +b:1 +2048 +\\?"));
+  }
+
+  @Test
+  void failsWhileAWorkerThatIsExpectedOrNamedIsMissing() throws IOException {
+    String json =
+        "{\"phase\": \"serving\", \"members\": [%s], \"gauges\": {\"expected_workers\": 2}}";
+
+    assertThat(new ClusterStatus(new ObjectMapper().readTree(json.formatted(WORKER))).problems())
+        .containsExactly("Only 1 of the 2 workers of --expect-workers are members.");
+    assertThat(
+            status("serving", WORKER, false, "")
+                .withAbsent(List.of(URI.create("http://b")))
+                .problems())
+        .containsExactly("No worker serves at http://b.");
   }
 
   @Test
