@@ -33,7 +33,9 @@ public final class Aborted extends RuntimeException {
     }
     try {
       Class<?> original = Class.forName(type(), false, application);
-      if (!RuntimeException.class.isAssignableFrom(original) || hasFields(original)) {
+      if (!RuntimeException.class.isAssignableFrom(original)
+          || hasFields(original)
+          || overridesGetters(original)) {
         return this;
       }
       Constructor<?> plain = RuntimeException.class.getConstructor(String.class, Throwable.class);
@@ -42,6 +44,12 @@ public final class Aborted extends RuntimeException {
     } catch (ReflectiveOperationException e) {
       return this;
     }
+  }
+
+  /** Such a method would change the message again, or expect another cause. */
+  private static boolean overridesGetters(Class<?> type) throws NoSuchMethodException {
+    return type.getMethod("getMessage").getDeclaringClass() != Throwable.class
+        || type.getMethod("getCause").getDeclaringClass() != Throwable.class;
   }
 
   private static boolean hasFields(Class<?> type) {

@@ -191,7 +191,10 @@ public final class Call<R> {
               reply.json().get("result"),
               details,
               resultType,
-              new OpenParts(details, application, isDeclared));
+              new OpenParts(
+                  details,
+                  application == null ? resultType.getRawClass().getClassLoader() : application,
+                  isDeclared));
     } catch (RuntimeException e) { // It may be of a class that the caller takes for an abort.
       throw new UnreadableResult(reply, resultType.toCanonical(), e);
     }

@@ -53,8 +53,14 @@ public final class ClientSettings {
     return new ClientSettings(workers, Duration.ofMinutes(1), null, null, header -> {});
   }
 
+  /** Blanks and line breaks around it are left out. Null means no token. */
   public ClientSettings withToken(String bearerToken) {
-    return new ClientSettings(workers, deadline, bearerToken, tls, tracing);
+    String bare = bearerToken == null ? null : bearerToken.strip();
+    // The JDK's own refusal of a header would quote it.
+    if (bare != null && !bare.matches("[ -~]*")) {
+      throw new IllegalArgumentException("a token must be one line of printable ASCII");
+    }
+    return new ClientSettings(workers, deadline, bare, tls, tracing);
   }
 
   /** How long to keep trying a call before it is {@link InDoubt}. The default is a minute. */

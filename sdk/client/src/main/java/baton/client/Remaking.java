@@ -99,6 +99,32 @@ record Remaking(Executable maker, List<Field> fields) {
     return made;
   }
 
+  /**
+   * The constant that a plain object stands for, such as one of Kotlin's objects, or else itself.
+   * If nobody else can make one, callers tell the constants apart with {@code ==}.
+   */
+  static Object constantLike(Object made) throws IllegalAccessException {
+    Class<?> type = made.getClass();
+    if (!Stream.of(type.getDeclaredConstructors())
+        .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()))) {
+      return made;
+    }
+    Object found = made;
+    for (Field field : type.getDeclaredFields()) {
+      if (Modifier.isStatic(field.getModifiers()) && field.getType() == type) {
+        field.setAccessible(true);
+        Object constant = field.get(null);
+        if (constant != found && contentsOf(made).equals(contentsOf(constant))) {
+          if (found != made) {
+            throw new IllegalArgumentException("several constants of " + type + " have its fields");
+          }
+          found = constant;
+        }
+      }
+    }
+    return found;
+  }
+
   /** A set arrives as a list where only a collection is declared. */
   private static boolean isSame(Object given, Object kept) {
     return given instanceof List<?> list && kept instanceof Set<?> set

@@ -43,6 +43,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Makes the Java value of one result. A part's place is its JSON pointer, as in the reply. */
@@ -129,14 +130,26 @@ final class ResultReader {
           .findAny()
           .orElseThrow(
               () -> new IllegalArgumentException(raw.getName() + " has no constant " + json));
+    } else if (raw == Pattern.class) {
+      require(details.path(place).isTextual(), "the reply has only the text of a pattern");
+      return Pattern.compile(json.asText(), details.get(place).asInt());
     } else if (isJdk(raw)) {
+      require(
+          raw != String.class || json.isTextual() || !openParts.isExact(), "a part is no string");
       return MAPPER.treeToValue(json, type);
     }
-    for (Class<?> variant : variantsOf(raw)) {
-      if (variant.getSimpleName().equals(json.path("@type").asText())) {
-        return readFields(
-            json, MAPPER.getTypeFactory().constructSpecializedType(type, variant), place);
-      }
+    List<Class<?>> variants =
+        variantsOf(raw).stream()
+            .distinct()
+            .filter(each -> each.getSimpleName().equals(json.path("@type").asText()))
+            .toList();
+    require(variants.size() <= 1, "several of its records have the same name");
+    if (!variants.isEmpty()) {
+      return readFields(
+          json, MAPPER.getTypeFactory().constructSpecializedType(type, variants.get(0)), place);
+    } else if (isConcreteEntity(type) && details.has("class:" + place)) {
+      return readBare(
+          json, type, place); // The worker did not know this type, and wrote "Class/key".
     }
     JavaType actual = actualType(type, place);
     return json.isTextual() ? readEntity(json.asText(), actual) : readFields(json, actual, place);
@@ -172,6 +185,7 @@ final class ResultReader {
       throws ReflectiveOperationException, JsonProcessingException {
     JsonNode json = new TextNode(name);
     return OpenParts.isOpen(type.getRawClass())
+            || (isConcreteEntity(type) && details.has("keys:" + placeOfMap))
         ? readAs(openParts.classOfKeysAt(placeOfMap), json, type, NOWHERE)
         : read(json, type, NOWHERE);
   }
@@ -220,6 +234,7 @@ final class ResultReader {
 
   private Object readElements(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
+    require(json.isArray(), "a part is no array");
     List<Object> values = new ArrayList<>();
     for (JsonNode element : json) {
       values.add(read(element, content(type), inside(place, values.size())));
@@ -245,7 +260,9 @@ final class ResultReader {
     } else if (raw == Set.class || raw == HashSet.class) {
       return new LinkedHashSet<>(values);
     }
+    requireNoFields(raw);
     Collection<Object> collection = MAPPER.readValue("[]", type);
+    collection.clear(); // Its constructor may have added some.
     collection.addAll(values);
     return collection;
   }
@@ -256,6 +273,7 @@ final class ResultReader {
 
   private Object readMap(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
+    require(json.isContainerNode(), "a part is no map");
     Map<Object, Object> map = new LinkedHashMap<>();
     if (json.isArray()) { // Its keys cannot be names.
       for (int i = 0; i < json.size(); i++) {
@@ -279,6 +297,7 @@ final class ResultReader {
     } else if (raw.isInstance(map)) {
       return map;
     }
+    requireNoFields(raw);
     return filled(
         MAPPER.readValue(
             "{}",
@@ -288,6 +307,7 @@ final class ResultReader {
 
   private static Map<Object, Object> filled(
       Map<Object, Object> empty, Map<Object, Object> entries) {
+    empty.clear(); // Its constructor may have put some.
     entries.forEach(empty::put);
     return empty;
   }
@@ -311,6 +331,7 @@ final class ResultReader {
     for (Field field : fields(type.getRawClass())) {
       // A worker leaves out the transient fields that are caches.
       if (json.has(field.getName()) || !Modifier.isTransient(field.getModifiers())) {
+        require(json.has(field.getName()) || !openParts.isExact(), "it lacks " + field.getName());
         values.put(field, readPart(json, field.getName(), typeOf(field, type), place));
       }
     }
@@ -319,6 +340,8 @@ final class ResultReader {
 
   private Object readFields(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
+    require(json.isObject(), "a part is no object");
+    require(!type.isThrowable(), "a reply leaves out an exception's message and cause");
     Map<Field, Object> values = valuesOfFields(json, type, place);
     if (type.isRecordType()) {
       return Remaking.ofRecord(type.getRawClass()).make(values);
@@ -327,6 +350,18 @@ final class ResultReader {
     for (Map.Entry<Field, Object> entry : values.entrySet()) {
       entry.getKey().set(object, entry.getValue());
     }
-    return object;
+    return Remaking.constantLike(object);
+  }
+
+  private static void requireNoFields(Class<?> container) {
+    require(
+        fields(container).stream().allMatch(field -> Modifier.isTransient(field.getModifiers())),
+        "a reply has only the elements of a " + container.getName());
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
   }
 }

@@ -10,8 +10,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Date;
@@ -24,9 +26,12 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientJsonTest {
   sealed interface Result<T> {}
@@ -42,7 +47,9 @@ class ClientJsonTest {
     JsonNode json = ClientJson.toJson(new Ok<>(Duration.ofSeconds(1)), type);
 
     assertThat(json).hasToString("{\"@type\":\"Ok\",\"value\":\"PT1S\"}");
-    assertThat(ResultReader.fromJson(json, json.path("details"), type, null))
+    assertThat(
+            ResultReader.fromJson(
+                json, json.path("details"), type, new OpenParts(json, null, true)))
         .isEqualTo(new Ok<>(Duration.ofSeconds(1)));
   }
 
@@ -226,6 +233,83 @@ class ClientJsonTest {
       assertThat(resultOf(bins.toString(), JsonNode.class)).isEqualTo(bins);
     }
     assertThat(resultOf("{\"a\\ud83d\": 1}", JsonNode.class).has("a\ud83d")).isTrue();
+  }
+
+  sealed interface Outcome {}
+
+  interface Charge {
+    record Done() implements Outcome {}
+  }
+
+  interface Refund {
+    record Done() implements Outcome {}
+  }
+
+  static final class Found extends ArrayList<String> {
+    long total;
+  }
+
+  static final class Declined extends RuntimeException {}
+
+  @Test
+  void aResultThatItsJsonDoesNotHoldWholeIsUnreadable() {
+    assertUnreadable("{\"@type\": \"Done\"}", Outcome.class);
+    assertUnreadable("[\"a\"]", Found.class);
+    assertUnreadable("{}", Declined.class);
+    assertUnreadable("\"a+\"", Pattern.class);
+  }
+
+  record Seats(String row, List<String> names) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'names':[]}", "{'row':'A','names':'A-17'}", "{'row':1,'names':[]}"})
+  void theResultOfAnotherVersionIsNotFilledUp(String text) throws Exception {
+    JsonNode json = ClientJson.MAPPER.readTree(text.replace('\'', '"'));
+    JsonNode none = json.path("details");
+
+    assertThatThrownBy(
+            () ->
+                ResultReader.fromJson(
+                    json, none, typeOf(Seats.class), new OpenParts(none, null, true)))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  static final class SoldOut {
+    static final SoldOut INSTANCE = new SoldOut();
+
+    private SoldOut() {}
+  }
+
+  @Test
+  void aSingletonAPatternAndAnEntityOfAnUnknownTypeAreThemselves() throws Exception {
+    assertThat(resultOf("{}", SoldOut.class)).isSameAs(SoldOut.INSTANCE);
+    assertThat(resultOf("\"a\", \"details\": {\"\": \"2\"}", Pattern.class).matcher("A")).matches();
+    String named =
+        "\"Savings/ann\", \"details\": {\"class:\": \"%s\"}".formatted(Savings.class.getName());
+    assertThat(resultOf(named, Savings.class).key()).isEqualTo("ann");
+  }
+
+  @Test
+  void anExceptionThatExpectsItsOwnCauseIsNotRebuilt() throws Exception {
+    String json = "{\"error\": {\"type\": \"java.io.UncheckedIOException\"}}";
+    Aborted aborted = new Aborted(new Reply(ClientJson.MAPPER.readTree(json)));
+
+    assertThat(aborted.asOriginal(getClass().getClassLoader()).getClass()).isEqualTo(Aborted.class);
+  }
+
+  @Test
+  void aTokenIsTrimmedOrRefusedAndNeverQuoted() {
+    ClientSettings settings = ClientSettings.of(List.of("http://127.0.0.1"));
+
+    assertThat(
+            settings
+                .withToken("tulip\n")
+                .request(URI.create("http://127.0.0.1"), "/")
+                .build()
+                .headers()
+                .firstValue("Authorization"))
+        .contains("Bearer tulip");
+    assertThatThrownBy(() -> settings.withToken("tulip\nrose")).hasMessageNotContaining("tulip");
   }
 
   record Owners(Map<Account, Long> sums) {}

@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Notes what the JSON of one result does not show: the class of a part that is of a subclass of its
@@ -48,6 +50,7 @@ public final class ResultDetails {
       if (shape.hasSubclass
           || shape.raw == Date.class
           || shape.isOpen
+          || (shape.raw == Pattern.class && givesFlags(shape))
           || mayBeSorted(shape)
           || (shape.form == JsonKind.OTHER && !shape.shapes.superclasses.isEmpty())
           || seen.size() > MAX_SHAPES) {
@@ -70,6 +73,10 @@ public final class ResultDetails {
     return !shape.shapes.isOutdated
         && (shape.form == JsonKind.MAP
             || (shape.form == JsonKind.COLLECTION && !List.class.isAssignableFrom(shape.raw)));
+  }
+
+  private static boolean givesFlags(Shape shape) {
+    return shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
   }
 
   /** The result alone, from the body of a committed reply. */
@@ -95,6 +102,8 @@ public final class ResultDetails {
     if (value instanceof Date date) {
       begin();
       add(Long.toString(date.getTime()));
+    } else if (value instanceof Pattern pattern && givesFlags(declared)) {
+      add(Integer.toString(pattern.flags()));
     } else if (isOfSubclass(value, declared)) {
       add(value.getClass().getName());
     }

@@ -34,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Spliterator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes Java values in their JSON forms. */
@@ -111,6 +112,8 @@ public final class Results {
     }
     if (value instanceof Date date) {
       noteDetail(Long.toString(date.getTime()));
+    } else if (value instanceof Pattern pattern) {
+      noteDetail(Integer.toString(pattern.flags()));
     } else if (isOfSubclass(value, declared)) {
       noteDetail(value.getClass().getName());
     } else if (value instanceof Collection || value instanceof Map) {
