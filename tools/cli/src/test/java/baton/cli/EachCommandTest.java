@@ -119,7 +119,7 @@ class EachCommandTest {
       assertThat(run("each", "Member.leaveAndLook", "--job", "look", "--from", leavers).lines())
           .endsWith(summary("look", 0, 2, 1));
       Output left = run("each", "Member.leave", "--job", "leave", "--from", leavers);
-      assertThat(left.status()).isZero();
+      assertThat(left.status()).isOne();
       assertThat(left.lines()).containsExactly(summary("leave", 2, 0, 1));
       assertThat(left.errors()).contains("line 2: there is no Member/nobody");
       assertThat(run("each", "Member.leave", "--job", "leave", "--from", leavers).lines())
@@ -147,6 +147,33 @@ class EachCommandTest {
 
     try (DevProcess _ = new DevProcess(port, folder.resolve("second"), data)) {
       assertThat(run("call", "Member.aged", 1_000).lines()).containsExactly("[\"m0\",\"m3\"]");
+    }
+  }
+
+  @Test
+  void aJobReachesSubclassesAndMayGrowAtItsEnd() throws Exception {
+    String subclass =
+        """
+        public static class Patron extends Member { Patron(String key) { super(key, 1); } }
+        @Workflow public static void endow(String key) { new Patron(key); }
+        """;
+    Path app = write("app/Member.java", List.of(SOURCE.replace("// more", subclass))).getParent();
+    // Without traces, aborts are as on a cluster.
+    try (var _ =
+        new DevProcess(port, List.of("-Dbaton.trace=false"), app, folder.resolve("data"))) {
+      run("call", "Member.join", "m", 1);
+      Object[] endowing = {"each", "Member.endow", "--job", "e", "--from", folder.resolve("in")};
+      write("in", List.of("[\"p\"]"));
+      run(endowing);
+      write("in", List.of("[ \"p\" ]", "[\"q\"]"));
+      assertThat(run(endowing).lines()).containsExactly(summary("e", 2, 0, 0));
+      write("in", List.of("[\"p\"]", "[\"q\"]", "[\"p\"]"));
+      assertThat(run(endowing).lines()).endsWith(summary("e", 2, 1, 0));
+
+      assertThat(run("each", "Member.grow", 1, "--job", "g").lines())
+          .containsExactly(summary("g", 3, 0, 0));
+      assertThat(run("each", "Member.leaveAndLook", "--job", "l").lines())
+          .endsWith(summary("l", 0, 3, 0));
     }
   }
 

@@ -7,16 +7,17 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** Reads the files that people write by hand, such as those of tokens and settings. */
 public final class TextFiles {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final Pattern BYTE_ORDER_MARKS = Pattern.compile("(?<![^\\r\\n])\uFEFF+");
 
   private TextFiles() {}
 
   /**
-   * The file must be UTF-8. A byte-order mark is left out wherever it stands, since files that are
-   * joined keep one each.
+   * The file must be UTF-8. A byte-order mark is left out at the start of any line, since files
+   * that are joined keep one each. Elsewhere that character is data.
    */
   public static String read(Path file) throws IOException {
     if (Files.isDirectory(file)) {
@@ -36,6 +37,6 @@ public final class TextFiles {
 
   /** For the lines of a file that is too large to {@link #read} whole. */
   public static String withoutByteOrderMarks(String text) {
-    return text.replace(BYTE_ORDER_MARK, "");
+    return BYTE_ORDER_MARKS.matcher(text).replaceAll("");
   }
 }

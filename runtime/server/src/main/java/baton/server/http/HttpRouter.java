@@ -17,6 +17,7 @@ import baton.server.http.admin.WatchRoutes;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
+import baton.server.http.calls.NoteRoute;
 import baton.server.http.calls.RequestIds;
 import baton.server.http.exchange.AccessLevel;
 import baton.server.http.exchange.CallRights;
@@ -140,6 +141,11 @@ final class HttpRouter {
             CALLERS_AND_OPERATORS,
             CallRoutes.MAX_BATCH_BYTES,
             (exchange, _) -> calls.lookUpAll(exchange)),
+        post(
+            "v1/notes/*",
+            CALLERS,
+            NoteRoute.MAX_BYTES,
+            (exchange, path) -> NoteRoute.post(calls, exchange, path.get(2))),
         post(
             "v1/call/*/*",
             CALLERS,

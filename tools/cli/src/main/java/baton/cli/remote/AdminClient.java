@@ -4,6 +4,7 @@ import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.engine.state.DatedIds;
+import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -37,6 +39,8 @@ final class AdminClient {
 
   /** A worker or a proxy answers these for trouble that may pass. */
   private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 502, 503, 504);
+
+  private static final ObjectMapper JSON = new ObjectMapper(JsonInput.factoryBuilder().build());
 
   private interface Exchange {
     HttpResponse<String> run(HttpClient http, URI worker, HttpRequest.Builder request)
@@ -82,7 +86,7 @@ final class AdminClient {
   }
 
   private static String messageIn(String json) throws IOException {
-    return new ObjectMapper().readTree(json).path("message").asText();
+    return JSON.readTree(json).path("message").asText();
   }
 
   String post(String path, byte[] body) throws InterruptedException {
@@ -107,6 +111,19 @@ final class AdminClient {
 
   String get(String path) throws InterruptedException {
     return send("GET", path, new byte[0], this::exchangeInTime);
+  }
+
+  /** False if the worker answers 404. */
+  boolean has(String path) throws InterruptedException {
+    try {
+      var _ = get(path);
+      return true;
+    } catch (UsageException refusal) {
+      if (refusal.getCause() instanceof NoSuchElementException) {
+        return false;
+      }
+      throw refusal;
+    }
   }
 
   /** For one segment of a path. */
@@ -198,7 +215,7 @@ final class AdminClient {
   private static String accept(int status, String body, URI worker) throws IOException {
     JsonNode json;
     try {
-      json = new ObjectMapper().readTree(body);
+      json = JSON.readTree(body);
     } catch (JacksonException e) {
       if (PASSING_STATUSES.contains(status)) {
         throw new IOException("status " + status, e);
@@ -214,6 +231,8 @@ final class AdminClient {
       case 422 ->
           throw new UsageException(
               "Aborted with " + json.at("/error/type").asText() + ": " + problem + ".");
+      case 404 ->
+          throw new UsageException("Refused: " + problem + ".", new NoSuchElementException());
       default -> throw new UsageException("Refused: " + problem + ".");
     };
   }

@@ -24,8 +24,13 @@ record BulkJob(String name, String className, String method, List<Item> items) {
    *
    * @param line in the file, counted from 1, or zero if the key was listed
    * @param key null for a static workflow
+   * @param subclass the entity's class, or null if that is the job's own
    */
-  record Item(int line, String key, String argumentsJson) {
+  record Item(int line, String key, String argumentsJson, String subclass) {
+    Item(int line, String key, String argumentsJson) {
+      this(line, key, argumentsJson, null);
+    }
+
     int characters() {
       return argumentsJson.length() + (key == null ? 0 : key.length());
     }
@@ -41,9 +46,24 @@ record BulkJob(String name, String className, String method, List<Item> items) {
     return !items.isEmpty() && items.getFirst().key() == null;
   }
 
+  String classOf(Item item) {
+    return item.subclass() == null ? className : item.subclass();
+  }
+
+  /** Of the calls and not of their spelling, so an editor may change the blanks within a line. */
+  String digestOfFirst(int count) {
+    String digest = className + "." + method;
+    for (Item item : items.subList(0, count)) {
+      digest =
+          HexFormat.of()
+              .formatHex(digestOf(digest + ArgumentText.read(item.argumentsJson())).array());
+    }
+    return digest;
+  }
+
   Call<JsonNode> callAt(int index) {
     Item item = items.get(index);
-    return Call.named(className, item.key(), method, ArgumentText.read(item.argumentsJson()))
+    return Call.named(classOf(item), item.key(), method, ArgumentText.read(item.argumentsJson()))
         .withId(idAt(index));
   }
 
@@ -52,10 +72,18 @@ record BulkJob(String name, String className, String method, List<Item> items) {
    * has IDs beyond its end too. Blank lines have none, since editors add and remove those.
    */
   String idAt(int index) {
+    if (isNumbered()) {
+      return idOf("line " + (index + 1));
+    }
+    Item item = items.get(index);
+    return idOf(
+        (item.subclass() == null ? "key " : "entity " + item.subclass() + "/") + item.key());
+  }
+
+  String idOf(String subject) {
     String lowerCase = name.toLowerCase(Locale.ROOT);
     long millis = DatedIds.millisOf(lowerCase);
     boolean isDated = millis != DatedIds.UNDATED;
-    String subject = isNumbered() ? "line " + (index + 1) : "key " + items.get(index).key();
     ByteBuffer digest = digestOf(name.length() + " " + (isDated ? lowerCase : name) + subject);
     return isDated
         ? DatedIds.of(millis + DATED_AHEAD.toMillis(), withVariant(digest))

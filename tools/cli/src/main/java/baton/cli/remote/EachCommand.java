@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,18 +100,25 @@ public final class EachCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     try (BatonClient client = new BatonClient(settings.withDeadline(cluster.timeout()))) {
       JobRunner runner =
-          new JobRunner(job, client, earlier, rate, hasNoHeading, out, spec.commandLine().getErr());
-      return runner.run() ? 0 : Launcher.FAILED;
+          new JobRunner(
+              job,
+              client,
+              this::exists,
+              earlier,
+              rate,
+              hasNoHeading,
+              out,
+              spec.commandLine().getErr());
+      return runner.run(cluster) ? 0 : Launcher.FAILED;
     }
   }
 
   private List<BulkJob.Item> items(AdminClient cluster, String className, String method)
       throws IOException, InterruptedException {
     JsonNode paths = ArgumentText.read(cluster.get("/v1/openapi.json")).path("paths");
-    if (paths.has("/v1/call/%s/{key}/%s".formatted(className, method))) {
-      String json = PrintedText.ofJson(ArgumentText.of(arguments));
-      check(new BulkJob(name, className, method, List.of(new BulkJob.Item(0, "", json))), cluster);
-      return file == null ? listed(className, json) : new JobFile(file).keys(json);
+    List<String> classes = classesWith(paths, className, method);
+    if (!classes.isEmpty()) {
+      return entityItems(cluster, classes, className, method);
     } else if (!paths.has("/v1/call/%s/%s".formatted(className, method))) {
       throw new UsageException("There is no workflow " + workflow + ".");
     } else if (file == null || !arguments.isEmpty()) {
@@ -121,19 +129,72 @@ public final class EachCommand implements Callable<Integer> {
     return new JobFile(file).arguments();
   }
 
+  /** The concrete classes that have the workflow, and are the named one or derive from it. */
+  private static List<String> classesWith(JsonNode paths, String className, String method) {
+    List<String> classes = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> path : paths.properties()) {
+      if (path.getKey().endsWith("/{key}/" + method)) {
+        String owner = path.getValue().at("/post/tags/0").asText();
+        JsonNode supertypes = path.getValue().at("/post/x-supertypes");
+        if (owner.equals(className)
+            || supertypes.valueStream().anyMatch(each -> each.asText().equals(className))) {
+          classes.add(owner);
+        } else if (supertypes.isMissingNode()) {
+          throw new UsageException(
+              "Nothing was run. The worker does not say whether %s extends %s; upgrade it."
+                  .formatted(owner, className));
+        }
+      }
+    }
+    return classes;
+  }
+
   /** The list is whole before any call is made, so it has nothing that the calls create. */
-  private List<BulkJob.Item> listed(String className, String argumentsJson)
+  private List<BulkJob.Item> entityItems(
+      AdminClient cluster, List<String> classes, String className, String method)
       throws IOException, InterruptedException {
+    if (file != null && !classes.contains(className)) {
+      throw new UsageException(
+          "A file's keys are those of one class, so name one of %s."
+              .formatted(String.join(", ", classes)));
+    }
+    String json = PrintedText.ofJson(ArgumentText.of(arguments));
+    for (String each : file == null ? classes : List.of(className)) {
+      check(new BulkJob(name, each, method, List.of(new BulkJob.Item(0, "", json))), cluster);
+    }
+    if (file != null) {
+      return new JobFile(file).keys(json);
+    }
+    List<BulkJob.Item> items = new ArrayList<>();
+    for (String each : classes) {
+      String subclass = each.equals(className) ? null : each;
+      keysOf(each).forEach(key -> items.add(new BulkJob.Item(0, key, json, subclass)));
+    }
+    return items;
+  }
+
+  private List<String> keysOf(String className) throws IOException, InterruptedException {
     spec.commandLine().getErr().println("baton: listing " + className);
     ClientSettings settings = connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE);
     KeyLister lister = new KeyLister(new AdminClient(connection, settings), className);
-    List<BulkJob.Item> items = new ArrayList<>();
+    List<String> keys = new ArrayList<>();
     while (lister.hasMore()) {
-      lister
-          .next(Long.MAX_VALUE)
-          .forEach(key -> items.add(new BulkJob.Item(0, key, argumentsJson)));
+      keys.addAll(lister.next(Long.MAX_VALUE));
     }
-    return items;
+    return keys;
+  }
+
+  /** False for a key from a file, since such a job has no token to ask with, and fails anyway. */
+  private boolean exists(String className, BulkJob.Item item)
+      throws IOException, InterruptedException {
+    return file == null
+        && new AdminClient(
+                connection, connection.settings(adminTokenFile, TokenFiles.ADMIN_VARIABLE))
+            .has(
+                "/v1/admin/entities/"
+                    + AdminClient.encode(className)
+                    + "/"
+                    + AdminClient.encode(item.key()));
   }
 
   private void check(BulkJob job, AdminClient cluster) {

@@ -73,12 +73,10 @@ final class JobCheck {
   }
 
   private byte[] bodyOf(List<BulkJob.Item> items) {
-    String start =
-        "{\"id\":\"check\",\"class\":%s,\"method\":%s"
-            .formatted(new TextNode(job.className()), new TextNode(job.method()));
+    String start = "{\"id\":\"check\",\"method\":" + new TextNode(job.method()) + ",\"class\":\"";
     StringBuilder body = new StringBuilder();
     for (BulkJob.Item item : items) {
-      body.append(body.isEmpty() ? '[' : ',').append(start);
+      body.append(body.isEmpty() ? '[' : ',').append(start).append(job.classOf(item)).append('"');
       if (item.key() != null) {
         body.append(",\"key\":\"")
             .append(JsonStringEncoder.getInstance().quoteAsString(item.key()))

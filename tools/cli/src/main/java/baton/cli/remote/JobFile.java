@@ -32,7 +32,7 @@ final class JobFile {
 
   /** Each line is a key, as {@code baton list} prints it. A key that comes again is left out. */
   List<BulkJob.Item> keys(String argumentsJson) throws IOException {
-    boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+    boolean isCsv = hasSuffix(".csv");
     List<BulkJob.Item> items =
         read(line -> new BulkJob.Item(number, keyIn(line, isCsv), argumentsJson));
     Set<String> seen = new HashSet<>();
@@ -59,13 +59,18 @@ final class JobFile {
     return items;
   }
 
+  private boolean hasSuffix(String suffix) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(suffix);
+  }
+
   private String keyIn(String line, boolean isCsv) {
     if (line.startsWith("\"")) {
       Optional<String> json = jsonString(line);
       Optional<String> cell = quotedCell(line);
-      if (isCsv && json.isPresent() && cell.isPresent() && !json.equals(cell)) {
+      boolean mayBeACell = isCsv || hasSuffix(".tsv") || SEPARATOR.matcher(line).find();
+      if (mayBeACell && json.isPresent() && cell.isPresent() && !json.equals(cell)) {
         throw refusal(
-            "its backslash may be an escape or not; give the file a name without .csv, and write the key as a JSON string");
+            "its backslash may be an escape or not; give the file a name without .csv or .tsv, and write the key as a JSON string, with \\u002C for a comma and \\u003B for a semicolon");
       }
       return json.or(() -> cell)
           .orElseThrow(() -> refusal("it begins with a quote, but is not one quoted key"));

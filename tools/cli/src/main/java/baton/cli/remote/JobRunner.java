@@ -9,6 +9,7 @@ import baton.client.Reply;
 import baton.command.UsageException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -30,12 +31,16 @@ final class JobRunner {
   /** A paced job that has fallen behind makes up for no more than this. */
   private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final int GONE_LINES_SHOWN = 5;
+  /** Tells whether the entity of an item is known to exist now. */
+  interface Existence {
+    boolean test(String className, BulkJob.Item item) throws IOException, InterruptedException;
+  }
 
   private record Sent(int index, Future<Reply> reply) {}
 
   private final BulkJob job;
   private final BatonClient client;
+  private final Existence existence;
   private final BitSet earlier;
   private final PrintWriter out;
   private final PrintWriter err;
@@ -59,6 +64,7 @@ final class JobRunner {
   JobRunner(
       BulkJob job,
       BatonClient client,
+      Existence existence,
       BitSet earlier,
       Double rate,
       boolean hasNoHeading,
@@ -66,6 +72,7 @@ final class JobRunner {
       PrintWriter err) {
     this.job = job;
     this.client = client;
+    this.existence = existence;
     this.earlier = earlier;
     this.rate = rate;
     this.hasNoHeading = hasNoHeading;
@@ -75,16 +82,20 @@ final class JobRunner {
   }
 
   /**
-   * Returns whether nothing aborted. The calls that ran before are all answered before any other is
-   * sent. So if lines have moved in the file, that shows before one can run under a second ID.
+   * Returns whether nothing aborted, and every key of a file had its entity. The calls that ran
+   * before are all answered before any other is sent. So if lines have moved in the file, that
+   * shows before one can run under a second ID.
    */
-  boolean run() throws InterruptedException {
+  boolean run(AdminClient cluster) throws IOException, InterruptedException {
     BitSet rest = (BitSet) earlier.clone();
     rest.flip(0, job.items().size());
     double perSecond = rate == null ? Double.POSITIVE_INFINITY : rate;
     nextSendNanos = System.nanoTime();
     try {
       sendAll(earlier, Double.POSITIVE_INFINITY);
+      if (job.isNumbered()) {
+        PinnedLines.require(job, cluster);
+      }
       if (rest.get(0) && mayBeHeading(job.items().getFirst())) {
         sendAll(rest.get(0, 1), perSecond);
         rest.clear(0);
@@ -96,10 +107,10 @@ final class JobRunner {
     }
     ObjectNode summary = ArgumentText.JSON.createObjectNode().put("job", job.name());
     print(summary.put("committed", committed).put("aborted", aborted).put("gone", gone));
-    return aborted == 0;
+    return aborted == 0 && (gone == 0 || job.items().getFirst().line() == 0);
   }
 
-  private void sendAll(BitSet indexes, double perSecond) throws InterruptedException {
+  private void sendAll(BitSet indexes, double perSecond) throws IOException, InterruptedException {
     // What waits through an outage runs all at once afterwards, so it is a second's calls at most.
     CallWindow window = new CallWindow(Math.max(1, (int) perSecond));
     long intervalNanos = (long) Math.ceil(1e9 / perSecond);
@@ -136,7 +147,7 @@ final class JobRunner {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private void awaitRoom(CallWindow window, int index) throws InterruptedException {
+  private void awaitRoom(CallWindow window, int index) throws IOException, InterruptedException {
     while (unanswered.peek() instanceof Sent oldest
         && (window.isFull()
             || index >= CallWindow.endFrom(oldest.index())
@@ -146,7 +157,7 @@ final class JobRunner {
     }
   }
 
-  private void awaitTurn(long intervalNanos) throws InterruptedException {
+  private void awaitTurn(long intervalNanos) throws IOException, InterruptedException {
     for (long early; (early = nextSendNanos - System.nanoTime()) > 0; ) {
       settleOldest(Math.min(early, TICK_NANOS));
     }
@@ -154,7 +165,7 @@ final class JobRunner {
   }
 
   /** Takes no longer than that. */
-  private void settleOldest(long patienceNanos) throws InterruptedException {
+  private void settleOldest(long patienceNanos) throws IOException, InterruptedException {
     progress.update(answered.sum(), aborted);
     Sent oldest = unanswered.peek();
     if (oldest == null) {
@@ -173,7 +184,7 @@ final class JobRunner {
     }
   }
 
-  private void count(BulkJob.Item item, Reply reply) {
+  private void count(BulkJob.Item item, Reply reply) throws IOException, InterruptedException {
     JsonNode error = reply.json().path("error");
     if (reply.hasResult()) {
       committed++;
@@ -183,16 +194,21 @@ final class JobRunner {
       aborted++;
       ObjectNode line = ArgumentText.JSON.createObjectNode();
       line = item.key() == null ? line.put("line", item.line()) : line.put("key", item.key());
+      if (item.subclass() != null) {
+        line.put("class", item.subclass());
+      }
       print(line.set("error", error));
     }
   }
 
-  /** With a trace, the workflow ran: it deleted its entity, looked for it again, and was undone. */
-  private boolean isGone(BulkJob.Item item, JsonNode error) {
+  /** The same error comes of a workflow that deletes its entity, looks for it, and is undone. */
+  private boolean isGone(BulkJob.Item item, JsonNode error)
+      throws IOException, InterruptedException {
     return item.key() != null
         && error.path("type").asText().equals("baton.NotFound")
-        && error.path("message").asText().equals(job.className() + "/" + item.key())
-        && error.path("trace").isEmpty();
+        && error.path("message").asText().equals(job.classOf(item) + "/" + item.key())
+        && error.path("trace").isEmpty()
+        && !existence.test(job.classOf(item), item);
   }
 
   /** Only its entity shows that a file's first line is a key, so its call precedes the others. */
@@ -203,17 +219,18 @@ final class JobRunner {
         && item.line() == job.items().getFirst().line();
   }
 
-  /** In a file, such a key may be a mistake, so the first few are named. */
+  /** In a file, such a key may be a mistake, so each is named. */
   private void noteGone(BulkJob.Item item) {
     if (mayBeHeading(item)) {
       throw new UsageException(
           "Nothing was run. The file begins at %s, but this job found no %s/%s. If that is a heading, remove it. If that entity is gone, add --no-heading. If it has been created since, use another --job."
               .formatted(item, job.className(), PrintedText.ofKey(item.key())));
     }
-    if (++gone <= GONE_LINES_SHOWN && item.line() > 0) {
+    gone++;
+    if (item.line() > 0) {
       progress.erase();
       err.printf(
-          "baton: %s: there is no %s/%s, so it counts as gone.%n",
+          "baton: %s: there is no %s/%s, so it got no call.%n",
           item, job.className(), PrintedText.ofKey(item.key()));
     }
   }

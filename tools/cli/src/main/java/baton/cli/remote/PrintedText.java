@@ -12,14 +12,19 @@ final class PrintedText {
 
   private PrintedText() {}
 
-  /** The key itself, or else a JSON string. Only the latter begins with a quote. */
+  /**
+   * The key itself, or else a JSON string. Only the latter begins with a quote. It has no bare
+   * separator, which tells it from a spreadsheet's cell.
+   */
   static String ofKey(String key) {
     boolean isPlain =
         !key.isEmpty()
             && !key.startsWith("\"")
             && withoutBlanksAround(key).equals(key)
             && key.codePoints().noneMatch(PrintedText::needsEscape);
-    return isPlain ? key : ofJson(new TextNode(key));
+    return isPlain
+        ? key
+        : ofJson(new TextNode(key)).replace(",", "\\u002C").replace(";", "\\u003B");
   }
 
   /** A blank may also be a no-break space, which pasted text often ends with. */

@@ -43,10 +43,28 @@ class JobFileTest {
   @Test
   void whateverListPrintsIsReadBack() throws IOException {
     List<String> keys =
-        List.of("", " a", "a\u00A0", "\uFEFFa", "\"a\"", "a\tb", "a,b", "a\\n", "a\nb", "\uD800");
+        List.of(
+            "",
+            " a",
+            "a\u00A0",
+            "\uFEFFa",
+            "\"a\"",
+            "a\tb",
+            "a,b",
+            "a\\n",
+            "a\nb",
+            "a\tb, c;",
+            "\uD800");
     String printed = keys.stream().map(PrintedText::ofKey).collect(Collectors.joining("\n"));
 
     assertThat(file("keys", printed).keys("[]")).map(BulkJob.Item::key).isEqualTo(keys);
+  }
+
+  @Test
+  void aByteOrderMarkIsDataExceptAtTheStartOfALine() throws IOException {
+    assertThat(file("calls", "\uFEFF[1]\n\uFEFF[\"a\uFEFFb\"]").arguments())
+        .map(BulkJob.Item::argumentsJson)
+        .containsExactly("[1]", "[\"a\uFEFFb\"]");
   }
 
   @Test
@@ -87,6 +105,8 @@ class JobFileTest {
         "keys.csv ¦ ann, ¦ it has several columns",
         "keys.csv ¦ \"ann\",\"Ann\" ¦ it begins with a quote",
         "keys.csv ¦ \"a,\\n\" ¦ its backslash",
+        "keys.tsv ¦ \"SALES\\tom\" ¦ its backslash",
+        "keys.txt ¦ \"SALES\\tom, jr\" ¦ its backslash",
         "keys.txt ¦ a\u0007b ¦ it has a control character"
       })
   void aLineThatIsNoKeyIsRefused(String name, String line, String cause) throws IOException {

@@ -36,6 +36,11 @@ class ResumedJobTest {
   private final Map<String, Integer> argumentsById = new ConcurrentHashMap<>();
   private final List<Integer> runs = new CopyOnWriteArrayList<>();
   private volatile IntPredicate mayRun = _ -> true;
+  private final Map<String, String> notes = new ConcurrentHashMap<>();
+
+  /** A job that 0.3.0 began has none. */
+  private volatile boolean keepsNotes;
+
   private HttpServer worker;
 
   @TempDir Path folder;
@@ -47,6 +52,18 @@ class ResumedJobTest {
     serve("/v1/check", _ -> "[]");
     serve("/v1/requests", ids -> each(ids, id -> argumentsById.containsKey(id.asText())));
     serve("/v1/batch", calls -> each(calls, this::replyTo));
+    worker.createContext(
+        "/v1/notes/",
+        exchange -> {
+          String note = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          String first =
+              keepsNotes
+                  ? notes.computeIfAbsent(exchange.getRequestURI().getPath(), _ -> note)
+                  : note;
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(("{\"note\":\"" + first + "\"}").getBytes(UTF_8));
+          exchange.close();
+        });
     worker.start();
   }
 
@@ -71,6 +88,19 @@ class ResumedJobTest {
     assertThat(runs).hasSize(31);
     assertThat(run(numbers(70))).contains("\"committed\":70");
     assertThat(runs).hasSize(70).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLineWhoseCallMayStillArriveCannotMove() throws IOException {
+    keepsNotes = true;
+    mayRun = number -> number <= 30;
+    assertThat(run(numbers(60))).contains("Stopped at line 31");
+    mayRun = _ -> true;
+    List<String> shortened = numbers(60);
+    shortened.remove(30);
+
+    assertThat(run(shortened)).contains("Nothing was run", "began with 60 lines");
+    assertThat(runs).hasSize(30);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Describes an application in OpenAPI 3.1, by adding its workflows to the routes that all have. */
 final class OpenApi {
@@ -99,6 +100,10 @@ final class OpenApi {
     parameters.addObject().put("$ref", "#/components/parameters/id");
     if (!first.isStatic()) {
       parameters.addObject().put("$ref", "#/components/parameters/key");
+      supertypesOf(first.owner())
+          .map(Class::getSimpleName)
+          .distinct()
+          .forEach(operation.putArray("x-supertypes")::add);
     }
     setSchema(
         operation.putObject("requestBody").put("required", true),
@@ -125,6 +130,13 @@ final class OpenApi {
         .put("$ref", "#/components/responses/" + (first.isReadOnly() ? "failedRead" : "aborted"));
     responses.putObject("4XX").put("$ref", "#/components/responses/rejected");
     responses.putObject("503").put("$ref", "#/components/responses/retry");
+  }
+
+  /** Those that are the application's own. A job that names one must reach this class too. */
+  private static Stream<Class<?>> supertypesOf(Class<?> type) {
+    return Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+        .filter(parent -> !parent.getName().matches("(java|baton)\\..*"))
+        .flatMap(parent -> Stream.concat(Stream.of(parent), supertypesOf(parent)));
   }
 
   private static ObjectNode anyOf(List<Endpoint> overloads, Function<Endpoint, ObjectNode> schema) {

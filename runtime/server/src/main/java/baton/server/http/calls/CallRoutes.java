@@ -32,7 +32,7 @@ public final class CallRoutes {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
   /** A stored reply does not say which workflow gave it, so a limited token may look up none. */
-  private static final Refusal NO_LOOKUPS =
+  static final Refusal NO_LOOKUPS =
       new Refusal(
           Refusal.Kind.FORBIDDEN,
           "a limited token cannot look up IDs; for a reply, send the call again with its ID");
