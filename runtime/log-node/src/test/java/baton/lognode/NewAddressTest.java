@@ -1,8 +1,13 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import baton.engine.cluster.port.Streams;
+import baton.server.kafka.KafkaLog;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -52,6 +57,48 @@ class NewAddressTest {
 
     nodes.kill(2);
     writers.assertNothingLost();
+  }
+
+  /** The outage makes each of Kafka's clients go back to the addresses that it was made with. */
+  @Test
+  void busyAndIdleClientsOutlastAnOutageAfterEveryNodeHasMoved() throws Exception {
+    List<byte[]> record = List.of(new byte[Long.BYTES]);
+    try (KafkaLog idle = new KafkaLog(nodes.settings());
+        KafkaLog reader = new KafkaLog(nodes.settings())) {
+      List<Runnable> calls =
+          List.of(
+              () -> reader.confirmEnd(Streams.CONTROL),
+              () -> reader.readFrom(Streams.CONTROL, 0),
+              () -> idle.trim(Streams.CONTROL, 0),
+              () -> idle.append(Streams.CONTROL, record));
+      assertEachSucceedsInTheEnd(calls);
+      for (int node = 0; node < 3; node++) {
+        nodes.stop(node);
+        nodes.readdress(node);
+        nodes.start(node);
+        nodes.awaitReady(0, 1, 2);
+        writers.awaitProgress();
+      }
+      nodes.kill(0, 1, 2);
+      nodes.startAll();
+      nodes.awaitReady(0, 1, 2);
+
+      assertEachSucceedsInTheEnd(calls);
+      writers.assertNothingLost();
+    }
+  }
+
+  private static void assertEachSucceedsInTheEnd(List<Runnable> calls) {
+    for (Runnable call : calls) {
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(2),
+          () ->
+              Writers.patiently(
+                  () -> {
+                    call.run();
+                    return call;
+                  }));
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -51,12 +52,14 @@ final class BrokerConnections implements AutoCloseable {
   private static final int POLL_MILLIS = 20;
   private static final int ASK_AGAIN_MILLIS = 125;
 
+  private final KafkaSettings settings;
   private final String topic;
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   private final Consumer<View> heard;
   private Collection<Node> nodes;
   private Node bestInformed;
+  private String clusterId;
 
   /** Who answered, and the latest that any of them knew. No streams if nobody did. */
   record ProbeResult(Set<Integer> answered, List<Replicas> streams) {}
@@ -67,6 +70,7 @@ final class BrokerConnections implements AutoCloseable {
   /** {@code heard} gets each broker's answer as it comes. */
   BrokerConnections(KafkaSettings settings, Consumer<View> heard) {
     this.heard = heard;
+    this.settings = settings;
     topic = settings.topic();
     nodes = listedIn(settings);
     client = newClient(settings, "broker-prober", metrics);
@@ -75,7 +79,7 @@ final class BrokerConnections implements AutoCloseable {
   /** The addresses to begin with. Their brokers' IDs are not known, so these are negative. */
   static List<Node> listedIn(KafkaSettings settings) {
     List<Node> listed = new ArrayList<>();
-    for (String server : serversIn(new AdminClientConfig(settings.forAdmin()))) {
+    for (String server : settings.addresses().all()) {
       listed.add(new Node(-1 - listed.size(), Utils.getHost(server), Utils.getPort(server)));
     }
     return listed;
@@ -126,10 +130,15 @@ final class BrokerConnections implements AutoCloseable {
           if (!known.isEmpty() && epochSum(known) >= epochSum(latest)) {
             latest = known;
             nodes = metadata.brokers();
+            clusterId = metadata.clusterId();
             bestInformed = metadata.brokersById().getOrDefault(broker, bestInformed);
           }
         }
       }
+    }
+    if (latest.isEmpty()) {
+      // The brokers that were up last may be gone for good, and others back.
+      nodes = Stream.concat(known().stream(), listedIn(settings).stream()).toList();
     }
     return new ProbeResult(answered, latest.stream().map(BrokerConnections::replicasOf).toList());
   }
@@ -249,7 +258,8 @@ final class BrokerConnections implements AutoCloseable {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    List<ClientResponse> responses = client.poll(POLL_MILLIS, now());
+    List<ClientResponse> responses =
+        client.poll(POLL_MILLIS, now()).stream().filter(each -> !isOfAnotherCluster(each)).toList();
     for (ClientResponse response : responses) {
       if (response.responseBody() instanceof MetadataResponse metadata) {
         List<PartitionMetadata> known = partitionsIn(metadata);
@@ -258,6 +268,14 @@ final class BrokerConnections implements AutoCloseable {
       }
     }
     return responses;
+  }
+
+  /** An address that a log node has left may since have been given to a node of another log. */
+  private boolean isOfAnotherCluster(ClientResponse response) {
+    return clusterId != null
+        && Integer.parseInt(response.destination()) < 0
+        && response.responseBody() instanceof MetadataResponse metadata
+        && !clusterId.equals(metadata.clusterId());
   }
 
   private static List<PartitionMetadata> partitionsIn(MetadataResponse metadata) {

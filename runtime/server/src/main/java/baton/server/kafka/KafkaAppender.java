@@ -1,7 +1,6 @@
 package baton.server.kafka;
 
 import baton.engine.cluster.port.LogUnavailable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -15,19 +14,25 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** One Kafka producer, made when it is first used. Safe for several threads. */
+/** Appends through one Kafka producer at a time. Safe for several threads. */
 final class KafkaAppender implements AutoCloseable {
   private final KafkaSettings settings;
   private final ProducerProfile profile;
   private final Runnable late;
-  private Producer<byte[], byte[]> producer;
-  private volatile boolean closed;
+  private final RenewableClient<Producer<byte[], byte[]>> producers;
 
   /** Runs {@code late} when an append is slow, or has failed. */
   KafkaAppender(KafkaSettings settings, ProducerProfile profile, Runnable late) {
     this.settings = settings;
     this.profile = profile;
     this.late = late;
+    var bytes = new ByteArraySerializer();
+    producers =
+        new RenewableClient<>(
+            settings.addresses(),
+            MonotonicTime.INSTANCE::hiResClockMs,
+            () -> new KafkaProducer<>(settings.forProducer(profile), bytes, bytes),
+            Producer::close);
   }
 
   long[] append(int stream, List<byte[]> records) {
@@ -36,11 +41,13 @@ final class KafkaAppender implements AutoCloseable {
 
   long[] append(int stream, List<byte[]> records, long timeMillis) {
     try {
+      Producer<byte[], byte[]> producer = producer(); // Only one keeps the records in order.
       List<Future<RecordMetadata>> sent = new ArrayList<>(records.size());
       for (byte[] record : records) {
         sent.add(
-            producer()
-                .send(new ProducerRecord<>(settings.topic(), stream, timeMillis, null, record)));
+            send(
+                producer,
+                new ProducerRecord<>(settings.topic(), stream, timeMillis, null, record)));
         if (sent.getLast().isDone()) {
           sent.getLast().get(); // Sending blocks before it fails, so do not wait for each in turn.
         }
@@ -49,15 +56,26 @@ final class KafkaAppender implements AutoCloseable {
       for (int i = 0; i < offsets.length; i++) {
         offsets[i] = await(sent.get(i)).offset();
       }
+      producers.succeeded();
       return offsets;
     } catch (ExecutionException | KafkaException failure) {
+      producers.failed();
       late.run();
       throw new LogUnavailable("Cannot append: " + failure.getMessage(), failure);
-    } catch (IllegalStateException refused) {
-      throw closed ? new LogUnavailable("The producer was closed", refused) : refused;
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new LogUnavailable("Interrupted", interrupted);
+    }
+  }
+
+  private Future<RecordMetadata> send(
+      Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
+    try {
+      return producer.send(record);
+    } catch (IllegalStateException refused) {
+      throw producers.isCurrent(producer)
+          ? refused
+          : new LogUnavailable("The producer was closed", refused);
     }
   }
 
@@ -76,22 +94,12 @@ final class KafkaAppender implements AutoCloseable {
     producer().partitionsFor(settings.topic());
   }
 
-  synchronized Producer<byte[], byte[]> producer() {
-    if (closed) {
-      throw new LogUnavailable("The producer was closed");
-    }
-    if (producer == null) {
-      var bytes = new ByteArraySerializer();
-      producer = new KafkaProducer<>(settings.forProducer(profile), bytes, bytes);
-    }
-    return producer;
+  Producer<byte[], byte[]> producer() {
+    return producers.get();
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    if (producer != null) {
-      producer.close(Duration.ZERO);
-    }
+  public void close() {
+    producers.close();
   }
 }

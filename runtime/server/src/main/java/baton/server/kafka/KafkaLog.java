@@ -39,6 +39,8 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private final ReplicaClient replicas;
   private final DateWatch dateWatch;
   private final TopicWatch topicWatch;
+  private final BrokerWatch brokerWatch;
+  private final RenewableClient<Admin> admins;
   private final KnownEnds knownEnds = new KnownEnds();
   private final AtomicLong nextAppendCheckNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong nextReadCheckNanos = new AtomicLong(System.nanoTime() + CHECK_NANOS);
@@ -49,7 +51,6 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private volatile CodeCopies codeCopies = CodeCopies.NONE;
   private volatile KafkaClients clients;
   private boolean closed;
-  private Admin admin;
 
   public KafkaLog(KafkaSettings settings) {
     this(settings, Time.SYSTEM);
@@ -61,8 +62,15 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     monitor = new LogNodeMonitor(settings);
     replicas = new ReplicaClient(settings);
     clients = new KafkaClients(settings, replicas, prober::alarm);
+    admins =
+        new RenewableClient<>(
+            settings.addresses(),
+            MonotonicTime.INSTANCE::hiResClockMs,
+            () -> Admin.create(settings.forAdmin()),
+            Admin::close);
     dateWatch = new DateWatch(system, this::forgetBackoffs);
-    topicWatch = new TopicWatch(settings, this::admin);
+    topicWatch = new TopicWatch(settings, admins);
+    brokerWatch = new BrokerWatch(settings);
   }
 
   KafkaClients clients() {
@@ -300,36 +308,27 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private synchronized void reconnect(Set<String> reachable) {
     if (!closed) {
       LOG.info("Kafka has replaced a log node; reconnecting to {}", reachable);
-      settings.liveBrokers().set(reachable);
-      replaceClients(settings.preferring(reachable));
+      settings.addresses().reached(reachable);
+      replaceClients();
     }
   }
 
   private synchronized void forgetBackoffs() {
     if (!closed) {
       LOG.info("The date was set back; reconnecting to the log");
-      replaceClients(settings);
-      if (admin != null) {
-        admin.close(Duration.ZERO);
-        admin = null;
-      }
+      replaceClients();
+      admins.discard();
     }
   }
 
-  private void replaceClients(KafkaSettings preferred) {
+  private void replaceClients() {
     KafkaClients replaced = clients;
-    clients = new KafkaClients(preferred, replicas, prober::alarm);
+    clients = new KafkaClients(settings, replicas, prober::alarm);
     replaced.close();
   }
 
-  private synchronized Admin admin() {
-    if (closed) {
-      throw new LogUnavailable("The connections to the log were closed");
-    }
-    if (admin == null) {
-      admin = Admin.create(settings.forAdmin());
-    }
-    return admin;
+  private Admin admin() {
+    return admins.get();
   }
 
   @Override
@@ -337,12 +336,11 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     closed = true;
     dateWatch.close();
     topicWatch.close();
+    brokerWatch.close();
     prober.close();
     monitor.close();
     clients.close();
     replicas.close();
-    if (admin != null) {
-      admin.close(Duration.ZERO);
-    }
+    admins.close();
   }
 }

@@ -1,45 +1,28 @@
 package baton.server.kafka;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Where the log is, and how Kafka's clients are set up for it.
  *
  * @param overrides the operator's client settings, such as those for TLS and SASL
- * @param liveBrokers those that Kafka last named. New clients start at these too, since the listed
- *     servers may all have been replaced.
+ * @param addresses where the log nodes are now, which is where every new client starts
  */
 public record KafkaSettings(
-    String bootstrapServers,
-    String topic,
-    Properties overrides,
-    AtomicReference<Set<String>> liveBrokers) {
+    String bootstrapServers, String topic, Properties overrides, LogAddresses addresses) {
   /**
    * A full manifest must leave room for the start of the next, or {@link BaseOffsets} doubts it.
    */
   static final int FETCH_BYTES = 512 << 10;
 
   public KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
-    this(bootstrapServers, topic, overrides, new AtomicReference<>(Set.of()));
-  }
-
-  /**
-   * Starts new clients at those of the listed servers that are reachable. One alone could be the
-   * next to fail, so then they keep the whole list.
-   */
-  KafkaSettings preferring(Set<String> reachable) {
-    List<String> servers =
-        Stream.of(bootstrapServers.split(",")).filter(reachable::contains).toList();
-    return servers.size() < 2
-        ? this
-        : new KafkaSettings(String.join(",", servers), topic, overrides, liveBrokers);
+    this(
+        bootstrapServers,
+        topic,
+        overrides,
+        new LogAddresses(overrides.getProperty("bootstrap.servers", bootstrapServers)));
   }
 
   Map<String, Object> forAdmin() {
@@ -98,11 +81,6 @@ public record KafkaSettings(
 
   private Map<String, Object> with(Map<String, Object> particular) {
     Map<String, Object> settings = new HashMap<>(particular);
-    settings.put(
-        "bootstrap.servers",
-        Stream.concat(Stream.of(bootstrapServers.split(",")), liveBrokers.get().stream())
-            .distinct()
-            .collect(Collectors.joining(",")));
     settings.put("retry.backoff.ms", 20);
     settings.put("retry.backoff.max.ms", 100);
     settings.put("reconnect.backoff.ms", 20);
@@ -114,6 +92,7 @@ public record KafkaSettings(
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     overrides.forEach((name, value) -> settings.put(name.toString(), value));
+    settings.put("bootstrap.servers", String.join(",", addresses.forNewClient()));
     return settings;
   }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
 /**
  * The median of the log nodes' clocks, against which a worker that hears no other checks its own.
@@ -82,7 +81,7 @@ public final class LogClock {
 
   private List<Long> askLogNodes() {
     List<CompletableFuture<List<Long>>> answers =
-        Stream.of(settings.bootstrapServers().split(","))
+        settings.addresses().current().stream()
             .map(Address::parse)
             .filter(node -> node.port() + LogNodePorts.COUNT - 1 <= Address.LAST_PORT)
             .map(node -> CompletableFuture.supplyAsync(() -> ask(node), Thread::startVirtualThread))

@@ -171,7 +171,7 @@ final class ReplicaClient implements AutoCloseable {
       try {
         poll("too few log nodes answer to confirm where the log ends");
       } catch (LogUnavailable late) {
-        brokers.clear(); // They may have moved, so the next call begins with the listed addresses.
+        brokers.clear(); // They may have moved, so the next call begins with every known address.
         throw refusedLogin(nodes).orElse(late);
       }
       answers.values().removeIf(answer -> answer.isOver && answer.response == null);

@@ -3,30 +3,27 @@ package baton.server.kafka;
 import baton.engine.cluster.port.LogUnavailable;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the topic's settings again and again, since they can be changed under a running worker.
- * While they could lose a write, nothing is appended, and so nothing is acknowledged. It also keeps
- * {@link KafkaSettings#liveBrokers} up to date.
+ * While they could lose a write, nothing is appended, and so nothing is acknowledged. These calls
+ * also show when the admin client has lost its brokers.
  */
 final class TopicWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWatch.class);
   private static final int POLL_MILLIS = 2_000;
 
   private final KafkaSettings settings;
-  private final Supplier<Admin> admin;
+  private final RenewableClient<Admin> admin;
   private final Thread thread;
   private volatile List<String> flaws = List.of();
   private volatile boolean appending;
 
-  TopicWatch(KafkaSettings settings, Supplier<Admin> admin) {
+  TopicWatch(KafkaSettings settings, RenewableClient<Admin> admin) {
     this.settings = settings;
     this.admin = admin;
     thread = Thread.ofPlatform().name("topic-watch").daemon().start(this::run);
@@ -46,7 +43,6 @@ final class TopicWatch implements AutoCloseable {
       for (; ; Thread.sleep(POLL_MILLIS)) {
         if (appending) {
           check();
-          findBrokers();
         }
       }
     } catch (InterruptedException closed) {
@@ -58,6 +54,7 @@ final class TopicWatch implements AutoCloseable {
   private void check() throws InterruptedException {
     try {
       List<String> found = Topic.flaws(Topic.configOf(admin.get(), settings));
+      admin.succeeded();
       if (found.equals(flaws)) {
         return;
       }
@@ -68,20 +65,8 @@ final class TopicWatch implements AutoCloseable {
         LOG.error("{} This worker goes on once that is mended.", Topic.refusal(settings, found));
       }
     } catch (ExecutionException | KafkaException | LogUnavailable failure) {
+      admin.failed();
       LOG.debug("Cannot read the topic's settings: {}", failure.getMessage());
-    }
-  }
-
-  private void findBrokers() throws InterruptedException {
-    try {
-      settings
-          .liveBrokers()
-          .set(
-              admin.get().describeCluster().nodes().get().stream()
-                  .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
-                  .collect(Collectors.toSet()));
-    } catch (ExecutionException | KafkaException | LogUnavailable failure) {
-      LOG.debug("Cannot list the brokers: {}", failure.getMessage());
     }
   }
 

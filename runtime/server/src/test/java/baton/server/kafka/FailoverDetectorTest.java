@@ -3,7 +3,6 @@ package baton.server.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Properties;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -30,13 +29,6 @@ class FailoverDetectorTest {
     assertThat(failoverDetector.isNew(7, ledBy(0, 1, 0), Set.of(0, 1, 2))).isFalse();
     assertThat(failoverDetector.isNew(7, ledBy(0, 1, 0), Set.of(0, 1))).isFalse();
     assertThat(failoverDetector.isNew(8, ledBy(0, 2, 0), Set.of(0, 2))).isTrue();
-  }
-
-  @Test
-  void newClientsStartAtTwoOrMoreOfTheListedServers() {
-    KafkaSettings settings = new KafkaSettings("a:1,b:1,c:1", "baton", new Properties());
-    assertThat(settings.preferring(Set.of("a:1", "c:1")).bootstrapServers()).isEqualTo("a:1,c:1");
-    assertThat(settings.preferring(Set.of("a:1", "x:1"))).isEqualTo(settings);
   }
 
   private static List<Replicas> ledBy(int first, int second, int third) {
