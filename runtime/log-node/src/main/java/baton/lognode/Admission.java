@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.slf4j.Logger;
@@ -231,14 +232,11 @@ final class Admission {
       }
       Thread.sleep(POLL_MILLIS);
       askAgain();
-      if (!nodes.isEmpty() && !isVouchedFor()) {
-        behind = check().behind(settings.self());
-      }
     }
     if (!behind.isEmpty()) {
       LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
     }
-    if (!replicas.keySet().containsAll(behind)) {
+    if (missingIn(kafka.image()).anyMatch(behind::contains)) {
       folder.forgetInSync();
     }
     behind = Set.of();
@@ -246,7 +244,18 @@ final class Admission {
 
   private boolean isHarmless(MetadataImage image, boolean inDoubt) {
     if (!isVouchedFor()) {
-      return !hasTheOnlyCutRecords(behind) && ((!inDoubt && behind.isEmpty()) || isBarred(image));
+      // A replacement is behind even where no other node has more, since the lost disk may have
+      // had.
+      boolean isReplacement = !folder.wasInSync() && !mark().equals(RaftPosition.NONE);
+      if (!nodes.isEmpty()) {
+        behind =
+            Stream.concat(
+                    check().behind(settings.self()).stream(),
+                    missingIn(image).filter(_ -> isReplacement))
+                .collect(Collectors.toUnmodifiableSet());
+      }
+      boolean isWhole = !inDoubt && !isReplacement && behind.isEmpty();
+      return !hasTheOnlyCutRecords(behind) && (isWhole || isBarred(image));
     }
     // Only Kafka can tell whether a voucher's copy of a stream is complete. If it is, the voucher
     // comes to lead it. If not, nobody does until the missing node is back.
@@ -255,6 +264,14 @@ final class Admission {
     Set<StreamId> leaderless = new HashSet<>(behind);
     leaderless.removeIf(stream -> vouchers.contains(streams.get(stream).leader()));
     return !hasTheOnlyCutRecords(leaderless) && isBarred(image);
+  }
+
+  /** The streams that this node is to hold, and of which it has found no copy. */
+  private Stream<StreamId> missingIn(MetadataImage image) {
+    return LeaderElector.leaderships(image).entrySet().stream()
+        .filter(stream -> stream.getValue().replicas().contains(settings.self()))
+        .map(Map.Entry::getKey)
+        .filter(stream -> !replicas.containsKey(stream));
   }
 
   /**

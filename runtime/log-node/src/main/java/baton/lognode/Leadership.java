@@ -62,18 +62,17 @@ record Leadership(
 
   /**
    * Drops the nodes that say they are behind. If that leaves nobody, it elects a longest replica,
-   * once every replica has been heard and that one's broker runs. It also makes an election that
-   * Kafka's own rules call for, if Kafka has not.
+   * once every replica has been heard and that one's broker runs, unless it {@link
+   * #awaitsOperator}. It also makes an election that Kafka's own rules call for, if Kafka has not.
    *
    * @param answers what each node said after this was read; empty if it did not answer
    * @param active the brokers that are not fenced
    */
   Leadership corrected(StreamId stream, List<Optional<Holdings>> answers, Set<Integer> active) {
-    List<Holdings> nodes = answers.stream().map(answer -> answer.orElse(Holdings.NONE)).toList();
-    if (isOrphaned() && replicas.stream().allMatch(node -> answers.get(node).isPresent())) {
-      List<Integer> longest = new ReplicaCheck(nodes).longest(stream);
-      for (int node : replicas) {
-        if (longest.contains(node) && active.contains(node)) {
+    List<Holdings> nodes = orNone(answers);
+    if (isOrphaned() && areAllHeard(answers) && !awaitsOperator(stream, answers)) {
+      for (int node : longestReplicas(stream, answers)) {
+        if (active.contains(node)) {
           return new Leadership(replicas, node, List.of(node), List.of(), List.of());
         }
       }
@@ -95,5 +94,32 @@ record Leadership(
     }
     return new Leadership(
         replicas, leader, inSync, stillEligible, lastKnown.stream().filter(stays).toList());
+  }
+
+  /**
+   * Whether no replica is known to be complete, and so many copies are lost that an acknowledged
+   * record may have been on those alone. The controllers' votes cannot tell: two disks of five are
+   * no majority, and a new disk votes long before it has its records.
+   */
+  boolean awaitsOperator(StreamId stream, List<Optional<Holdings>> answers) {
+    List<Holdings> nodes = orNone(answers);
+    return isOrphaned()
+        && areAllHeard(answers)
+        && new ReplicaCheck(nodes).mayHaveLostEveryCopyOfARecord(stream, replicas)
+        && replicas.stream().noneMatch(node -> nodes.get(node).isTrusted());
+  }
+
+  List<Integer> longestReplicas(StreamId stream, List<Optional<Holdings>> answers) {
+    return replicas.stream()
+        .filter(new ReplicaCheck(orNone(answers)).longest(stream)::contains)
+        .toList();
+  }
+
+  private boolean areAllHeard(List<Optional<Holdings>> answers) {
+    return replicas.stream().allMatch(node -> answers.get(node).isPresent());
+  }
+
+  private static List<Holdings> orNone(List<Optional<Holdings>> answers) {
+    return answers.stream().map(answer -> answer.orElse(Holdings.NONE)).toList();
   }
 }

@@ -76,6 +76,7 @@ public final class LogNode {
   private volatile boolean running;
   private volatile boolean serving;
   private volatile boolean stopping;
+  private volatile boolean isTrusted;
 
   public LogNode(LogNodeSettings settings, Optional<PeerTls> tls) throws IOException {
     this.settings = settings;
@@ -106,6 +107,7 @@ public final class LogNode {
     StartTimes times = new StartTimes();
     times.ended("launch");
     checkFiles(trustDisk);
+    isTrusted = trustDisk;
     admission.survey();
     StatusServer.serve(
         settings.statusServer(settings.self()), peers.tls(), this::status, this::answer);
@@ -136,6 +138,8 @@ public final class LogNode {
     started = Optional.of(kafka);
     Watches.repeated("leader-elector", POLL_MILLIS, new LeaderElector(kafka, this::holdings)::poll);
     Watches.repeated("lost-majority", LostMajority.POLL_MILLIS, new LostMajority(peers)::poll);
+    Watches.repeated(
+        "lost-copies", LostCopies.POLL_MILLIS, new LostCopies(kafka, peers, this::holdings)::poll);
     Watches.repeated(
         "controller-committed",
         NOTE_MILLIS,
@@ -215,8 +219,9 @@ public final class LogNode {
   }
 
   private void noteFirstSync(RunningKafka kafka) throws IOException {
-    if (!folder.wasInSync() && kafka.isInSyncEverywhere()) {
+    if ((isTrusted || !folder.wasInSync()) && kafka.isInSyncEverywhere()) {
       folder.markInSync();
+      isTrusted = false;
     }
   }
 
@@ -350,7 +355,8 @@ public final class LogNode {
     Map<StreamId, Replica> replicas = new HashMap<>(serving ? Map.of() : found.replicas());
     started.ifPresent(kafka -> replicas.putAll(kafka.replicasByStream()));
     replicas.replaceAll((stream, replica) -> replica.with(found.of(stream).cut()));
-    return new Holdings(replicas, found.behind(), found.writtenMillis(), found.wasInSync());
+    return new Holdings(
+        replicas, found.behind(), found.writtenMillis(), found.wasInSync(), isTrusted);
   }
 
   private NodeStatus status() throws IOException {

@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
  * @param nodes what each node holds, in the order of their IDs
  */
 record ReplicaCheck(List<Holdings> nodes) {
+  /** A record is acknowledged once so many disks have it. */
+  private static final int ACKNOWLEDGED_COPIES = 2;
+
   /** The streams that the node must not lead. */
   Set<StreamId> behind(int node) {
     return nodes.stream()
@@ -40,6 +43,22 @@ record ReplicaCheck(List<Holdings> nodes) {
         .filter(node -> order.compare(nodes.get(node).of(stream), best) == 0)
         .boxed()
         .toList();
+  }
+
+  /**
+   * A copy counts as lost until its replacement has been in sync, however much that has copied. A
+   * replica's folder is also missing if the topic has only just been made, but then none has a
+   * record.
+   *
+   * @param replicas the nodes that are to hold the stream
+   */
+  boolean mayHaveLostEveryCopyOfARecord(StreamId stream, List<Integer> replicas) {
+    boolean isUsed = copies(stream).stream().anyMatch(copy -> copy.endOffset() > 0);
+    return replicas.stream()
+            .map(nodes::get)
+            .filter(node -> !node.wasInSync() || (isUsed && !node.replicas().containsKey(stream)))
+            .count()
+        >= ACKNOWLEDGED_COPIES;
   }
 
   /**

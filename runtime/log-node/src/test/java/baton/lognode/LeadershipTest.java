@@ -101,6 +101,32 @@ class LeadershipTest {
     assertThat(orphaned.corrected(STREAM, answered(heard), Set.of(1, 2)).leader()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, '', ''", "1, 11, ''", "'', '', ''"})
+  void nobodyIsElectedBesideTwoLostCopiesUntilTheOperatorSaysSo(
+      String laggard, String second, String third) {
+    Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of());
+    Holdings bystander = new Holdings(Map.of(), Set.of(), 0, true, true);
+    List<Holdings> five =
+        new ArrayList<>(
+            List.of(
+                holdings(laggard), replacement(second), replacement(third), bystander, bystander));
+    Set<Integer> active = Set.of(0, 1, 2, 3, 4);
+    assertThat(orphaned.corrected(STREAM, answered(five), active)).isEqualTo(orphaned);
+
+    five.set(0, new Holdings(five.getFirst().replicas(), Set.of(), 0, true, true));
+    assertThat(orphaned.corrected(STREAM, answered(five), active).leader())
+        .isEqualTo(second.length() > laggard.length() ? 1 : 0);
+  }
+
+  @Test
+  void lostDisksThatNeverHeldAStreamDoNotHoldItUp() {
+    Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of());
+    List<Holdings> five =
+        List.of(holdings("1"), holdings("11"), replacement(""), Holdings.NONE, Holdings.NONE);
+    assertThat(orphaned.corrected(STREAM, answered(five), Set.of(0, 1, 2)).leader()).isOne();
+  }
+
   @Test
   void nobodyIsElectedUntilEveryReplicaHasBeenHeard() {
     Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of());
@@ -264,13 +290,18 @@ class LeadershipTest {
             .map(node -> node.phase == Phase.DOWN ? Holdings.NONE : holdings(node.log))
             .toList();
     return world.nodes.get(id).phase == Phase.WAITING
-        ? new Holdings(all.get(id).replicas(), new ReplicaCheck(all).behind(id))
+        ? new Holdings(all.get(id).replicas(), new ReplicaCheck(all).behind(id), 0, true)
         : all.get(id);
   }
 
   private static Holdings holdings(String log) {
     int epoch = log.isEmpty() ? 0 : log.charAt(log.length() - 1) - '0';
-    return new Holdings(Map.of(STREAM, new Replica(0, 0, epoch, log.length())), Set.of());
+    return new Holdings(Map.of(STREAM, new Replica(0, 0, epoch, log.length())), Set.of(), 0, true);
+  }
+
+  /** A new disk, which has copied that much. */
+  private static Holdings replacement(String log) {
+    return new Holdings(holdings(log).replicas(), Set.of());
   }
 
   private static World fenced(World world, int id) {

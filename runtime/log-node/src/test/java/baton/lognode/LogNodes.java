@@ -165,8 +165,8 @@ final class LogNodes implements AutoCloseable {
         listener.security.protocol.map=BROKER:PLAINTEXT,CONTROLLER:PLAINTEXT,ALONE:PLAINTEXT
         inter.broker.listener.name=ALONE
         """
-            .formatted(address, LogNodePorts.controller(address), spare);
-    Path file = Files.writeString(folder.resolve("alone.properties"), properties);
+            .formatted(address, LogNodePorts.controller(address), Address.loopback(freePorts(1)));
+    Path file = Files.writeString(folder.resolve("alone-" + node + ".properties"), properties);
     List<String> more = List.of("--kafka-config", file.toString());
     flags.addAll(more);
     start(node);

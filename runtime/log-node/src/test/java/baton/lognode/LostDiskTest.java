@@ -112,6 +112,33 @@ class LostDiskTest {
     writers.assertNothingLost();
   }
 
+  /** The first new disk has its vote by then, so the controllers never lose their majority. */
+  @Test
+  @Timeout(400)
+  void aLaggardBesideTwoDisksThatWereLostInTurnLeadsOnlyOnTheOperatorsWord() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    nodes.kill(0);
+    writers.awaitProgress();
+    writers.pause();
+    nodes.kill(1);
+    nodes.wipeDisk(1);
+    nodes.startWithoutCopying(0);
+    nodes.startWithoutCopying(1);
+    nodes.awaitServing(0, 1);
+    nodes.kill(0, 1, 2);
+    nodes.wipeDisk(2);
+    nodes.start(0, 1, 2);
+    while (!nodes.output().contains("restart the node at " + nodes.address(0) + " after")) {
+      assertThat(nodes.readiness(0)).isNotEqualTo("200 ready");
+      Thread.sleep(100);
+    }
+
+    nodes.kill(0);
+    nodes.trustDisk(0);
+    nodes.start(0);
+    nodes.awaitReady(0, 1, 2);
+  }
+
   @Test
   void oneWholeDiskIsEnough() throws Exception {
     nodes.awaitInSync(0, 1, 2);

@@ -10,16 +10,23 @@ import java.util.Set;
  *     been started
  * @param writtenMillis the date of the last record in its controller's log when the node started,
  *     or 0
- * @param wasInSync whether this disk has ever been in sync in every stream. Until then an empty
- *     copy may stand in for one that was lost
+ * @param wasInSync whether this disk has ever been in sync in every stream. Until then a copy may
+ *     stand in for one that was lost
+ * @param isTrusted whether the operator has said that the log may go on from this disk. That lasts
+ *     until it is in sync, and it counts as having been so
  */
 public record Holdings(
-    Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis, boolean wasInSync) {
+    Map<StreamId, Replica> replicas,
+    Set<StreamId> behind,
+    long writtenMillis,
+    boolean wasInSync,
+    boolean isTrusted) {
   public static final Holdings NONE = new Holdings(Map.of(), Set.of());
 
   public Holdings {
     replicas = Map.copyOf(replicas);
     behind = Set.copyOf(behind);
+    wasInSync |= isTrusted;
   }
 
   /**
@@ -61,6 +68,14 @@ public record Holdings(
 
   public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
     this(replicas, behind, writtenMillis, false);
+  }
+
+  public Holdings(
+      Map<StreamId, Replica> replicas,
+      Set<StreamId> behind,
+      long writtenMillis,
+      boolean wasInSync) {
+    this(replicas, behind, writtenMillis, wasInSync, false);
   }
 
   public boolean isMending() {

@@ -25,6 +25,11 @@ final class StatusCodec {
   private static final int HOLDINGS_FOLLOW = 1;
   private static final int MAX_STREAMS = 10_000;
 
+  private static final int WAS_IN_SYNC = 1;
+
+  /** It implies {@link #WAS_IN_SYNC}, which is what 0.3.0 takes it for. */
+  private static final int TRUSTED = 2;
+
   private static final int PLEDGE_FOLLOWS = 1;
 
   /**
@@ -195,7 +200,7 @@ final class StatusCodec {
       write(stream, out);
     }
     out.writeLong(holdings.writtenMillis());
-    out.writeBoolean(holdings.wasInSync());
+    out.writeByte(holdings.isTrusted() ? TRUSTED : holdings.wasInSync() ? WAS_IN_SYNC : 0);
   }
 
   private static Holdings readHoldings(DataInputStream in) throws IOException {
@@ -217,7 +222,9 @@ final class StatusCodec {
     for (int left = readCount(in); left > 0; left--) {
       behind.add(readStream(in));
     }
-    return new Holdings(replicas, behind, in.readLong(), in.readBoolean());
+    long writtenMillis = in.readLong();
+    int standing = in.readByte();
+    return new Holdings(replicas, behind, writtenMillis, standing != 0, standing == TRUSTED);
   }
 
   private static void write(StreamId stream, DataOutputStream out) throws IOException {

@@ -32,6 +32,15 @@ class StatusCodecTest {
     }
   }
 
+  /** 0.3.0 reads that one byte as whether the disk was in sync. */
+  @Test
+  void theOperatorsWordTakesNoFurtherByte() throws IOException {
+    NodeStatus trusted = status(PLEDGE, QUORUM, new Holdings(Map.of(), Set.of(), 0, true, true));
+    byte[] bytes = StatusCodec.encode(trusted);
+    assertThat(read(bytes)).isEqualTo(trusted);
+    assertThat(bytes).hasSameSizeAs(StatusCodec.encode(status(PLEDGE, QUORUM)));
+  }
+
   /** That release sends a 1 and its pledge last of all, and reads no pledge after another byte. */
   @Test
   void pledgesPassToAndFromTheLastRelease() throws IOException {
@@ -50,6 +59,11 @@ class StatusCodecTest {
   }
 
   private static NodeStatus status(Optional<PledgeStatus> pledge, QuorumView quorum) {
+    return status(pledge, quorum, Holdings.NONE);
+  }
+
+  private static NodeStatus status(
+      Optional<PledgeStatus> pledge, QuorumView quorum, Holdings holdings) {
     return new NodeStatus(
         "c",
         RaftPosition.NONE,
@@ -58,7 +72,7 @@ class StatusCodecTest {
         true,
         true,
         LogNodeHealth.ABSENT,
-        Holdings.NONE,
+        holdings,
         pledge,
         quorum);
   }
