@@ -47,6 +47,17 @@ class FaultCampaignTest {
   }
 
   @Test
+  void theHealthyWorkersServeWhileAFaultLasts() {
+    CampaignResults<String> report =
+        new FaultCampaign()
+            .withLastingFaults()
+            .run(Seeds.first(Boolean.getBoolean("baton.long") ? 600 : 90));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().get("straggler_stalled")).isPositive();
+  }
+
+  @Test
   void entitiesMayBeSmallAtTimesAndLargeAtOthers() {
     assertThat(new FaultCampaign().withSizes().run(Seeds.first(30)).failures()).isEmpty();
   }

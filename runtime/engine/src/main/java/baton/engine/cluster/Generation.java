@@ -58,12 +58,18 @@ final class Generation implements MemberChannel {
   private final HealthMonitor monitor;
   private final ClusterClock clusterClock;
   private final Periodic latencyPings;
+  private final Periodic pathChecks;
+
+  /** The children that have shown that they got the roster. */
+  private final BitSet enteredChildren = new BitSet();
+
   private final long enteredAt;
 
   /** Null on every worker but the leader. */
   private LeaderRole leaderRole;
 
   private long committedPosition;
+  private boolean hadAskedLeader;
   private boolean closed;
 
   Generation(
@@ -80,6 +86,7 @@ final class Generation implements MemberChannel {
     Telemetry telemetry = services.telemetry();
     self = roster.indexOf(services.self());
     latencyPings = new Periodic(clock);
+    pathChecks = new Periodic(clock);
     enteredAt = clock.now();
     tree = new BroadcastTree(roster.size());
     children = tree.childrenOf(self);
@@ -194,10 +201,11 @@ final class Generation implements MemberChannel {
     if (isReplayAdvancing() || isServing()) {
       pingEnoughPeers();
     }
+    checkAwaitedPaths();
     links.tick();
     memberRole.effectPermits().tick(isServing());
     memberRole.tick(failover);
-    monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0);
+    monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0, memberRole.stalledPercent());
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));
     if (memberRole.hasTimersOrEffects()) {
       asLeader(LeaderRole::announceTimeIfDue);
@@ -230,10 +238,14 @@ final class Generation implements MemberChannel {
       case WireFrame.Received blobRef -> links.confirmed(blobRef);
       case WireFrame.NotAMember(_, int worker) when worker == BroadcastTree.LEADER ->
           failover.suspect(worker, LifecycleEvent.LEADER_MOVED_ON);
+      case WireFrame.NotAMember(_, int worker)
+          when children.contains(worker) && !enteredChildren.get(worker) ->
+          failover.lost(worker, roster.member(worker).name() + " did not get the roster");
       case WireFrame.NotAMember(_, int worker) ->
           failover.broken(roster.member(worker).name() + " is not in this generation");
       case WireFrame.Suspect report -> asLeader(_ -> failover.told(report));
       case WireFrame.HealthUpdate healthUpdate -> {
+        enteredChildren.set(healthUpdate.from());
         monitor.told(healthUpdate.health());
         clusterClock.heard(
             new ClusterClock.Reading(healthUpdate.from(), healthUpdate.wallMillis()));
@@ -414,10 +426,29 @@ final class Generation implements MemberChannel {
     }
   }
 
+  /**
+   * Whoever waits for a peer watches it. Plans and requests go straight between the leader and any
+   * member, and in a large cluster nothing else uses most of those paths.
+   */
+  private void checkAwaitedPaths() {
+    if (!pathChecks.isDue(Timeouts.of(settings.membership(), roster.size()).silenceMillis())) {
+      return;
+    }
+    boolean hasAskedLeader = services.frameSender().takeHasAskedLeader();
+    if (leaderRole != null) {
+      leaderRole.reconfigurator().awaitedMembers().stream()
+          .filter(worker -> worker != self)
+          .forEach(links::check);
+    } else if (hasAskedLeader && hadAskedLeader) {
+      links.check(BroadcastTree.LEADER);
+    }
+    hadAskedLeader = hasAskedLeader;
+  }
+
   private long logTroubleMillis() {
     long shared =
         Math.max(
-            services.localStore().ownedTroubleMillis(), services.programCache().troubleMillis());
+            services.localStore().awaitedTroubleMillis(), services.programCache().troubleMillis());
     long own =
         Math.max(
             jobs.troubleMillis(), leaderRole == null ? 0 : leaderRole.controlLog().troubleMillis());

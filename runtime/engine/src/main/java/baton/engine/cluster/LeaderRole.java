@@ -94,6 +94,7 @@ final class LeaderRole {
             clock,
             telemetry,
             frameSender,
+            services.membership().joinBans(),
             initialState.roster());
     coverage =
         new StandbyCoverage(
@@ -167,6 +168,7 @@ final class LeaderRole {
   void tick(HealthMonitor monitor, boolean isReplayAdvancing) {
     controlLog.tick();
     OrderProgress progress = ordering.progress();
+    stragglerDetector.dismissStalled(monitor, reconfigurator.hasPendingJoins());
     stragglerDetector.noteBatches(
         !going || progress.hasUncommitted(), progress.committedPosition());
     stragglerDetector.tick(monitor, snapshotCoordinator.isLate(), isReplayAdvancing);

@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.code.ProgramCache;
+import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.pending.EffectBacklog;
@@ -51,6 +52,11 @@ final class MemberRole {
   private final LeaderClock leaderClock;
   private final EffectPermits effectPermits;
   private ProgramCache.Loaded code;
+
+  /** Null unless this generation or its plan is waiting for this worker to load it. */
+  private DeployedCode awaitedCode;
+
+  private long codeAwaitedSince;
   private Optional<PendingDispatcher> dispatcher = Optional.empty();
   private Snapshot latestSnapshot;
   private boolean going;
@@ -71,6 +77,7 @@ final class MemberRole {
     telemetry = services.telemetry();
     firstSnapshot = snapshot;
     latestSnapshot = snapshot;
+    awaitCode(channel.roster().code());
     quarantine =
         new QuarantineView(
             channel,
@@ -144,7 +151,25 @@ final class MemberRole {
     return deltaWriter.awaitsDisk();
   }
 
+  void awaitCode(DeployedCode next) {
+    if (!next.equals(awaitedCode)) {
+      awaitedCode = next;
+      codeAwaitedSince = clock.now();
+    }
+  }
+
+  /** A load of the code is one long step, so it has the limit of a thread that is stuck. */
+  long stalledPercent() {
+    long loadingMillis = awaitedCode == null ? 0 : clock.now() - codeAwaitedSince;
+    return Math.max(
+        100 * services.localStore().stalledMillis() / settings.membership().slownessMillis(),
+        100 * loadingMillis / settings.membership().stuckMillis());
+  }
+
   void tick(Links.Trouble trouble) {
+    if (awaitedCode != null && services.programCache().get(awaitedCode).isPresent()) {
+      awaitedCode = null;
+    }
     if (serving
         && (!services.admission().hasBacklog()
             || clock.now() - servingSince >= BACKLOG_TIMEOUT_MILLIS)) {

@@ -81,6 +81,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     } else if (joiner != null) {
       joiner.tick();
     } else if (leaderElect != null && leaderElect.hasFailed()) {
+
       gaveUp("its roster did not count");
     } else if (leaderElect != null) {
       leaderElect.tick();
@@ -258,6 +259,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
 
   private void warm(String leaderAddress, WireFrame.WarmUp warm) {
     if (isIn(warm.generation())) {
+      generation.memberRole().awaitCode(warm.code());
       BitSet others = (BitSet) warm.partitions().clone();
       others.or(generation.assignment().standby());
       services.localStore().want(generation.assignment().owned(), others);
@@ -293,6 +295,12 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
 
   private void becomeOutsider(String why) {
     services.telemetry().notice(LifecycleEvent.LEFT_GENERATION, why);
+    if (leaderElect != null
+        || (generation != null
+            && generation.self() == BroadcastTree.LEADER
+            && !generation.memberRole().isServing())) {
+      membership.ledInVain();
+    }
     retire();
     membership.exited();
     services.telemetry().pause().forget();

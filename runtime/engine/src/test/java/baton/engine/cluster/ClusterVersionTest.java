@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.layout.JoinCandidate;
+import baton.engine.cluster.membership.JoinBans;
 import baton.engine.cluster.membership.Reconfigurator;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Platform;
@@ -81,6 +82,7 @@ class ClusterVersionTest {
             clock,
             new Telemetry(platform, 0),
             new FrameSender(roster.member(0), new DeferredEvents(), platform, _ -> {}),
+            new JoinBans(clock),
             roster);
     for (int i = 0; i < 200; i++) {
       nanos += 10_000_000;

@@ -47,7 +47,7 @@ class DecoderFuzzTest {
 
   @Test
   void frames() throws Exception {
-    WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000, 9);
+    WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000, 9, new byte[2]);
     Stream<WireFrame> numbered =
         Stream.of(
                 new Message.Packet(1, new byte[20]),
@@ -59,7 +59,7 @@ class DecoderFuzzTest {
             new WireFrame.Pong(ping, 8, 250),
             new WireFrame.Join(
                 3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
-            new WireFrame.Suspect(3, 1, List.of(0, 2), true),
+            new WireFrame.Suspect(3, 1, List.of(0, 2), true, List.of(2)),
             new WireFrame.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
             new WireFrame.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),
             new WireFrame.Fill(new FillMessage.Part(7, 8, 2, 3, 4, List.of(new byte[9]), true)),
@@ -81,7 +81,8 @@ class DecoderFuzzTest {
         new HealthReport(
             1,
             new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3),
-            new HealthReport.LogReachability(true, 0, 900));
+            new HealthReport.LogReachability(true, 0, 900),
+            40);
     Stream<WireFrame> numbered =
         Stream.of(new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))
             .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));

@@ -95,11 +95,11 @@ class RestoreTest {
   void theTroubleEndsWithTheFirstReadThatSucceeds() {
     readFails = _ -> true;
     runFor(10);
-    assertThat(localStore.ownedTroubleMillis()).isPositive();
+    assertThat(localStore.awaitedTroubleMillis()).isPositive();
     readFails = _ -> false;
     runFor(1);
     assertThat(localStore.lowestWatermark(owned)).isZero();
-    assertThat(localStore.ownedTroubleMillis()).isZero();
+    assertThat(localStore.awaitedTroubleMillis()).isZero();
   }
 
   @Test
@@ -151,13 +151,13 @@ class RestoreTest {
     while (readCount < 4) {
       runFor(1);
     }
-    long troubleMillis = localStore.ownedTroubleMillis();
+    long troubleMillis = localStore.awaitedTroubleMillis();
     for (int i = 0; i < 1_000; i++) {
       tick();
     }
 
     assertThat(jobs).hasSize(1);
-    assertThat(localStore.ownedTroubleMillis()).isEqualTo(troubleMillis);
+    assertThat(localStore.awaitedTroubleMillis()).isEqualTo(troubleMillis);
   }
 
   @Test

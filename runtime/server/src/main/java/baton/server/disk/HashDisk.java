@@ -48,6 +48,7 @@ public final class HashDisk implements Disk, Closeable {
     void run() throws IOException;
   }
 
+  private final StepTracker steps = new StepTracker();
   private final CacheFolder folder;
   private final SetAsideStores setAside;
   private final Segments segments;
@@ -149,11 +150,17 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public void fetch(List<HashedKey> keys) {
-    try {
+    try (var _ = steps.begin()) {
       paging.fetch(keys);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
     }
+  }
+
+  @Override
+  public long unfinishedStep() {
+    long oldest = steps.oldest();
+    return oldest == 0 ? 0 : oldest + segments.syncCount();
   }
 
   @Override
@@ -210,7 +217,7 @@ public final class HashDisk implements Disk, Closeable {
   public synchronized String setAside(long clusterId, byte[] note) {
     try {
       return setAside
-          .add(clusterId, note, segments.pathOf(segments.end()), segments.end() % fileBytes)
+          .add(clusterId, note, segments.pathOf(segments.end()), segments.end() % fileBytes, steps)
           .toString();
     } catch (IOException problem) {
       throw folder.unusable(problem);
@@ -277,14 +284,14 @@ public final class HashDisk implements Disk, Closeable {
   private synchronized void commit(Writing writing) {
     long endBefore = segments.end();
     guard(writing);
-    guard(() -> compact(STEP_BYTES + COMPACTED_FOR_A_WRITTEN_BYTE * (segments.end() - endBefore)));
+    compact(STEP_BYTES + COMPACTED_FOR_A_WRITTEN_BYTE * (segments.end() - endBefore));
   }
 
   private synchronized void guard(Writing writing) {
     if (failure != null) {
       throw failure; // A later write must not outlive one that failed.
     }
-    try {
+    try (var _ = steps.begin()) {
       writing.run();
     } catch (IOException problem) {
       failure =
@@ -293,10 +300,10 @@ public final class HashDisk implements Disk, Closeable {
     }
   }
 
-  private void compact(long maxBytes) throws IOException {
+  private void compact(long maxBytes) {
     long limit = behindScans(Math.min(segments.start() + maxBytes, segments.end() - fileBytes));
     while (segments.start() < limit && isMostlyWaste()) {
-      compactUpTo(Math.min(limit, segments.start() + STEP_BYTES));
+      guard(() -> compactUpTo(Math.min(limit, segments.start() + STEP_BYTES)));
     }
   }
 
@@ -412,7 +419,7 @@ public final class HashDisk implements Disk, Closeable {
           isOver = true;
           return List.of();
         }
-        try {
+        try (var _ = steps.begin()) {
           Expansion step = new Expansion(partitions);
           next = segments.visit(next, Math.min(end, next + STEP_BYTES), step::add, step::isFull);
           return step.latest();

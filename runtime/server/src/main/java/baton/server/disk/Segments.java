@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -59,6 +60,7 @@ final class Segments implements Closeable {
     void visit(long address, ByteReader record) throws IOException;
   }
 
+  private final AtomicLong syncCount = new AtomicLong();
   private final Path folder;
   private final int fileBits;
   private final ReadLock readLock;
@@ -365,10 +367,16 @@ final class Segments implements Closeable {
     pages = new HugePages(fileAt(end));
   }
 
+  /** Any thread may ask. It rises with each full file, so it shows a long append getting on. */
+  long syncCount() {
+    return syncCount.get();
+  }
+
   private void sync() throws IOException {
     flush();
     last.force(false);
     synced = end;
+    syncCount.incrementAndGet();
   }
 
   private StoreCorrupted corruptionAt(long address) {

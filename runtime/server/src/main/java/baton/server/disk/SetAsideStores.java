@@ -28,19 +28,22 @@ record SetAsideStores(Path store) {
    * @param openFile the one that is still appended to
    * @param openBytes how much of that is in use
    */
-  Path add(long clusterId, byte[] note, Path openFile, long openBytes) throws IOException {
+  Path add(long clusterId, byte[] note, Path openFile, long openBytes, StepTracker steps)
+      throws IOException {
     Path copy = pathOf(clusterId);
     Path draft = named(DRAFT);
     delete(draft);
     Files.createDirectories(draft);
     for (Path file : CacheFolder.filesIn(store, "\\d+\\.entries|bounds")) {
       Path target = draft.resolve(file.getFileName());
-      if (file.equals(openFile)) {
-        copyStart(file, openBytes, target);
-      } else {
-        linkOrCopy(file, target);
+      try (var _ = steps.begin()) {
+        if (file.equals(openFile)) {
+          copyStart(file, openBytes, target);
+        } else {
+          linkOrCopy(file, target);
+        }
+        DurableFiles.sync(target);
       }
-      DurableFiles.sync(target);
     }
     SmallRecords.write(draft.resolve(NOTE), note);
     DurableFiles.sync(draft.resolve(NOTE));

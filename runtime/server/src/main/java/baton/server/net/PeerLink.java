@@ -18,6 +18,9 @@ final class PeerLink {
   private static final int FIRST_RETRY_MILLIS = 20;
   private static final int LAST_RETRY_MILLIS = 500;
 
+  /** One attempt may time out just because this thread was busy. */
+  private static final int FAILURES_UNTIL_UNREACHABLE = 2;
+
   private final PeerTransport transport;
   private final String peer;
   private final boolean makesConnection;
@@ -27,6 +30,7 @@ final class PeerLink {
   private boolean heardOnChannel;
   private boolean calling;
   private int retryMillis;
+  private int failureCount;
   private long wantedUntilNanos = System.nanoTime();
   private int idleSweeps;
 
@@ -124,6 +128,7 @@ final class PeerLink {
 
   private void connected(ChannelFuture attempt) {
     if (attempt.isSuccess()) {
+      forgetFailures();
       Channel made = attempt.channel();
       ChannelFuture hello =
           made.writeAndFlush(FrameDecoder.encode(made.alloc(), transport.hello(peer)));
@@ -138,6 +143,8 @@ final class PeerLink {
     } else if (channel == null && Sockets.isRefusal(attempt.cause())) {
       giveUp();
       transport.listener().refused(peer);
+    } else if (channel == null && ++failureCount >= FAILURES_UNTIL_UNREACHABLE) {
+      transport.setUnreachable(peer, true);
     }
     transport.loop().schedule(this::call, retryMillis, TimeUnit.MILLISECONDS);
     retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
@@ -156,7 +163,13 @@ final class PeerLink {
     giveUp();
   }
 
+  private void forgetFailures() {
+    failureCount = 0;
+    transport.setUnreachable(peer, false);
+  }
+
   private void giveUp() {
+    forgetFailures();
     waiting.clear();
     waitingBytes = 0;
     wantedUntilNanos = System.nanoTime();

@@ -10,6 +10,8 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ public final class PeerTransport {
   private final int silenceMillis;
   private final Listener listener;
   private final Map<String, PeerLink> links = new HashMap<>();
+  private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
   private final UnidentifiedCallers unidentified = new UnidentifiedCallers();
   private boolean warnedSinceSweep;
 
@@ -66,6 +69,22 @@ public final class PeerTransport {
       listener.received(self, frame);
     } else {
       linkTo(address).send(frame);
+    }
+  }
+
+  /**
+   * Whether its attempts to connect to that worker keep failing. The kernel accepts a connection
+   * however busy the worker is, so this shows a fault of the path. Any thread may ask.
+   */
+  public boolean isUnreachable(String address) {
+    return unreachable.contains(address);
+  }
+
+  void setUnreachable(String address, boolean isUnreachable) {
+    if (isUnreachable) {
+      unreachable.add(address);
+    } else {
+      unreachable.remove(address);
     }
   }
 

@@ -17,7 +17,8 @@ import java.util.function.BiConsumer;
 /**
  * This worker's two transports to the others. Every frame goes between the engine threads. A ping
  * is also sent to the next port, where a dedicated thread answers it, so that a busy engine thread
- * is not taken for a dead worker.
+ * is not taken for a dead worker. No ping or pong goes to a worker whose first port cannot be
+ * reached, or a cut of that port alone would pass for a busy thread.
  */
 final class PeerTransports {
   private final EngineThread engine;
@@ -76,8 +77,9 @@ final class PeerTransports {
 
   /** Only on the engine thread. */
   void send(String address, byte[] frame) {
-    frames.send(address, frame);
-    if (HeartbeatResponder.isPing(frame)) {
+    boolean isPing = HeartbeatResponder.isPing(frame);
+    frames.send(address, isPing ? HeartbeatResponder.withoutPadding(frame) : frame);
+    if (isPing && !frames.isUnreachable(address)) {
       heartbeatLoop.execute(() -> heartbeat.send(address, frame));
     }
   }
@@ -120,7 +122,7 @@ final class PeerTransports {
       byte[] answer = HeartbeatResponder.answer(self, frame, markers.stuck());
       if (answer == null) {
         super.received(fromAddress, HeartbeatResponder.timed(frame, System.nanoTime()));
-      } else {
+      } else if (!frames.isUnreachable(fromAddress)) {
         heartbeat.send(fromAddress, answer);
       }
     }

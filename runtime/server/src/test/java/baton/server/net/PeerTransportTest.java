@@ -84,6 +84,34 @@ class PeerTransportTest {
     parties.forEach(Party::die);
   }
 
+  /** The kernel drops further attempts to connect to a port whose backlog is full. */
+  @Test
+  void aPortThatTakesNoConnectionIsUnreachableUntilItDoes() throws Exception {
+    Party caller = new Party();
+    Address address = freeAddress();
+    Runnable call =
+        () -> caller.loop.execute(() -> caller.transport.send(address.toString(), new byte[1]));
+    try (ServerSocket full = new ServerSocket();
+        Socket first = new Socket();
+        Socket second = new Socket()) {
+      full.bind(address.resolve(), 1);
+      first.connect(address.resolve());
+      second.connect(address.resolve());
+      while (!caller.transport.isUnreachable(address.toString())) {
+        call.run();
+        Thread.sleep(50);
+      }
+    }
+
+    new Party(address, "key", Optional.empty());
+    while (caller.transport.isUnreachable(address.toString())) {
+      call.run();
+      Thread.sleep(50);
+    }
+    call.run();
+    assertThat(parties.getLast().heard.take()).startsWith(caller.address.toString());
+  }
+
   @Test
   void twoThatBeginAtOnceLoseAndReorderNothing() throws Exception {
     for (int pair = 0; pair < 10; pair++) {

@@ -6,6 +6,8 @@ import baton.conformance.seeds.Seeds;
 import baton.engine.settings.SettingsTable;
 import baton.simulator.async.RandomAsyncTuning;
 import baton.simulator.cluster.FaultSimulation;
+import baton.simulator.cluster.LastingFault;
+import baton.simulator.cluster.LastingFaultSimulation;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -102,6 +104,27 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(
+      names = "--lasting",
+      description = "Has one fault last, such as a stalled disk, and requires progress meanwhile.")
+  private boolean lasting;
+
+  public FaultCampaign withLastingFaults() {
+    lasting = true;
+    return this;
+  }
+
+  /** One seed under that fault. Throws at any violation. */
+  public Map<String, Long> runLasting(long seed, LastingFault fault) {
+    return new LastingFaultSimulation(
+            seed,
+            fault,
+            new CompiledWorkload(seed, traffic()),
+            workerCount,
+            trace ? System.out::println : null)
+        .run();
+  }
+
   private Traffic traffic() {
     if (callbacks) {
       return Traffic.CALLBACKS;
@@ -123,6 +146,10 @@ public final class FaultCampaign implements Callable<Integer> {
   }
 
   public CampaignResults<String> run(Seeds chosen) {
+    if (lasting) {
+      LastingFault[] faults = LastingFault.values();
+      return chosen.run(seed -> runLasting(seed, faults[Math.floorMod(seed, faults.length)]));
+    }
     Consumer<String> tracer = trace ? System.out::println : null;
     Traffic traffic = traffic();
     AtomicLong seedCount = new AtomicLong();
@@ -163,6 +190,7 @@ public final class FaultCampaign implements Callable<Integer> {
                     ? ""
                     : " --" + traffic().name().toLowerCase(Locale.ROOT))
                 + (eager ? " --eager" : "")
+                + (lasting ? " --lasting" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.values.RunnerThread;
+import baton.conformance.faults.FaultCampaign;
 import baton.simulator.cluster.FillSimulation;
+import baton.simulator.cluster.LastingFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -55,6 +57,12 @@ class AsyncPlantedBugsTest {
           100,
           "FILLS",
           300);
+
+  /** Begins the name of a campaign under one {@link LastingFault}. */
+  private static final String LASTING = "LASTING_";
+
+  /** Some bugs need a certain pair of workers in a large cluster. */
+  private static final int MAX_LASTING_SEEDS = 3_000;
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");
@@ -125,6 +133,9 @@ class AsyncPlantedBugsTest {
         try {
           if (campaign.equals("FILLS")) {
             new FillSimulation(seed).run();
+          } else if (campaign.startsWith(LASTING)) {
+            new FaultCampaign()
+                .runLasting(seed, LastingFault.valueOf(campaign.substring(LASTING.length())));
           } else {
             AsyncCampaign.valueOf(campaign).run(seed, null);
           }
@@ -142,7 +153,11 @@ class AsyncPlantedBugsTest {
         (BiFunction<String, Integer, String>)
             new ReplacingLoader(this::planted).newInstanceOf(Search.class);
     FutureTask<String> task =
-        new FutureTask<>(() -> search.apply(campaign, MAX_SEEDS.get(campaign)));
+        new FutureTask<>(
+            () ->
+                search.apply(
+                    campaign,
+                    campaign.startsWith(LASTING) ? MAX_LASTING_SEEDS : MAX_SEEDS.get(campaign)));
     new RunnerThread("seeds", task).start();
     return task.get();
   }

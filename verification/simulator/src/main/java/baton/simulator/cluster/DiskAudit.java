@@ -69,11 +69,11 @@ final class DiskAudit {
     Map<StateKey, byte[]> contents = new HashMap<>();
     Map<String, SimulatedMachine> machines =
         cluster.machines.stream()
-            .collect(Collectors.toMap(SimulatedMachine::name, machine -> machine));
+            .collect(Collectors.toMap(SimulatedMachine::address, machine -> machine));
     for (PartitionAssignment assignment : roster.assignments()) {
       require(!assignment.owned().intersects(assignment.standby()), "a worker is its own standby");
       machines
-          .get(assignment.member().name())
+          .get(assignment.member().address())
           .disk
           .scan(
               0,

@@ -33,6 +33,9 @@ final class SimulatedDisk implements Disk {
   /** A copy of the disk, by its cluster. */
   final Map<Long, Copy> setAside = new TreeMap<>();
 
+  /** Of the jobs that write. */
+  final JobStall stall = new JobStall();
+
   boolean full;
 
   /** Whether it claims that every third read would wait. */
@@ -43,6 +46,11 @@ final class SimulatedDisk implements Disk {
   @Override
   public boolean isInMemory(HashedKey key) {
     return !isPagedOut || ++askedCount % 3 != 0;
+  }
+
+  @Override
+  public long unfinishedStep() {
+    return stall.holdsAny() ? 1 : 0;
   }
 
   @Override

@@ -19,6 +19,12 @@ final class SimulatedMachine {
   final SimulatedDisk disk = new SimulatedDisk();
   final SimulatedCrashMarkers markers = new SimulatedCrashMarkers();
 
+  /** Of the jobs that load code. */
+  final JobStall loadStall = new JobStall();
+
+  /** Of each process that starts from now on. */
+  String name;
+
   /** The sizes of the frames that it has sent or been sent. */
   LongSummaryStatistics traffic = new LongSummaryStatistics();
 
@@ -48,12 +54,13 @@ final class SimulatedMachine {
   SimulatedMachine(SimulatedCluster cluster, int number) {
     this.cluster = cluster;
     this.number = number;
+    name = "worker-" + number;
     zone = "zone-" + number % cluster.zoneCount;
     settings = () -> cluster.settings;
   }
 
   String name() {
-    return "worker-" + number;
+    return name;
   }
 
   String address() {
@@ -80,6 +87,8 @@ final class SimulatedMachine {
         cluster.membersBeside(process).forEach(SimulatedProcess::memberCrashed);
       }
       process.end();
+      disk.stall.processEnded();
+      loadStall.processEnded();
       cluster.poisonRequests.stopped(markers);
       process = null;
     }

@@ -34,6 +34,8 @@ final class SimulatedNetwork {
   /** Picks frames that never arrive. */
   Predicate<byte[]> loses = _ -> false;
 
+  NarrowPaths narrowPaths = NarrowPaths.NONE;
+
   SimulatedNetwork(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     maxDelayMicros = eventLoop.span(100, 5 * MILLI);
@@ -41,6 +43,10 @@ final class SimulatedNetwork {
 
   void attach(SimulatedMachine machine) {
     machines.put(machine.address(), machine);
+  }
+
+  SimulatedMachine machineAt(String address) {
+    return machines.get(address);
   }
 
   /** How many others that machine has sent to, or heard from. */
@@ -63,12 +69,20 @@ final class SimulatedNetwork {
     path.holds = holds;
   }
 
+  void heal(SimulatedMachine from, SimulatedMachine to) {
+    path(from, to).cutUntil = 0;
+  }
+
   void send(SimulatedMachine from, String address, byte[] frame) {
     SimulatedMachine to = machines.get(address);
     Path path = path(from, to);
     from.traffic.accept(frame.length);
     to.traffic.accept(frame.length);
     if ((eventLoop.now() < path.cutUntil && !path.holds) || loses.test(frame)) {
+      return;
+    }
+    NarrowPaths.Arrival arrival = narrowPaths.send(from, to, frame, eventLoop.now());
+    if (arrival == NarrowPaths.Arrival.NOTHING) {
       return;
     }
     long delay =
@@ -89,9 +103,17 @@ final class SimulatedNetwork {
       if (eventLoop.chance(0.5)) {
         eventLoop.at(path.lastArrival, () -> to.deliver(from, frame, false));
       }
+    } else if (arrival == NarrowPaths.Arrival.PING_TO_WORKER_ONLY) {
+      eventLoop.at(
+          path.lastArrival,
+          () ->
+              to.process()
+                  .ifPresent(each -> each.post(worker -> worker.receive(from.address(), frame))));
     } else {
       long overtaken = eventLoop.chance(flakiness) ? eventLoop.span(10, 50 * MILLI) : 0;
-      eventLoop.at(path.lastArrival + overtaken, () -> to.deliver(from, frame, true));
+      eventLoop.at(
+          path.lastArrival + overtaken,
+          () -> to.deliver(from, frame, arrival == NarrowPaths.Arrival.WHOLE));
     }
   }
 

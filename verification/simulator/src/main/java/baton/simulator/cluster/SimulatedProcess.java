@@ -64,6 +64,7 @@ final class SimulatedProcess implements Platform {
   private final Queue<Job> replays = new ArrayDeque<>();
   private boolean tickPending;
   private boolean timedOut;
+  private boolean hasLoaded;
   private boolean ended;
 
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
@@ -81,7 +82,8 @@ final class SimulatedProcess implements Platform {
         new Worker(
             member,
             machine.settings.get(),
-            new WorkerPorts(this, log, machine.disk, cluster.releases),
+            new WorkerPorts(
+                this, log, machine.disk, cluster.releases.withOnLoad(() -> hasLoaded = true)),
             (_, _) -> {});
     eventLoop.after(eventLoop.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);
   }
@@ -294,6 +296,7 @@ final class SimulatedProcess implements Platform {
 
   private void run(Job job) {
     timedOut = false;
+    hasLoaded = false;
     int stepsBefore = machine.disk.stepCount();
     long appendsBefore = cluster.log.appendCount();
     try {
@@ -304,7 +307,15 @@ final class SimulatedProcess implements Platform {
         micros += machine.diskLagMicros;
         cluster.disksLagUntil = Math.max(cluster.disksLagUntil, eventLoop.now() + micros);
       }
-      eventLoop.after(micros + cluster.takeSpentMicros(), () -> post(_ -> result.run()));
+      long totalMicros = micros + cluster.takeSpentMicros();
+      Runnable end = () -> eventLoop.after(totalMicros, () -> post(_ -> result.run()));
+      if (machine.disk.stepCount() > stepsBefore) {
+        machine.disk.stall.pass(end);
+      } else if (hasLoaded) {
+        machine.loadStall.pass(end);
+      } else {
+        end.run();
+      }
     } catch (SimulatedDisk.Full _) {
       eventLoop.count("stopped_by_full_disk", 1);
       machine.stop();

@@ -16,12 +16,21 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
-record SimulatedReleases(List<Program> programs, Runnable onComparison) implements ProgramLoader {
+record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable onLoad)
+    implements ProgramLoader {
   static final byte[] INCOMPATIBLE = {0, 0};
   private static final int LONGEST_PLAIN_CODE = 4;
 
   SimulatedReleases(List<Program> programs) {
     this(programs, () -> {});
+  }
+
+  SimulatedReleases(List<Program> programs, Runnable onComparison) {
+    this(programs, onComparison, () -> {});
+  }
+
+  SimulatedReleases withOnLoad(Runnable observer) {
+    return new SimulatedReleases(programs, onComparison, observer);
   }
 
   static byte[] codeOf(int release) {
@@ -46,6 +55,7 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison) implemen
   /** Code that is longer than any of those has its {@link SearchPlan} after the first byte. */
   @Override
   public Program load(byte[] code) {
+    onLoad.run();
     Program program = programs.get(code[0]);
     if (code.length <= LONGEST_PLAIN_CODE) {
       return program;

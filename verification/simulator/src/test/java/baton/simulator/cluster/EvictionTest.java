@@ -93,6 +93,47 @@ class EvictionTest extends ClusterFixture {
     assertThat(replies).hasSize(1).doesNotContainNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aStalledDiskDoesNotStopTheGenerationAfterAFailover(int worker) {
+    form(3);
+    SimulatedMachine stalled = machineOf(worker);
+    stalled.disk.stall.begin();
+    clients.sendOver(SECOND);
+    eventLoop.runFor(3 * SECOND);
+    machineOf(1).stop();
+    clients.repeatAll();
+
+    assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 20 * SECOND)).isTrue();
+    assertThat(memberNames()).hasSize(1).doesNotContain(stalled.name());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8})
+  void aWorkerThatOnlySmallPacketsReachIsTheOnlyOtherToGoAtAFailover(int worker) {
+    form(30);
+    SimulatedMachine narrow = machineOf(worker);
+    cluster.network.narrowPaths = new NarrowPaths((_, to) -> to == narrow, 1_400, false);
+    machineOf(15).stop();
+    serveFor(30 * SECOND);
+
+    assertThat(memberNames()).hasSize(28).doesNotContain(narrow.name());
+  }
+
+  /** In docs/known-issues.md. It can use the log, so the others take it for a healthy leader. */
+  @Test
+  void knownIssueALoneLeaderOnABadPathKeepsHealthyWorkersOut() {
+    form(1);
+    SimulatedMachine leader = machineOf(0);
+    cluster.network.narrowPaths = new NarrowPaths((_, to) -> to == leader, 1_400, false);
+    IntStream.range(0, 4).forEach(_ -> cluster.addMachine().start());
+    eventLoop.runFor(LONG_FAULT);
+
+    assertThat(memberNames()).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(memberNames()).hasSize(4))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void messagesThatOvertakeTheRosterOnTheirWayToAHubEndNoGeneration() {
     cluster.settings = cluster.settings.with("maxWorkersWithoutHubs", 1);

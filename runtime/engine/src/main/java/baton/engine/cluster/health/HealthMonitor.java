@@ -89,7 +89,7 @@ public final class HealthMonitor {
     return List.copyOf(subtree.values());
   }
 
-  public void tick(boolean isDiskBehind, boolean hasLogTrouble) {
+  public void tick(boolean isDiskBehind, boolean hasLogTrouble, long stalledPercent) {
     tickCount++;
     diskBehindTicks += isDiskBehind ? 1 : 0;
     long millis = clock.realMillis() - openedMillis;
@@ -101,7 +101,8 @@ public final class HealthMonitor {
     hadLogTrouble = hasLogTrouble;
     if (turn.isDue(periodMillis) || closes || isNewTrouble) {
       int self = channel.self();
-      subtree.put(self, new HealthReport(self, speed, probe.reachability(hasLogTrouble)));
+      subtree.put(
+          self, new HealthReport(self, speed, probe.reachability(hasLogTrouble), stalledPercent));
       report();
     }
   }

@@ -43,6 +43,7 @@ public final class StragglerDetector {
   private final StandbyCoverage coverage;
   private final Periodic turn;
   private final Periodic probeTurn;
+  private final Periodic stallTurn;
   private final long periodMillis;
   private final int[] judgedWindows;
 
@@ -68,6 +69,7 @@ public final class StragglerDetector {
     int workerCount = channel.roster().size();
     turn = new Periodic(clock);
     probeTurn = new Periodic(clock);
+    stallTurn = new Periodic(clock);
     periodMillis = Timeouts.of(settings, workerCount).healthUpdateMillis();
     judgedWindows = new int[workerCount];
     streaks = new int[SlownessSignal.values().length][workerCount];
@@ -79,6 +81,27 @@ public final class StragglerDetector {
     if (!isWaiting || durablePosition != waitingAtPosition) {
       waitingAtPosition = durablePosition;
       waitingSince = clock.now();
+    }
+  }
+
+  /** If every member has stalled, they go only to make way for a worker that is asking to join. */
+  public void dismissStalled(HealthMonitor monitor, boolean hasPendingJoins) {
+    if (hasDismissed || !stallTurn.isDue(periodMillis)) {
+      return;
+    }
+    List<HealthReport> all = monitor.subtree();
+    StalledMembers.halfWay(all).forEach(coverage::askAbout);
+    int memberCount = channel.roster().size();
+    List<Integer> stalled = StalledMembers.among(all, memberCount, coverage::hasOnlyCopy);
+    if (!stalled.isEmpty() && (stalled.size() < memberCount || hasPendingJoins)) {
+      for (int worker : stalled) {
+        telemetry.count("straggler_stalled", 1);
+        telemetry.notice(
+            LifecycleEvent.FOUND_STRAGGLER,
+            channel.roster().member(worker).name()
+                + ", whose disk or load of the code makes no progress");
+      }
+      announce(stalled, LifecycleEvent.DISMISSED_AS_SLOW);
     }
   }
 
@@ -192,8 +215,12 @@ public final class StragglerDetector {
 
   private void dismiss(List<Integer> workers, LifecycleEvent why) {
     if (!workers.isEmpty() && workers.size() < channel.roster().size() && !hasDismissed) {
-      hasDismissed = true;
-      channel.send(BroadcastTree.LEADER, new Message.Dismiss(workers, why));
+      announce(workers, why);
     }
+  }
+
+  private void announce(List<Integer> workers, LifecycleEvent why) {
+    hasDismissed = true;
+    channel.send(BroadcastTree.LEADER, new Message.Dismiss(workers, why));
   }
 }

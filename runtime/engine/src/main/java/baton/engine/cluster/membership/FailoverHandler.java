@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -57,6 +58,7 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   private final ClusterMember ownMember;
+  private final MembershipSettings settings;
   private final int maxWorkersWithoutHubs;
   private final WorkerClock clock;
   private final Telemetry telemetry;
@@ -72,6 +74,13 @@ public final class FailoverHandler implements Links.Trouble {
   private final Periodic reminder;
   private final Set<Integer> accused = new TreeSet<>();
   private final Accusations accusations = new Accusations();
+
+  /** The workers whose link with this one has lost something. */
+  private final Set<Integer> brokenLinks = new TreeSet<>();
+
+  /** At the leader, those that are accused because their links keep breaking. */
+  private final Set<Integer> accusedForLinks = new TreeSet<>();
+
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private Links links;
   private List<Integer> neighbours;
@@ -101,6 +110,7 @@ public final class FailoverHandler implements Links.Trouble {
       Supplier<Snapshot> latestSnapshot,
       Outcomes outcomes) {
     this.ownMember = ownMember;
+    this.settings = settings;
     this.maxWorkersWithoutHubs = maxWorkersWithoutHubs;
     this.clock = clock;
     this.telemetry = telemetry;
@@ -155,6 +165,14 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   @Override
+  public void lost(int worker, String why) {
+    brokenLinks.add(worker);
+    if (self != BroadcastTree.LEADER || keepsLeadingAfterBreak(self, worker)) {
+      broken(why);
+    }
+  }
+
+  /** Ends the generation, and accuses nobody. */
   public void broken(String why) {
     if (!isTroubled()) {
       telemetry.notice(LifecycleEvent.LINK_BROKEN, why);
@@ -166,7 +184,10 @@ public final class FailoverHandler implements Links.Trouble {
   public void told(WireFrame.Suspect report) {
     report.accused().forEach(worker -> accusations.add(report.from(), worker));
     hasHeardSilence |= report.hasHeardSilence();
-    alarm();
+    if (report.brokenLinks().stream()
+        .allMatch(other -> keepsLeadingAfterBreak(report.from(), other))) {
+      alarm();
+    }
   }
 
   public void told(WireFrame.OnDisk answer) {
@@ -354,6 +375,34 @@ public final class FailoverHandler implements Links.Trouble {
     }
   }
 
+  /**
+   * Judges a broken link, at the leader, which steps down if it is the worse end. A tie spares it.
+   */
+  private boolean keepsLeadingAfterBreak(int one, int other) {
+    Optional<ClusterMember> blamed =
+        membership
+            .brokenLinks()
+            .blame(
+                roster.member(Math.max(one, other)),
+                roster.member(Math.min(one, other)),
+                roster.generation());
+    if (blamed.isEmpty()) {
+      return true;
+    }
+    int worse = roster.indexOf(blamed.get());
+    if (accusedForLinks.add(worse)) {
+      telemetry.notice(
+          LifecycleEvent.SUSPECTED_LINK, roster.member(worse).name() + " keeps losing messages");
+    }
+    if (worse == self) {
+      membership.failedAsLeader();
+      outcomes.gaveUp("its links keep losing messages");
+      return false;
+    }
+    accusations.add(worse, worse);
+    return true;
+  }
+
   private void alarm() {
     if (!isTroubled()) {
       telemetry.pause().beginAfter(PauseStage.DETECTION, links.longestSilenceMillis());
@@ -373,7 +422,12 @@ public final class FailoverHandler implements Links.Trouble {
     if (canvassedAt == NEVER && plan == null) {
       frameSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Suspect(roster.generation(), self, List.copyOf(accused), hasHeardSilence));
+          new WireFrame.Suspect(
+              roster.generation(),
+              self,
+              List.copyOf(accused),
+              hasHeardSilence,
+              List.copyOf(brokenLinks)));
     }
   }
 
@@ -415,6 +469,8 @@ public final class FailoverHandler implements Links.Trouble {
     } else if (unopposedSince != NEVER && neighbours.size() + 1 < roster.size()) {
       outcomes.won(new WonClaim.Cold(logState, true)); // It has not asked everyone on its side yet.
     } else {
+      accusedForLinks.forEach(
+          worker -> membership.joinBans().add(roster.member(worker), settings.slownessMillis()));
       outcomes.won(new WonClaim.Failover(logState, survivors(), Map.copyOf(onDisks)));
     }
   }

@@ -18,7 +18,8 @@ import java.util.Set;
 /**
  * Before a worker joins, this pings the members that would be its neighbours, and checks that its
  * own thread runs promptly. Reaching the leader is not enough: a member that is cut off from any
- * neighbour would stall the cluster again.
+ * neighbour would stall the cluster again. So would one that only small packets reach, so the pings
+ * are of full size until one is answered.
  */
 final class JoinProbe {
   private static final int PROMPT_ROUNDS_TO_PASS = 10;
@@ -63,9 +64,18 @@ final class JoinProbe {
     threadTimesAtRoundStart = platform.threadTimes();
   }
 
-  static WireFrame.Ping ping(WorkerClock clock) {
+  static WireFrame.Ping ping(WorkerClock clock, boolean isFullSize) {
     return new WireFrame.Ping(
-        ControlLogState.NO_GENERATION, 0, 0, false, 0, 0, clock.now(), clock.monotonicNanos(), 0);
+        ControlLogState.NO_GENERATION,
+        0,
+        0,
+        false,
+        0,
+        0,
+        clock.now(),
+        clock.monotonicNanos(),
+        0,
+        WireFrame.Ping.paddingIf(isFullSize));
   }
 
   void nextRound() {
@@ -77,7 +87,8 @@ final class JoinProbe {
     roundStartMillis = clock.realMillis();
     threadTimesAtRoundStart = threadTimes;
     late.addAll(neighbours);
-    neighbours.forEach(address -> frameSender.send(address, ping(clock)));
+    neighbours.forEach(
+        address -> frameSender.send(address, ping(clock, unheard.contains(address))));
   }
 
   void answered(String address, WireFrame.Pong pong) {

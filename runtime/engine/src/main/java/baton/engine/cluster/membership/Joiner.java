@@ -31,6 +31,7 @@ import java.util.function.Supplier;
  * whether the leader is alive, and claims a new generation only if there is no answer there either.
  */
 public final class Joiner {
+  private static final int TIMEOUTS_AFTER_FAILING_AS_LEADER = 5;
 
   private final ClusterMember self;
   private final MembershipSettings settings;
@@ -51,6 +52,11 @@ public final class Joiner {
   private long generation = ControlLogState.NO_GENERATION;
   private ClusterMember leader;
   private long heardAt;
+
+  /** With a ping of full size, which it sends only from when it knows the roster. */
+  private boolean hasReachedLeader;
+
+  private long probedSince;
   private boolean leaderIsGone;
 
   /** Null until the log has shown the roster of the generation that it follows. */
@@ -102,7 +108,8 @@ public final class Joiner {
 
   public void tick() {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
-      frameSender.send(leader, JoinProbe.ping(clock));
+      frameSender.send(
+          leader, JoinProbe.ping(clock, /* isFullSize= */ joinProbe != null && !hasReachedLeader));
       if (joinProbe != null) {
         if (!isSilent() && !joinProbe.hasReachedAll()) {
           telemetry.count("joins_held_by_network_partition", 1);
@@ -125,6 +132,7 @@ public final class Joiner {
       heardAt = clock.now();
       joinProbe = null;
       isEager = false;
+      hasReachedLeader = false;
       membership.heardOf(itsGeneration);
       apply();
     }
@@ -141,6 +149,7 @@ public final class Joiner {
       notLeading(generation);
       return;
     }
+    hasReachedLeader |= joinProbe != null && pong.ping().sentAt() > probedSince;
     heardAt = clock.now();
     if (joinProbe != null) {
       // Stopping only as a member would cost the others a failover at each of its restarts.
@@ -160,9 +169,14 @@ public final class Joiner {
   }
 
   private void apply() {
-    if (membership.hasAcceptedLog()) {
+    if (membership.hasAcceptedLog() && !isDiskStalled()) {
       frameSender.send(leader, application());
     }
+  }
+
+  /** It then neither asks to join nor claims, since it would hold up whoever waited for it. */
+  private boolean isDiskStalled() {
+    return 2 * localStore.stalledMillis() >= settings.slownessMillis();
   }
 
   private WireFrame application() {
@@ -185,6 +199,7 @@ public final class Joiner {
   private boolean hasPassed() {
     long waitedMillis = clock.now() - startedAt;
     return joinProbe != null
+        && hasReachedLeader
         && joinProbe.hasReachedAll()
         && waitedMillis >= membership.penaltyMillis()
         && (isWell() || waitedMillis >= membership.probationMillis());
@@ -233,8 +248,8 @@ public final class Joiner {
       return;
     }
     learn(logState);
-    if (membership.wasDismissed() && clock.now() - startedAt < timeouts.timeoutMillis()) {
-      return; // If it was the leader, the next one is about to claim.
+    if (isDiskStalled() || clock.now() - startedAt < claimDelayMillis(logState)) {
+      return;
     }
     if (leader == null
         || leaderIsGone
@@ -247,6 +262,19 @@ public final class Joiner {
       telemetry.notice(LifecycleEvent.PROBED_LEADER, leader.name() + " does not answer");
       appendAndRead(new ControlRecord.LeaderProbe());
     }
+  }
+
+  /**
+   * If a leader was dismissed, the next one is about to claim. One that has failed by itself would
+   * come first, and fail again. So it waits until the others have given up on it, and have probed
+   * it through the log.
+   */
+  private long claimDelayMillis(ControlLogState logState) {
+    boolean hasOthers = logState.roster().filter(roster -> roster.size() > 1).isPresent();
+    if (membership.hasFailedAsLeader() && hasOthers) {
+      return TIMEOUTS_AFTER_FAILING_AS_LEADER * timeouts.timeoutMillis();
+    }
+    return membership.wasDismissed() ? timeouts.timeoutMillis() : 0;
   }
 
   private void learn(ControlLogState logState) {
@@ -272,6 +300,7 @@ public final class Joiner {
     timeouts = Timeouts.of(settings, roster.size());
     if (joinProbe == null && roster.generation() == generation) {
       leadersSettings = itsSettings;
+      probedSince = clock.now();
       localStore.heardOf(roster);
       joinProbe = new JoinProbe(self, clock, platform, frameSender, roster);
       joinProbe.nextRound();

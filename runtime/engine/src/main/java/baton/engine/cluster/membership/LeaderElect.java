@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -65,6 +67,7 @@ public final class LeaderElect {
   private final Timeouts timeouts;
   private final Periodic announcements;
   private final Map<String, ClusterMember> gathered = new TreeMap<>();
+  private final Set<String> arrivedNames = new HashSet<>();
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private boolean hasServed;
   private boolean gathering;
@@ -170,7 +173,11 @@ public final class LeaderElect {
       gathered.values().removeIf(other -> other.address().equals(member.address()));
       gathered.put(member.name(), member);
       onDisks.keySet().retainAll(gathered.values());
-      lastArrivalAt = clock.now();
+      // Only a new name makes the others wait longer, since two processes may keep replacing each
+      // other.
+      if (arrivedNames.add(member.name())) {
+        lastArrivalAt = clock.now();
+      }
     }
     if (gathering && member.equals(gathered.get(member.name())) && !join.isDiskUnknown()) {
       onDisks.put(member, join.candidate().onDisk());

@@ -43,6 +43,8 @@ public final class MembershipState {
   private final ClusterMember self;
   private final WorkerClock clock;
   private final Dismissals dismissals;
+  private final BrokenLinks brokenLinks;
+  private final JoinBans joinBans;
   private final SilenceLimit silenceLimit = new SilenceLimit();
   private long latestKnown = ControlLogState.NO_GENERATION;
   private long latestUsed = ControlLogState.NO_GENERATION;
@@ -52,6 +54,8 @@ public final class MembershipState {
   private int recentSlowExits;
   private LifecycleEvent dismissal;
   private SeenLeaderProbe leaderProbe;
+  private boolean hasLedInVain;
+  private boolean hasFailedAsLeader;
   private boolean hasServed;
   private boolean hasAcceptedLog;
 
@@ -59,10 +63,20 @@ public final class MembershipState {
     this.self = self;
     this.clock = clock;
     dismissals = new Dismissals(clock);
+    brokenLinks = new BrokenLinks(clock);
+    joinBans = new JoinBans(clock);
   }
 
   public Dismissals dismissals() {
     return dismissals;
+  }
+
+  BrokenLinks brokenLinks() {
+    return brokenLinks;
+  }
+
+  public JoinBans joinBans() {
+    return joinBans;
   }
 
   public SilenceLimit silenceLimit() {
@@ -99,6 +113,8 @@ public final class MembershipState {
 
   public void served() {
     hasServed = true;
+    hasLedInVain = false;
+    hasFailedAsLeader = false;
   }
 
   /** Whether this process ever has. */
@@ -135,6 +151,25 @@ public final class MembershipState {
   /** Whether it is out because the leader said so, and the others are carrying on. */
   boolean wasDismissed() {
     return dismissal != null;
+  }
+
+  /**
+   * It won a claim, and gave up before it served. A claim is small and a roster is not, so a bad
+   * path may let only claims through.
+   */
+  public void ledInVain() {
+    hasFailedAsLeader |= hasLedInVain;
+    hasLedInVain = true;
+  }
+
+  /** Its links kept breaking. Only another try shows whether they still do, as with slowness. */
+  void failedAsLeader() {
+    hasFailedAsLeader = true;
+    dismissed(LifecycleEvent.DISMISSED_AS_SLOW);
+  }
+
+  boolean hasFailedAsLeader() {
+    return hasFailedAsLeader;
   }
 
   void probedLeader(ControlLogState logState) {

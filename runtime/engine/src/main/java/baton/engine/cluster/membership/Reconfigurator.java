@@ -4,6 +4,7 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
@@ -36,12 +37,6 @@ import java.util.TreeMap;
 public final class Reconfigurator {
   private static final long LOAD_WINDOW_MILLIS = 500;
 
-  private record PendingJoin(JoinCandidate candidate, long heardAt) {
-    ClusterMember member() {
-      return candidate.member();
-    }
-  }
-
   private final ClusterMember self;
   private final MembershipSettings settings;
   private final WorkerClock clock;
@@ -52,7 +47,8 @@ public final class Reconfigurator {
   private final Set<String> namesAndAddresses = new HashSet<>();
   private final Timeouts timeouts;
   private final Periodic turn;
-  private final Map<String, PendingJoin> pendingJoins = new TreeMap<>();
+  private final PendingJoins pendingJoins;
+  private final JoinBans bans;
   private final Set<ClusterMember> leavers = new HashSet<>();
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
 
@@ -64,6 +60,9 @@ public final class Reconfigurator {
 
   private final Set<ClusterMember> cold = new HashSet<>();
 
+  /** When each worker last answered a request to warm up for the present plan. */
+  private final Map<ClusterMember, Long> answeredAt = new HashMap<>();
+
   private final boolean unbalanced;
   private final long startedAt;
   private long measuredAt;
@@ -73,6 +72,7 @@ public final class Reconfigurator {
   private DeployedCode nextCode;
   private Roster plan;
   private int planNumber;
+  private long plannedAt;
   private List<Message.Gain> takenGains = List.of();
 
   public Reconfigurator(
@@ -81,13 +81,16 @@ public final class Reconfigurator {
       WorkerClock clock,
       Telemetry telemetry,
       FrameSender frameSender,
+      JoinBans bans,
       Roster roster) {
     this.self = self;
     this.settings = settings;
     this.clock = clock;
     this.telemetry = telemetry;
     this.frameSender = frameSender;
+    this.bans = bans;
     this.roster = roster;
+    pendingJoins = new PendingJoins(clock);
     members = Set.copyOf(roster.members());
     roster
         .members()
@@ -106,10 +109,15 @@ public final class Reconfigurator {
     ClusterMember member = candidate.member();
     if (member.newestVersion() >= roster.version()
         && !namesAndAddresses.contains(member.name())
-        && !namesAndAddresses.contains(member.address())) {
-      pendingJoins.values().removeIf(other -> other.member().address().equals(member.address()));
-      pendingJoins.put(member.name(), new PendingJoin(candidate, clock.now()));
+        && !namesAndAddresses.contains(member.address())
+        && !bans.isBanned(member)) {
+      pendingJoins.add(candidate);
     }
+  }
+
+  public boolean hasPendingJoins() {
+    forgetSilentJoins();
+    return !pendingJoins.isEmpty();
   }
 
   /** Returns whether that is news. */
@@ -144,11 +152,23 @@ public final class Reconfigurator {
     if (catchUp != null && catchUp.reached(report.snapshotNumber(), latest.number())) {
       cold.remove(report.member());
     }
+    if (catchUp != null) {
+      answeredAt.put(report.member(), clock.now());
+    }
   }
 
   /** The next roster, once all workers have warmed up for it. From then on it does not change. */
   public Optional<Roster> readyPlan() {
     return cold.isEmpty() ? Optional.ofNullable(plan) : Optional.empty();
+  }
+
+  /** The members that have kept a plan waiting for a while: to warm up, or then to take over. */
+  public List<Integer> awaitedMembers() {
+    if (plan == null || clock.now() - plannedAt < timeouts.silenceMillis()) {
+      return List.of();
+    }
+    Set<ClusterMember> awaited = cold.isEmpty() ? Set.of(plan.member(BroadcastTree.LEADER)) : cold;
+    return awaited.stream().filter(members::contains).map(roster::indexOf).sorted().toList();
   }
 
   /** {@code openedCount}: the positions that this generation has opened or replayed so far. */
@@ -157,6 +177,7 @@ public final class Reconfigurator {
       return;
     }
     forgetSilentJoins();
+    leaveOutJoinersThatDoNotAnswer();
     measureLoad(openedCount);
     replan(latest);
     gains.keySet().forEach(member -> askToWarmUp(member, latest));
@@ -215,8 +236,7 @@ public final class Reconfigurator {
   }
 
   private boolean isOffered(BitSet partitions) {
-    return pendingJoins.values().stream()
-        .anyMatch(join -> join.candidate().onDisk().intersects(partitions));
+    return pendingJoins.all().stream().anyMatch(join -> join.onDisk().intersects(partitions));
   }
 
   /** A member that has not answered is taken to have its partitions, and so keeps them. */
@@ -225,16 +245,31 @@ public final class Reconfigurator {
     for (PartitionAssignment each : roster.assignments()) {
       disks.put(each.member(), onDisks.getOrDefault(each.member(), each.kept()));
     }
-    pendingJoins.values().forEach(join -> disks.put(join.member(), join.candidate().onDisk()));
+    pendingJoins.all().forEach(join -> disks.put(join.member(), join.onDisk()));
     List<PartitionAssignment> assignments =
         PlacementPlanner.afterFailure(Optional.of(roster), List.copyOf(disks.keySet()), disks);
     return new Roster(roster.generation(), assignments, roster.code(), roster.version());
   }
 
   private void forgetSilentJoins() {
-    pendingJoins
-        .values()
-        .removeIf(pendingJoin -> clock.now() - pendingJoin.heardAt() > timeouts.timeoutMillis());
+    pendingJoins.dropSilent(timeouts.timeoutMillis());
+  }
+
+  /**
+   * A joiner stops asking by itself if its disk or the log fails it. It cannot tell that the plan
+   * does not reach it, and has no answer while its code does not load.
+   */
+  private void leaveOutJoinersThatDoNotAnswer() {
+    for (JoinCandidate join : pendingJoins.all()) {
+      ClusterMember joiner = join.member();
+      if (cold.contains(joiner)
+          && clock.now() - answeredAt.getOrDefault(joiner, plannedAt)
+              >= settings.slownessMillis()) {
+        telemetry.notice(LifecycleEvent.LEFT_OUT_OF_PLAN, joiner.name() + " does not warm up");
+        pendingJoins.drop(joiner);
+        bans.add(joiner, settings.slownessMillis());
+      }
+    }
   }
 
   private void measureLoad(long openedCount) {
@@ -277,8 +312,7 @@ public final class Reconfigurator {
    */
   private List<JoinCandidate> candidates() {
     boolean ramps = isBusy && settings.rampMillis() > 0;
-    return pendingJoins.values().stream()
-        .map(PendingJoin::candidate)
+    return nextJoins().stream()
         .map(each -> new JoinCandidate(each.member(), each.onDisk(), each.isCold() && ramps))
         .toList();
   }
@@ -293,13 +327,25 @@ public final class Reconfigurator {
     if (wanted.isEmpty()) {
       wanted.add(self);
     }
-    pendingJoins.values().forEach(pendingJoin -> wanted.add(pendingJoin.member()));
+    nextJoins().forEach(join -> wanted.add(join.member()));
     return wanted;
+  }
+
+  /**
+   * A leave goes first, so that it waits for no joiner. But if most members are leaving, the rest
+   * could not take their partitions alone.
+   */
+  private List<JoinCandidate> nextJoins() {
+    return leavers.isEmpty() || 2 * leavers.size() > roster.size()
+        ? pendingJoins.next()
+        : List.of();
   }
 
   private void adopt(List<PartitionAssignment> assignments, DeployedCode code, Snapshot latest) {
     plan = new Roster(roster.generation(), assignments, code, roster.version());
     planNumber++;
+    plannedAt = clock.now();
+    answeredAt.clear();
     gains.clear();
     cold.clear();
     Map<String, BitSet> keptNow = new TreeMap<>();

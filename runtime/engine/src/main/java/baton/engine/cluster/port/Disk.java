@@ -29,6 +29,14 @@ public interface Disk extends Store {
     void cancel();
   }
 
+  /**
+   * Does not block. Zero while no call is waiting for the device. Otherwise a number that changes
+   * whenever the oldest such call gets on, which even a long one does every few megabytes.
+   */
+  default long unfinishedStep() {
+    return 0;
+  }
+
   /** Applies the changes in order. The same key may come twice. */
   void write(List<Change> changes);
 

@@ -64,6 +64,8 @@ public final class LocalSnapshotStore {
   private boolean mayHaveWork;
   private long othersResumeAt;
   private boolean areOthersAwaited;
+  private long diskStep;
+  private long diskStepSince;
 
   public LocalSnapshotStore(
       long maxUncutBytes,
@@ -276,11 +278,22 @@ public final class LocalSnapshotStore {
     return Math.max(restoringOwned.troubleMillis(), restoringOthers.troubleMillis());
   }
 
-  public long ownedTroubleMillis() {
-    return restoringOwned.troubleMillis();
+  /** Only of the restores that the cluster is waiting for. */
+  public long awaitedTroubleMillis() {
+    return areOthersAwaited ? troubleMillis() : restoringOwned.troubleMillis();
+  }
+
+  /** For how long the disk has had work, and has made no progress with it. */
+  public long stalledMillis() {
+    return diskStep == 0 ? 0 : clock.now() - diskStepSince;
   }
 
   public void tick() {
+    long step = disk.unfinishedStep();
+    if (step != diskStep) {
+      diskStep = step;
+      diskStepSince = clock.now();
+    }
     restoringOwned.tick(restore -> isWorthResuming(restore, owned));
     restoringOthers.tick(
         restore -> !areOthersSuspended() && isWorthResuming(restore, without(wanted, owned)));

@@ -11,6 +11,7 @@ public final class FrameSender {
   private final DeferredEvents deferred;
   private final Platform platform;
   private final Consumer<WireFrame> loopback;
+  private boolean hasAskedLeader;
 
   public FrameSender(
       ClusterMember self,
@@ -23,11 +24,19 @@ public final class FrameSender {
     this.loopback = loopback;
   }
 
+  /** Whether a {@link WireFrame.LeaderRequest} was sent since the last call. */
+  public boolean takeHasAskedLeader() {
+    boolean hasAsked = hasAskedLeader;
+    hasAskedLeader = false;
+    return hasAsked;
+  }
+
   public void send(ClusterMember to, WireFrame frame) {
     send(to.address(), frame);
   }
 
   public void send(String address, WireFrame frame) {
+    hasAskedLeader |= frame instanceof WireFrame.LeaderRequest;
     if (address.equals(self.address())) {
       deferred.add(() -> loopback.accept(frame));
     } else {

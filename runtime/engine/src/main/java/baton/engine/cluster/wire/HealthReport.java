@@ -2,9 +2,17 @@ package baton.engine.cluster.wire;
 
 import baton.steps.bytes.Tag;
 
-/** What a member has measured about itself. */
+/**
+ * What a member has measured about itself.
+ *
+ * @param stalledPercent a hint: for how long its disk or its load of the code has made no progress,
+ *     in percent of the limit on that
+ */
 public record HealthReport(
-    @Tag(1) int worker, @Tag(2) SpeedSample speed, @Tag(3) LogReachability reachability) {
+    @Tag(1) int worker,
+    @Tag(2) SpeedSample speed,
+    @Tag(3) LogReachability reachability,
+    @Tag(4) long stalledPercent) {
   /**
    * One window of about a second, in percent of its length.
    *

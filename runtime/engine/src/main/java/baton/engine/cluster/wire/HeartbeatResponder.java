@@ -16,6 +16,13 @@ public final class HeartbeatResponder {
     return WireFrame.CODEC.holds(frame, Ping.class);
   }
 
+  /** The copy of a ping for the worker's own thread. Padding would only hold up its messages. */
+  public static byte[] withoutPadding(byte[] ping) {
+    return ping.length < Ping.PADDING_BYTES
+        ? ping
+        : WireFrame.CODEC.encode(((Ping) WireFrame.CODEC.decode(ping)).withoutPadding());
+  }
+
   /**
    * Call it on the network thread for every frame, before passing the frame to the worker as usual.
    * Returns a frame to send straight back, or null.

@@ -15,6 +15,7 @@ final class LinkState {
   long confirmed;
   long received;
   long sentAtLastPing;
+  long nextFullSizePingAt;
   long unansweredSince = NEVER;
   long unconfirmedSince = NEVER;
   long lastAnsweredPingAt = Long.MIN_VALUE;

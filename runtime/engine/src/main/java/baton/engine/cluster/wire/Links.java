@@ -25,6 +25,10 @@ import java.util.function.LongSupplier;
  * by pings. Messages are not retransmitted: a gap in the numbers is reported and ends the
  * generation, unless a relay has delivered the missing one. A ping needs an answer, so a connection
  * that is broken in either direction is noticed at both ends.
+ *
+ * <p>A path may drop only large packets, as one with a wrong MTU does. So a link gets a ping of
+ * full size now and then, and as soon as it is in doubt. On such a path that holds up all later
+ * pings, and the fault is then handled as any other cut.
  */
 public final class Links {
   /** A link is slow if its round trip is above this, and many times that of a typical link. */
@@ -38,7 +42,8 @@ public final class Links {
   public interface Trouble {
     void suspect(int worker, LifecycleEvent why);
 
-    void broken(String why);
+    /** The link with that worker has lost something, by the fault of either end or of neither. */
+    void lost(int worker, String why);
   }
 
   private final MembershipSettings settings;
@@ -58,6 +63,9 @@ public final class Links {
   private final Periodic comparison;
   private final RelayRouting relayRouting;
   private long lastMessageAt;
+
+  /** Once one link falls silent all are in doubt, so that a worker finds out if it is the cause. */
+  private boolean areAllInDoubt;
 
   public Links(
       MembershipSettings settings,
@@ -97,6 +105,11 @@ public final class Links {
   /** Pings that worker until it answers. */
   public void pingOnce(int worker) {
     ping(link(worker));
+  }
+
+  /** Checks the path to a worker that has kept this one waiting for an answer to a plain frame. */
+  public void check(int worker) {
+    ping(link(worker), /* isInDoubt= */ true);
   }
 
   /** A child's pings follow its roster, so it must know the generation when they arrive. */
@@ -194,6 +207,7 @@ public final class Links {
   public void tick() {
     boolean isBeat = heartbeat.isDue(timeouts.heartbeatMillis());
     boolean isQuiet = clock.now() - lastMessageAt > timeouts.relayMillis() + TICK_MILLIS / 2;
+    areAllInDoubt = used.stream().anyMatch(this::isFallingSilent);
     for (int i = 0; i < used.size(); i++) {
       LinkState link = used.get(i);
       if (silentMillis(link.worker) >= silenceLimit.millis(settings, timeouts)) {
@@ -276,7 +290,27 @@ public final class Links {
     }
   }
 
+  private boolean isFallingSilent(LinkState link) {
+    return clock.now() - link.unansweredSince >= timeouts.silenceMillis() / 2;
+  }
+
   private void ping(LinkState link) {
+    boolean isCheckDue =
+        link.watched && clock.now() - link.nextFullSizePingAt >= settings.slownessMillis();
+    ping(
+        link,
+        isCheckDue
+            || areAllInDoubt
+            || clock.now() - link.unconfirmedSince >= timeouts.silenceMillis());
+  }
+
+  private void ping(LinkState link, boolean isInDoubt) {
+    // A small ping must not end a silence, as it could once TCP has made a new connection.
+    boolean isFullSize =
+        isFallingSilent(link) || (isInDoubt && clock.now() >= link.nextFullSizePingAt);
+    if (isFullSize) {
+      link.nextFullSizePingAt = clock.now() + timeouts.silenceMillis();
+    }
     link.sentAtLastPing = link.sent;
     link.unansweredSince = Math.min(link.unansweredSince, clock.now());
     if (link.confirmed < link.sent) {
@@ -293,12 +327,14 @@ public final class Links {
             link.confirmed,
             clock.now(),
             clock.monotonicNanos(),
-            link.isChild ? clusterMillis.getAsLong() : 0));
+            link.isChild ? clusterMillis.getAsLong() : 0,
+            Ping.paddingIf(isFullSize)));
   }
 
   private void expect(LinkState link, long number) {
     if (number > link.received) {
-      trouble.broken("a message from " + roster.member(link.worker).name() + " was lost");
+      trouble.lost(
+          link.worker, "a message from " + roster.member(link.worker).name() + " was lost");
     }
   }
 

@@ -24,6 +24,9 @@ public sealed interface WireFrame {
     long generation();
   }
 
+  /** What any member may ask of the leader directly, and repeats until it has happened. */
+  sealed interface LeaderRequest extends InGeneration {}
+
   /** The message with that number, counted from one, between two workers. */
   @Tag(1)
   record Numbered(
@@ -39,6 +42,7 @@ public sealed interface WireFrame {
    *
    * @param clusterMillis a hint: the cluster's time, from a parent that knows it, and otherwise
    *     zero
+   * @param padding a hint, which makes the ping and its pong too large for one packet
    */
   @Tag(2)
   record Ping(
@@ -50,8 +54,30 @@ public sealed interface WireFrame {
       @Tag(6) long confirmed,
       @Tag(7) long sentAt,
       @Tag(8) long sentNanos,
-      @Tag(9) long clusterMillis)
-      implements InGeneration {}
+      @Tag(9) long clusterMillis,
+      @Tag(10) byte[] padding)
+      implements InGeneration {
+    /** More than a jumbo frame holds. */
+    static final int PADDING_BYTES = 10_000;
+
+    public static byte[] paddingIf(boolean isFullSize) {
+      return new byte[isFullSize ? PADDING_BYTES : 0];
+    }
+
+    Ping withoutPadding() {
+      return new Ping(
+          generation,
+          from,
+          to,
+          toChild,
+          sent,
+          confirmed,
+          sentAt,
+          sentNanos,
+          clusterMillis,
+          new byte[0]);
+    }
+  }
 
   /**
    * Shows only that the process lives. The pinger's {@link HeartbeatResponder} fills in the round
@@ -97,13 +123,18 @@ public sealed interface WireFrame {
   @Tag(8)
   record NotAMember(@Tag(1) long generation, @Tag(2) int worker) implements InGeneration {}
 
-  /** Asks the leader for a new generation, without the accused if there are any. */
+  /**
+   * Asks the leader for a new generation, without the accused if there are any.
+   *
+   * @param brokenLinks a hint: the workers whose link with the sender has lost something
+   */
   @Tag(9)
   record Suspect(
       @Tag(1) long generation,
       @Tag(2) int from,
       @Tag(3) List<Integer> accused,
-      @Tag(4) boolean hasHeardSilence)
+      @Tag(4) boolean hasHeardSilence,
+      @Tag(5) List<Integer> brokenLinks)
       implements InGeneration {}
 
   /** A delta's changes to the partitions that a standby keeps for the sender. */
@@ -134,17 +165,17 @@ public sealed interface WireFrame {
       implements InGeneration {}
 
   @Tag(12)
-  record Leave(@Tag(1) long generation, @Tag(2) int from) implements InGeneration {}
+  record Leave(@Tag(1) long generation, @Tag(2) int from) implements LeaderRequest {}
 
   /**
    * Asks the leader to write bases, so that the log can drop all state from before that snapshot.
    */
   @Tag(13)
-  record Purge(@Tag(1) long generation, @Tag(2) long snapshotNumber) implements InGeneration {}
+  record Purge(@Tag(1) long generation, @Tag(2) long snapshotNumber) implements LeaderRequest {}
 
   /** An operator asks the leader to raise the cluster's version. */
   @Tag(24)
-  record RaiseVersion(@Tag(1) long generation) implements InGeneration {}
+  record RaiseVersion(@Tag(1) long generation) implements LeaderRequest {}
 
   @Tag(14)
   record Deploy(
@@ -152,7 +183,7 @@ public sealed interface WireFrame {
       @Tag(2) BlobRef replaced,
       @Tag(3) DeployedCode code,
       @Tag(4) boolean needsSearch)
-      implements InGeneration {}
+      implements LeaderRequest {}
 
   /** From a new leader to the worker that reviewed that code: may it run from that snapshot on? */
   @Tag(25)

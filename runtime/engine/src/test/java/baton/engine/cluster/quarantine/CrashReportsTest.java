@@ -49,7 +49,8 @@ class CrashReportsTest {
   }
 
   private void hear(Optional<Crash> stuck) {
-    byte[] ping = WireFrame.CODEC.encode(new WireFrame.Ping(7, 0, 1, false, 0, 0, 0, 0, 0));
+    byte[] ping =
+        WireFrame.CODEC.encode(new WireFrame.Ping(7, 0, 1, false, 0, 0, 0, 0, 0, new byte[0]));
     byte[] frame = HeartbeatResponder.timed(HeartbeatResponder.answer(PEER, ping, stuck), 0);
     WireFrame.Pong pong = (WireFrame.Pong) WireFrame.CODEC.decode(frame);
     reports.heard(pong.incarnation(), pong.stuck());
