@@ -94,6 +94,13 @@ class HandWrittenFilesTest {
   }
 
   @Test
+  void aLineOfAPastedKeyIsRefusedByItsNumber() {
+    assertThatThrownBy(() -> settings("ssl.keystore.key=first\nMC4CAQAwtulip\n"))
+        .hasMessageContaining("line 2")
+        .hasMessageNotContaining("tulip");
+  }
+
+  @Test
   void plugInsAndListenersHaveSettingsOfTheirOwn() throws IOException {
     assertThat(settings("config.providers=f\nconfig.providers.f.class=F\nlinger.ms=${f:x}"))
         .hasSize(3);

@@ -75,7 +75,7 @@ public final class KafkaProperties {
         throw refusal("a setting's name is not plain ASCII; retype it, or save the file as UTF-8");
       } else if (!hasPlugIn || !name.matches("[\\w-]+(\\.[\\w-]+)+")) {
         // A plug-in reads settings of its own, which Kafka does not list.
-        throw refusal("Kafka has no setting '" + name + "'; a comment begins with #");
+        throw refusal("Kafka has no setting " + describe(name, text) + "; a comment begins with #");
       } else if (meantBy(name) instanceof String meant) {
         throw refusal(
             "Kafka has no setting '%s', which looks like a slip for '%s'".formatted(name, meant));
@@ -83,6 +83,17 @@ public final class KafkaProperties {
     }
     requireNoneJoined(text.lines().toList());
     return settings;
+  }
+
+  /**
+   * A name that is like none of Kafka's may be a line of a key or a password, so it is not quoted.
+   */
+  private String describe(String name, String text) {
+    if (meantBy(name) != null || name.matches("[a-z]+(\\.[a-z]+)+")) {
+      return "'" + name + "'";
+    }
+    return "like that in line "
+        + (text.lines().takeWhile(line -> !line.strip().startsWith(name)).count() + 1);
   }
 
   private void parse(String text) throws IOException {

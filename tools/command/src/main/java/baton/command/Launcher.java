@@ -72,7 +72,8 @@ public final class Launcher {
     }
     // Programs read the JSON that commands print, and a shell with no locale would give them ASCII.
     PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-    System.exit(command.get().setOut(out).execute(arguments));
+    System.exit(
+        command.get().setOut(new PrintWriter(new ControlEscaper(out), true)).execute(arguments));
   }
 
   private static Optional<String> problemWithProcess(String[] arguments) {
@@ -147,7 +148,10 @@ public final class Launcher {
   private static int misused(ParameterException problem, String[] arguments) {
     CommandLine command = problem.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
-    command.getErr().printf("baton: %s (see `%s --help`).%n", problem.getMessage(), name);
+    command
+        .getErr()
+        .printf(
+            "baton: %s (see `%s --help`).%n", ControlEscaper.escape(problem.getMessage()), name);
     return MISUSED;
   }
 
@@ -162,7 +166,7 @@ public final class Launcher {
           case IOException file -> describe(file);
           default -> throw problem;
         };
-    command.getErr().println("baton: " + sentence);
+    command.getErr().println("baton: " + ControlEscaper.escape(String.valueOf(sentence)));
     return FAILED;
   }
 

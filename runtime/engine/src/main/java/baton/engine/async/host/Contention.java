@@ -64,7 +64,7 @@ public final class Contention {
   void used(HostedSlot slot) {
     slot.periodUses = slot.usePeriod == period ? slot.periodUses + 1 : 1;
     slot.usePeriod = period;
-    if (slot.periodUses > thresholdUses && !hottest.contains(slot)) {
+    if (slot.periodUses > thresholdUses && isEntity(slot) && !hottest.contains(slot)) {
       hasNews = true;
       hottest.add(slot);
       if (hottest.size() > HOTTEST_COUNT) {
