@@ -293,6 +293,14 @@ final class KeptSettings {
     for (String flag : VARIABLES.keySet()) {
       if (!values.containsKey(flag)) {
         takeVariable(flag, environment);
+      } else if (isOwnSecret(flag)
+          && environment.get(VARIABLES.get(flag)) instanceof String secret
+          && !Files.readString(folder.path().resolve(values.get(flag)))
+              .strip()
+              .equals(secret.strip())) {
+        throw new UsageException(
+            "%s is not what this cluster keeps. Unset it, or run `baton cluster up` to give it to every worker."
+                .formatted(VARIABLES.get(flag)));
       }
       if (values.containsKey(flag) && !present.contains(flag)) {
         arguments.addAll(flags(Set.of(flag)));

@@ -308,6 +308,20 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aStartWithAnotherSecretIsRefused() throws Exception {
+    KeptSettings settings = up(null, Map.of("BATON_CALL_TOKEN", "leaked"));
+
+    assertThat(
+            settings
+                .withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", "leaked"))
+                .arguments())
+        .contains("--call-token-file");
+    assertThatThrownBy(
+            () -> settings.withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", "new")))
+        .hasMessageContaining("BATON_CALL_TOKEN is not what this cluster keeps");
+  }
+
+  @Test
   void tokensBringACertificateForTheLog() throws Exception {
     KeptSettings open = up(null, Map.of());
     open.protectLogIfThereAreTokens();
