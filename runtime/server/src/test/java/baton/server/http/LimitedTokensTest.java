@@ -57,8 +57,9 @@ class LimitedTokensTest extends ServerFixture {
         .contains("forbidden", "Echo.fail");
     assertThat(client.ask(post("/v1/call/Meter/show", "", SHOP)).status()).isEqualTo(403);
     assertThat(client.ask(get("/v1/runs/Door/d", SHOP)).status()).isEqualTo(403);
-    assertThat(client.ask(get("/v1/runs/Trip/t", SHOP)).body()).contains("no class of runs");
     assertThat(backend.submitted).hasValue(0);
+    assertThat(client.ask(get("/v1/runs/Trip/t", SHOP)).body()).contains("no class of runs");
+    assertThat(backend.called).hasValue(0);
     assertThat(client.ask(post(SAY, "[\"a\"]", SHOP)).status()).isEqualTo(200);
     assertThat(client.ask(post("/v1/call/Door/d/knock", "", SHOP)).status()).isEqualTo(200);
     assertThat(client.ask(get("/v1/openapi.json", SHOP)).body())

@@ -73,6 +73,7 @@ class SecurityTest extends ServerFixture {
             "POST /v1/call/*/*",
             "POST /v1/call/*/*/*",
             "POST /v1/requests",
+            "POST /v1/notes/*",
             "GET /v1/requests/*",
             "GET /v1/runs/*/*",
             "GET /v1/watch/*/*",

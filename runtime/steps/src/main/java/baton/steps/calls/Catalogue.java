@@ -192,7 +192,9 @@ public final class Catalogue {
         new InternalCall.Answer(typeName, key, effect.className(), effect.id(), json);
     Endpoint endpoint = endpointOf(answer);
     boolean expectsNothing = endpoint.parameters.length == 1;
-    if (expectsNothing != json.equals("null")) {
+    boolean isOptional =
+        !expectsNothing && endpoint.parameters[1].shape().form == JsonKind.OPTIONAL;
+    if (!isOptional && expectsNothing != json.equals("null")) {
       throw BadCall.malformed(
           expectsNothing
               ? "the answer to " + effect.name() + " must be empty"

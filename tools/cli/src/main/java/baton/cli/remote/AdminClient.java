@@ -3,6 +3,7 @@ package baton.cli.remote;
 import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.engine.cluster.WorkerStatus;
 import baton.engine.state.DatedIds;
 import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JacksonException;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /**
@@ -41,6 +43,8 @@ final class AdminClient {
   private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 502, 503, 504);
 
   private static final ObjectMapper JSON = new ObjectMapper(JsonInput.factoryBuilder().build());
+
+  private static final Pattern CLOSED = Pattern.compile("(?i)terminated|closed|reset|broken pipe");
 
   private interface Exchange {
     HttpResponse<String> run(HttpClient http, URI worker, HttpRequest.Builder request)
@@ -95,11 +99,18 @@ final class AdminClient {
 
   /** For a route that runs a call. Every try has the same request ID, so it takes effect once. */
   String postOnce(String path) throws InterruptedException {
-    String id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
+    return postOnce(path, new byte[0]);
+  }
+
+  String postOnce(String path, byte[] body) throws InterruptedException {
+    // The log's time, and so the horizon, may be ahead of this host's clock.
+    long logMillis =
+        ArgumentText.read(get("/v1/admin/status")).at("/gauges/" + WorkerStatus.LOG_TIME).asLong();
+    String id = DatedIds.of(Math.max(logMillis, System.currentTimeMillis()), UUID.randomUUID());
     return send(
         "POST",
         path,
-        new byte[0],
+        body,
         (http, worker, request) ->
             exchangeInTime(http, worker, request.header("Idempotency-Key", id)));
   }
@@ -143,9 +154,8 @@ final class AdminClient {
         try {
           HttpResponse<String> response = exchange.run(http, worker, request);
           return accept(response.statusCode(), response.body(), worker);
-        } catch (SSLException e) {
-          throw new UsageException("TLS with " + worker + " failed; check the URL and --ca.", e);
         } catch (IOException e) {
+          requireWorkingTls(e, worker);
           unreachableInARow = e instanceof ConnectException ? unreachableInARow + 1 : 0;
           if (unreachableInARow == workers().size()) {
             throw new UsageException("Cannot connect to " + worker + ".", e);
@@ -161,7 +171,35 @@ final class AdminClient {
   private HttpResponse<String> exchangeInTime(
       HttpClient http, URI worker, HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    return http.send(request.timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
+    return await(http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()), timeout);
+  }
+
+  /** The JDK's own timeout ends with the headers, so it would wait for ever for a body. */
+  private static <T> T await(Future<T> response, Duration patience)
+      throws IOException, InterruptedException {
+    try {
+      return response.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException late) {
+      throw new IOException("request timed out", late);
+    } catch (ExecutionException failure) {
+      throw causeOf(failure);
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private static IOException causeOf(ExecutionException failure) {
+    return failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+  }
+
+  /**
+   * The JDK also reports a connection that closes in its handshake so, which is worth another try.
+   */
+  static void requireWorkingTls(IOException failure, URI worker) {
+    if (failure instanceof SSLException
+        && !CLOSED.matcher(String.valueOf(failure.getMessage())).find()) {
+      throw new UsageException("TLS with " + worker + " failed; check the URL and --ca.", failure);
+    }
   }
 
   private HttpResponse<String> exchangeWhileAlive(
@@ -174,13 +212,15 @@ final class AdminClient {
         try {
           return response.get(timeout.toMillis() / 2, TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillAtWork) {
-          http.send(
-              settings.request(worker, "/healthz").timeout(timeout.dividedBy(2)).build(),
-              HttpResponse.BodyHandlers.discarding());
+          HttpRequest probe = settings.request(worker, "/healthz").build();
+          var _ =
+              await(
+                  http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()),
+                  timeout.dividedBy(2));
         }
       }
     } catch (ExecutionException failure) {
-      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+      throw causeOf(failure);
     } finally {
       response.cancel(true);
     }

@@ -33,7 +33,8 @@ public final class AnswerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String path =
         "/v1/admin/effects/" + InspectCommand.pathOf(entity) + "/" + AdminClient.encode(effectId);
-    String reply = new AdminClient(connection).post(path, json.getBytes(StandardCharsets.UTF_8));
+    String reply =
+        new AdminClient(connection).postOnce(path, json.getBytes(StandardCharsets.UTF_8));
     spec.commandLine().getOut().println(PrintedText.ofJson(reply));
     return 0;
   }

@@ -23,7 +23,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -103,9 +102,8 @@ public final class FeedCommand implements Callable<Integer> {
           hasConnected = true;
           follow(body, spool);
           deadline = Instant.now().plus(admin.timeout());
-        } catch (SSLException e) {
-          throw new UsageException("TLS with " + worker + " failed; check the URL and --ca.", e);
         } catch (IOException e) {
+          AdminClient.requireWorkingTls(e, worker);
           if (!hasConnected
               && e instanceof ConnectException
               && attempt + 1 >= admin.workers().size()) {

@@ -2,16 +2,20 @@ package baton.cli.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -68,6 +72,49 @@ class AdminClientTest {
     } finally {
       proxy.stop(0);
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void theTimeoutCoversTheBody() throws Exception {
+    HttpServer worker =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    worker.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 100);
+          exchange.getResponseBody().flush();
+        });
+    worker.start();
+    try {
+      assertThatThrownBy(() -> impatient("http", worker.getAddress().getPort()).get("/"))
+          .hasMessageContaining("Gave up");
+    } finally {
+      worker.stop(0);
+    }
+  }
+
+  @Test
+  void aConnectionThatClosesInItsHandshakeIsTriedAgain() throws Exception {
+    try (ServerSocket balancer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                while (true) {
+                  balancer.accept().shutdownOutput();
+                }
+              }));
+
+      assertThatThrownBy(() -> impatient("https", balancer.getLocalPort()).get("/"))
+          .hasMessageContaining("Gave up");
+    }
+  }
+
+  private static AdminClient impatient(String scheme, int port) throws IOException {
+    ConnectionOptions connection = new ConnectionOptions();
+    connection.urls = List.of(scheme + "://127.0.0.1:" + port);
+    connection.timeoutSeconds = 2;
+    return new AdminClient(connection);
   }
 
   private static void answer(HttpExchange exchange) throws IOException {

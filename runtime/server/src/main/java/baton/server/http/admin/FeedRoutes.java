@@ -29,7 +29,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -227,7 +226,6 @@ public final class FeedRoutes {
         () ->
             Response.streaming(
                 "application/x-ndjson",
-                Map.of(),
                 stream -> {
                   if (!begun.complete(stream)) {
                     stream.abort();

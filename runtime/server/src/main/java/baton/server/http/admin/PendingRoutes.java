@@ -15,7 +15,6 @@ import baton.server.http.exchange.Response;
 import baton.steps.PendingEffect;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
-import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import baton.steps.program.Program;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Lets an operator see the timers and effects that are stuck, and answer an effect by hand. */
@@ -61,53 +61,58 @@ public final class PendingRoutes {
             BadCall.quote(className + "/" + key)
                 + " has no pending effect "
                 + BadCall.quote(effectId));
+    String id =
+        exchange.id == null
+            ? null
+            : idOfAnswer(exchange.id, className + "/" + key + "/" + effectId + body);
     calls.hand(
         exchange,
         List.of(new Submission.Inspect(className, key)),
         inspected -> {
           Program program = calls.runnableProgram();
-          PendingEffect effect =
+          Optional<PendingEffect> effect =
               effectsIn(inspected.reply(0), program, className, key).stream()
                   .filter(each -> each.id().equals(effectId))
-                  .findAny()
-                  .orElseThrow(() -> notPending);
-          try {
-            submit(
-                exchange,
-                program.catalogue(),
-                program.catalogue().answer(className, key, effect, body),
-                inspected.reply(0).timeMillis(),
-                notPending);
-          } catch (BadCall mismatch) {
-            throw Refusal.of(mismatch);
+                  .findAny();
+          Catalogue catalogue = program.catalogue();
+          Submission submission;
+          if (effect.isPresent()) {
+            submission =
+                new Submission.Call(
+                    id != null
+                        ? id
+                        : DatedIds.of(inspected.reply(0).timeMillis(), UUID.randomUUID()),
+                    catalogue.encode(catalogue.answer(className, key, effect.get(), body)));
+          } else if (id != null) {
+            submission = new Submission.Lookup(id); // An earlier try may have answered it.
+          } else {
+            throw notPending;
           }
+          calls.hand(
+              exchange,
+              List.of(submission),
+              catalogue,
+              ran -> exchange.respond(responseTo(ran.reply(0), notPending)));
         });
   }
 
-  private void submit(
-      HttpExchange exchange,
-      Catalogue readWith,
-      InternalCall answer,
-      long timeMillis,
-      Refusal notPending) {
-    Submission call =
-        new Submission.Call(DatedIds.of(timeMillis, UUID.randomUUID()), readWith.encode(answer));
-    calls.hand(
-        exchange,
-        List.of(call),
-        readWith,
-        callGroup -> {
-          SubmissionReply reply = callGroup.reply(0);
-          if (reply == null || reply.status() == SubmissionReply.Status.EXPIRED) {
-            throw NO_ANSWER;
-          } else if (reply.isGap()) {
-            throw notPending;
-          }
-          JsonWriter json = new JsonWriter();
-          exchange.respond(
-              Response.json(
-                  ReplyJson.reply(World.internalRequestId(reply.position()), reply, json), json));
-        });
+  /** It has the date of the sender's ID, and is the same only for a retry of the same answer. */
+  private static String idOfAnswer(String sendersId, String answer) {
+    UUID digest =
+        UUID.nameUUIDFromBytes((sendersId + "\n" + answer).getBytes(StandardCharsets.UTF_8));
+    long millis = DatedIds.millisOf(sendersId);
+    return millis == DatedIds.UNDATED ? digest.toString() : DatedIds.of(millis, digest);
+  }
+
+  private static Response responseTo(SubmissionReply reply, Refusal notPending) {
+    if (reply == null) {
+      throw NO_ANSWER;
+    } else if (reply.isGap() || reply.status() == SubmissionReply.Status.UNKNOWN) {
+      throw notPending;
+    }
+    JsonWriter json = new JsonWriter();
+    return Response.json(
+        ReplyJson.reply(World.internalRequestId(reply.position()), reply, json), json);
   }
 
   private static List<PendingEffect> effectsIn(

@@ -10,6 +10,7 @@ import baton.server.http.exchange.Response;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.JsonWriter;
 import baton.steps.calls.ResultDetails;
+import baton.steps.program.Program;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -54,11 +55,20 @@ public final class RunRoutes {
   }
 
   private void poll(HttpExchange exchange, String className, String key, Duration patience) {
-    byte[] read = calls.runnableProgram().catalogue().encodeRunStatus(className, key);
+    Program program = calls.runnableProgram();
+    byte[] read;
+    try {
+      read = program.catalogue().encodeRunStatus(className, key);
+    } catch (BadCall mismatch) {
+      calls.respondIfCodeIsCurrent(
+          exchange, program, Response.refusing(null, Refusal.of(mismatch)));
+      return;
+    }
     calls.hand(
         exchange,
         List.of(Submission.Call.read(read)),
         callGroup -> {
+          exchange.requireAdmitted();
           SubmissionReply reply = callGroup.reply(0);
           long waitedNanos = System.nanoTime() - exchange.arrivedNanos();
           long leftNanos = patience.toNanos() - waitedNanos;

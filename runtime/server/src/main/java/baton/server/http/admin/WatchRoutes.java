@@ -10,17 +10,12 @@ import baton.steps.calls.BadCall;
 import baton.steps.program.Program;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 
 /**
  * Opens watches. Each begins with an ordinary read of its own, so its first result has everything
  * that was acknowledged before it was asked for.
  */
 public final class WatchRoutes {
-  /** A proxy that caches, compresses or buffers the stream would hold its events back. */
-  private static final Map<String, String> HEADERS =
-      Map.of("cache-control", "no-store, no-transform", "x-accel-buffering", "no");
-
   private final Backend backend;
   private final CallRoutes calls;
   private final WatchTable watches;
@@ -61,9 +56,7 @@ public final class WatchRoutes {
         (call, reply) ->
             WatchTable.hasRun(reply)
                 ? Response.streaming(
-                    "text/event-stream",
-                    HEADERS,
-                    stream -> watches.add(program, call.call(), reply, stream))
+                    "text/event-stream", stream -> watches.add(program, call.call(), reply, stream))
                 : CallRoutes.single(null, reply));
   }
 

@@ -71,9 +71,7 @@ public final class CallRoutes {
       Function<Catalogue, byte[]> encoder,
       BiFunction<Submission.Call, SubmissionReply, Response> responder) {
     if (exchange.id == null) {
-      // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
-      long millis = Math.max(System.currentTimeMillis(), backend.logTimeMillis());
-      exchange.id = DatedIds.of(millis, UUID.randomUUID());
+      exchange.id = newId();
     }
     run(
         exchange,
@@ -142,9 +140,9 @@ public final class CallRoutes {
   /** Reads a batch, runs none of it, and lists the entries that fit no workflow. */
   public void check(HttpExchange exchange) {
     exchange.id = null;
-    Catalogue catalogue = runnableProgram().catalogue();
+    Program program = runnableProgram();
     exchange.parse(
-        () -> BatchReader.read(catalogue, exchange, _ -> true),
+        () -> BatchReader.read(program.catalogue(), exchange, _ -> true),
         entries -> {
           JsonWriter json = new JsonWriter().mark('[');
           for (int i = 0; i < entries.size(); i++) {
@@ -153,8 +151,36 @@ public final class CallRoutes {
               json.ascii(",\"problem\":").string(refusal.getMessage()).mark('}');
             }
           }
-          exchange.respond(Response.json(200, json.mark(']')));
+          Response response = Response.json(200, json.mark(']'));
+          if (entries.stream().anyMatch(CallRoutes::isUnknown)) {
+            respondIfCodeIsCurrent(exchange, program, response);
+          } else {
+            exchange.respond(response);
+          }
         });
+  }
+
+  private static boolean isUnknown(CallEntry entry) {
+    return entry.refusal() != null && entry.refusal().kind == Refusal.Kind.UNKNOWN;
+  }
+
+  /** A worker may have missed a deploy, so it says "unknown" only after a look-up in a batch. */
+  public void respondIfCodeIsCurrent(HttpExchange exchange, Program program, Response response) {
+    submit(
+        exchange,
+        List.of(new Submission.Lookup(newId())),
+        lookup -> {
+          if (lookup.reply(0) == null || backend.program() != program) {
+            throw Refusal.unavailable("this worker may have missed a deploy");
+          }
+          return response;
+        });
+  }
+
+  private String newId() {
+    // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
+    long millis = Math.max(System.currentTimeMillis(), backend.logTimeMillis());
+    return DatedIds.of(millis, UUID.randomUUID());
   }
 
   private void requireRoom() {
@@ -199,7 +225,16 @@ public final class CallRoutes {
       exchange.keepBody();
     }
     SubmissionReply[] replies = new SubmissionReply[entries.length];
-    Runnable respond = () -> exchange.respond(responder.apply(entries, replies));
+    Runnable respond =
+        () -> {
+          Response response = responder.apply(entries, replies);
+          // An entry with an ID has had a look-up of its own.
+          if (Arrays.stream(entries).anyMatch(entry -> entry.id() == null && isUnknown(entry))) {
+            respondIfCodeIsCurrent(exchange, program, response);
+          } else {
+            exchange.respond(response);
+          }
+        };
     RetriesAcrossDeploys retriesAcrossDeploys =
         new RetriesAcrossDeploys(backend, program, exchange, entries, replies, respond);
     List<Submission> calls = new ArrayList<>(entries.length);

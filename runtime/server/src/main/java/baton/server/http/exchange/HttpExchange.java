@@ -161,7 +161,15 @@ public final class HttpExchange {
         });
   }
 
+  /** Throws a 401 if its token has been revoked since its head arrived. */
+  public void requireAdmitted() {
+    if (!isStillAdmitted.getAsBoolean()) {
+      throw new Refusal(Refusal.Kind.UNAUTHORIZED, "the token no longer allows this");
+    }
+  }
+
   private void handle() {
+    requireAdmitted();
     int mark = BYTE_ORDER_MARK.length;
     if (bodyLength >= mark && Arrays.equals(body, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
       bodyLength -= mark;

@@ -26,7 +26,7 @@ public final class Refusal extends RuntimeException {
     }
   }
 
-  final Kind kind;
+  public final Kind kind;
 
   public Refusal(Kind kind, String message) {
     super(message, null, false, false);

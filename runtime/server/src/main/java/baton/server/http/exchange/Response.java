@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -20,21 +19,15 @@ import java.util.function.Consumer;
  *     connection then serves no other request.
  */
 public record Response(
-    int status,
-    CharSequence contentType,
-    byte[] body,
-    int length,
-    Map<String, String> streamHeaders,
-    Consumer<BodyStream> streamer) {
+    int status, CharSequence contentType, byte[] body, int length, Consumer<BodyStream> streamer) {
   private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
   public Response(int status, CharSequence contentType, byte[] body, int length) {
-    this(status, contentType, body, length, Map.of(), null);
+    this(status, contentType, body, length, null);
   }
 
-  public static Response streaming(
-      String contentType, Map<String, String> headers, Consumer<BodyStream> streamer) {
-    return new Response(200, contentType, new byte[0], 0, headers, streamer);
+  public static Response streaming(String contentType, Consumer<BodyStream> streamer) {
+    return new Response(200, contentType, new byte[0], 0, streamer);
   }
 
   public static Response json(int status, JsonWriter json) {
@@ -71,9 +64,13 @@ public record Response(
   public void forEachHeader(BiConsumer<CharSequence, CharSequence> header) {
     header.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
     if (streamer != null) {
-      streamHeaders.forEach(header);
+      // A proxy that caches, compresses or buffers a stream would hold its parts back.
+      header.accept(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
+      header.accept("x-accel-buffering", "no");
       return;
     }
+    // A cache may keep whatever does not forbid it, and a later read would then miss a write.
+    header.accept(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     header.accept(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(length));
     if (status == 503) {
       header.accept(HttpHeaderNames.RETRY_AFTER, "1");
