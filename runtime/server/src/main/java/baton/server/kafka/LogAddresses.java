@@ -3,6 +3,7 @@ package baton.server.kafka;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
@@ -53,9 +54,11 @@ public final class LogAddresses {
     return Stream.concat(listed.stream(), lastByBroker.values().stream()).distinct().toList();
   }
 
-  /** One address for each log node, once as many have been seen as were listed. */
-  synchronized List<String> current() {
-    return lastByBroker.size() < listed.size() ? all() : List.copyOf(lastByBroker.values());
+  /** One address for each log node, or empty until as many have been seen as were listed. */
+  synchronized Optional<List<String>> current() {
+    return lastByBroker.size() < listed.size()
+        ? Optional.empty()
+        : Optional.of(List.copyOf(lastByBroker.values()));
   }
 
   /**

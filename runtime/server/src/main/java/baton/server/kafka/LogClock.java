@@ -81,7 +81,11 @@ public final class LogClock {
 
   private List<Long> askLogNodes() {
     List<CompletableFuture<List<Long>>> answers =
-        settings.addresses().current().stream()
+        settings
+            .addresses()
+            .current()
+            .orElse(List.of(settings.bootstrapServers().split(",")))
+            .stream()
             .map(Address::parse)
             .filter(node -> node.port() + LogNodePorts.COUNT - 1 <= Address.LAST_PORT)
             .map(node -> CompletableFuture.supplyAsync(() -> ask(node), Thread::startVirtualThread))

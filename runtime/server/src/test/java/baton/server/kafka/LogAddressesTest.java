@@ -22,7 +22,7 @@ class LogAddressesTest {
   void aBrokerThatIsDownKeepsItsLastAddress() {
     addresses.learn(List.of(new Node(0, "x", 1), new Node(1, "y", 1), new Node(2, "z", 1)));
     addresses.learn(List.of(new Node(0, "w", 1)));
-    assertThat(addresses.current()).containsExactly("w:1", "y:1", "z:1");
+    assertThat(addresses.current().orElseThrow()).containsExactly("w:1", "y:1", "z:1");
     assertThat(addresses.forNewClient()).contains("a:1", "w:1", "y:1", "z:1").doesNotContain("x:1");
   }
 
