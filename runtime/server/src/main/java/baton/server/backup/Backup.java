@@ -233,7 +233,9 @@ public final class Backup {
 
   BackupListing.Base writeBase(Snapshot.Base base) throws IOException {
     try (BackupFolder.Draft file = folder.create("base-" + base.number())) {
-      addChanges(file, SnapshotIndex.CODEC.decode(log.state(base.number(), base.index())));
+      SnapshotIndex index = SnapshotIndex.CODEC.decode(log.state(base.number(), base.index()));
+      file.expect(index.parts().stream().mapToLong(part -> part.blobRef().length()).sum());
+      addChanges(file, index);
       return new BackupListing.Base(file.finish(), base.number());
     }
   }

@@ -219,6 +219,11 @@ final class BackupFolder {
       out = new DataOutputStream(new BufferedOutputStream(new CheckedOutputStream(file, checksum)));
     }
 
+    /** See {@link BackupStore.Upload#expect}. */
+    void expect(long totalBytes) {
+      file.expect(totalBytes);
+    }
+
     /** Returns how many bytes that took. */
     int add(BackupRecord item) throws IOException {
       byte[] encoded = BackupRecord.CODEC.encode(item);

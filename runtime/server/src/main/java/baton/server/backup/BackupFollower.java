@@ -5,6 +5,7 @@ import baton.server.archive.LogReader;
 import baton.server.backup.BackupListing.Segment;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,9 @@ public final class BackupFollower implements Closeable {
   /** A file outlasts its listing by this much, since a restore may be reading by that listing. */
   private static final Duration GARBAGE_TERM = Duration.ofHours(1);
 
+  /** A service that is starting may deny a few runs, so only this many in a row are final. */
+  static final int MAX_DENIED_RUNS = 15;
+
   private final LogReader log;
   private final BackupStore store;
   private final BackupFolder folder;
@@ -40,6 +44,7 @@ public final class BackupFollower implements Closeable {
   /** What the background work will change in the listing, or null if there is none. */
   private Future<UnaryOperator<BackupListing>> upkeep;
 
+  private int deniedRunCount;
   private Set<String> garbage = Set.of();
   private long sweptNanos = System.nanoTime();
 
@@ -60,8 +65,27 @@ public final class BackupFollower implements Closeable {
   /**
    * Adds all that has been acknowledged. After a failure it starts again from what the store holds,
    * and drops its background work, since another writer may have deleted that work's files.
+   *
+   * @throws BackupRefused if no later call can succeed
    */
   public Backup.Result catchUp() throws IOException {
+    try {
+      Backup.Result result = runOnce();
+      deniedRunCount = 0;
+      return result;
+    } catch (BackupStore.Denied denied) {
+      if (++deniedRunCount < MAX_DENIED_RUNS) {
+        throw denied;
+      }
+      throw new BackupRefused(
+          denied.getMessage()
+              + " That has lasted; check the bucket and its keys, and start again.");
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  private Backup.Result runOnce() throws IOException {
     BackupListing last = published;
     published = null;
     if (last == null && upkeep != null) {
@@ -180,6 +204,7 @@ public final class BackupFollower implements Closeable {
     Segment last = parts.getLast();
     try (BackupFolder.Draft file =
         folder.create("deltas-" + first.firstNumber() + "-" + last.lastNumber())) {
+      file.expect(parts.stream().mapToLong(part -> part.file().bytes()).sum());
       for (Segment part : parts) {
         folder.read(
             part.file(),

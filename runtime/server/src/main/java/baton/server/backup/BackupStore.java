@@ -12,8 +12,18 @@ public interface BackupStore {
   /** The file that names all the others. */
   String LISTING = "backup.json";
 
+  /** The store works, but turns this process away, as when its keys have expired. */
+  final class Denied extends IOException {
+    public Denied(String sentence, Throwable cause) {
+      super(sentence, cause);
+    }
+  }
+
   /** A file that is being written. Closing it before {@link #finish} abandons it. */
   abstract class Upload extends OutputStream {
+    /** Says roughly how large the file will be. Call it before the first write, if at all. */
+    public void expect(long bytes) {}
+
     /** Returns once all of the file is durable. */
     public abstract void finish() throws IOException;
 
@@ -26,7 +36,10 @@ public interface BackupStore {
     }
   }
 
-  /** Keeps other writers out until it is closed, unless the store {@link #isRemote}. */
+  /**
+   * Keeps other writers out until it is closed, unless the store {@link #isRemote}. That fails
+   * instead if {@link #replaceListing} would not notice them.
+   */
   Closeable lock() throws IOException;
 
   /** A remote store has no lock, so writers may race, and reading from it is costly. */

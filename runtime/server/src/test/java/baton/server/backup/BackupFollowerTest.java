@@ -1,6 +1,7 @@
 package baton.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.archive.LogReader;
 import baton.server.filelog.FileLog;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,35 @@ class BackupFollowerTest {
       }
     }
     assertThat(failureCount).isBetween(1, 39);
+  }
+
+  @Test
+  void onlyADenialThatLastsEndsIt() throws IOException {
+    AtomicBoolean denies = new AtomicBoolean();
+    BackupStore guarded =
+        (BackupStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BackupStore.class},
+                (_, method, arguments) -> {
+                  if (denies.get() && method.getExceptionTypes().length > 0) {
+                    throw new BackupStore.Denied("The token has expired.", null);
+                  }
+                  return method.invoke(store, arguments);
+                });
+    try (BackupFollower follower = followerOf(guarded)) {
+      for (int spell = 0; spell < 2; spell++) {
+        denies.set(false);
+        follower.catchUp();
+        denies.set(true);
+        for (int run = 1; run < BackupFollower.MAX_DENIED_RUNS; run++) {
+          assertThatThrownBy(follower::catchUp).isInstanceOf(BackupStore.Denied.class);
+        }
+      }
+      assertThatThrownBy(follower::catchUp)
+          .isInstanceOf(BackupRefused.class)
+          .hasMessageContaining("expired");
+    }
   }
 
   /** A step may fail before it has taken effect, or after, as when its answer is lost. */

@@ -3,20 +3,24 @@ package baton.cli.data;
 import baton.server.backup.BackupStore;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
-import software.amazon.awssdk.core.exception.SdkException;
+import java.util.Set;
+import java.util.function.Consumer;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -25,12 +29,27 @@ import software.amazon.awssdk.utils.Md5Utils;
  * listing is replaced by a conditional write, so of two writers that race only one succeeds.
  */
 final class BucketStore implements BackupStore {
-  private static final int PART_BYTES = 8 << 20;
+  private static final int MIN_PART_BYTES = 8 << 20;
 
-  /** An object has at most 10,000 parts, so they grow. */
-  private static final int PARTS_OF_ONE_SIZE = 500;
+  /**
+   * Some services want all parts but the last to be of one size. An object has at most 10,000, so
+   * the parts of a file that far outgrows its expected size do grow, after this many.
+   */
+  private static final int PARTS_OF_ONE_SIZE = 5_000;
 
-  private static final int PRECONDITION_FAILED = 412;
+  private static final int PARTS_BETWEEN_GROWTHS = 125;
+
+  /** The object on which conditional writes are tried. It stays, so that rivals can share it. */
+  private static final String PROBE = "probe.txt";
+
+  /** A condition did not hold, or another conditional write was under way. */
+  private static final Set<Integer> CONFLICTS = Set.of(409, 412);
+
+  private record Listing(byte[] bytes, String tag) {}
+
+  private interface Request<T> {
+    T send() throws IOException;
+  }
 
   private final S3Client s3;
   private final String bucket;
@@ -46,8 +65,28 @@ final class BucketStore implements BackupStore {
     this.prefix = prefix;
   }
 
+  /**
+   * Conditional writes stand in for a lock, and some services take their headers but ignore them.
+   */
   @Override
-  public Closeable lock() {
+  public Closeable lock() throws IOException {
+    byte[] text =
+        "Baton tries conditional writes on this object.\n".getBytes(StandardCharsets.UTF_8);
+    put(PROBE, text, _ -> {});
+    String otherTag = '"' + "0".repeat(32) + '"';
+    for (Consumer<PutObjectRequest.Builder> unmet : List.of(replacing(null), replacing(otherTag))) {
+      try {
+        put(PROBE, text, unmet);
+      } catch (IOException failure) {
+        if (isConflict(failure)) {
+          continue;
+        }
+        throw failure;
+      }
+      throw new IOException(
+          cannotUse(
+              "the service ignores conditional writes (If-Match, If-None-Match), so two backups could destroy each other's files. Back up to a folder, or to another service"));
+    }
     return () -> {};
   }
 
@@ -59,38 +98,50 @@ final class BucketStore implements BackupStore {
   @Override
   public Optional<byte[]> readListing() throws IOException {
     listingTag = null;
-    return ask(
-        () -> {
-          try {
-            var object = s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + LISTING));
-            listingTag = object.response().eTag();
-            return Optional.of(object.asByteArray());
-          } catch (NoSuchKeyException none) {
-            return Optional.empty();
-          }
-        });
+    Optional<Listing> stored = fetchListing();
+    listingTag = stored.map(Listing::tag).orElse(null);
+    return stored.map(Listing::bytes);
   }
 
+  /** If a response is lost, the client's retry conflicts with its own first try. */
   @Override
   public void replaceListing(String text) throws IOException {
-    listingTag = put(LISTING, text.getBytes(StandardCharsets.UTF_8), listingTag);
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    try {
+      listingTag = put(LISTING, bytes, replacing(listingTag));
+    } catch (IOException failure) {
+      Optional<Listing> stored = fetchListing();
+      if (stored.isPresent() && Arrays.equals(stored.get().bytes(), bytes)) {
+        listingTag = stored.get().tag();
+      } else if (isConflict(failure)) {
+        throw new IOException(
+            cannotUse("its listing has changed meanwhile, as when two backups write there"),
+            failure);
+      } else {
+        throw failure;
+      }
+    }
   }
 
   @Override
   public Map<String, Long> sizes() throws IOException {
-    return ask(
-        () -> {
-          Map<String, Long> sizes = new HashMap<>();
-          s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
-              .contents()
-              .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
-          return sizes;
-        });
+    return sizesOfNamesFrom("");
   }
 
   @Override
   public InputStream open(String name) throws IOException {
-    return ask(() -> s3.getObject(get -> get.bucket(bucket).key(prefix + name)));
+    return new FilterInputStream(
+        ask(() -> s3.getObject(get -> get.bucket(bucket).key(prefix + name)))) {
+      @Override
+      public int read() throws IOException {
+        return ask(in::read);
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return ask(() -> in.read(bytes, offset, length));
+      }
+    };
   }
 
   @Override
@@ -108,30 +159,93 @@ final class BucketStore implements BackupStore {
     return ("s3://" + bucket + "/" + prefix).replaceFirst("/$", "");
   }
 
-  /** Replaces the object that has that entity tag, or for null adds a new one. Returns its tag. */
-  private String put(String name, byte[] bytes, String replacedTag) throws IOException {
-    return ask(() ->
-            s3.putObject(
-                put ->
-                    put.bucket(bucket)
-                        .key(prefix + name)
-                        .contentMD5(Md5Utils.md5AsBase64(bytes))
-                        .ifMatch(replacedTag)
-                        .ifNoneMatch(replacedTag == null && name.equals(LISTING) ? "*" : null),
-                RequestBody.fromBytes(bytes)))
-        .eTag();
+  private Optional<Listing> fetchListing() throws IOException {
+    return ask(
+        () -> {
+          try {
+            var object = s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + LISTING));
+            return Optional.of(
+                new Listing(object.asByteArray(), required(object.response().eTag())));
+          } catch (NoSuchKeyException none) {
+            return Optional.empty();
+          }
+        });
   }
 
-  private <T> T ask(Supplier<T> request) throws IOException {
-    try {
-      return request.get();
-    } catch (SdkException failure) {
-      String reason =
-          failure instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED
-              ? "its listing has changed meanwhile, as when two backups write there"
-              : failure.getMessage();
-      throw new IOException("Cannot use " + this + ": " + reason + ".", failure);
+  /** The sizes of the files whose names begin with that text. */
+  private Map<String, Long> sizesOfNamesFrom(String start) throws IOException {
+    return ask(
+        () -> {
+          Map<String, Long> sizes = new HashMap<>();
+          for (var page :
+              s3.listObjectsV2Paginator(
+                  list -> list.bucket(bucket).prefix(prefix + start).delimiter("/"))) {
+            if (required(page.isTruncated())) {
+              required(page.nextContinuationToken());
+            }
+            page.contents()
+                .forEach(
+                    object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+          }
+          return sizes;
+        });
+  }
+
+  /** The condition that the object has that entity tag, or for null that there is none. */
+  private static Consumer<PutObjectRequest.Builder> replacing(String tag) {
+    return put -> put.ifMatch(tag).ifNoneMatch(tag == null ? "*" : null);
+  }
+
+  /** Returns the new object's entity tag. */
+  private String put(String name, byte[] bytes, Consumer<PutObjectRequest.Builder> condition)
+      throws IOException {
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(prefix + name)
+            .contentMD5(Md5Utils.md5AsBase64(bytes))
+            .applyMutation(condition)
+            .build();
+    return ask(() -> required(s3.putObject(request, RequestBody.fromBytes(bytes)).eTag()));
+  }
+
+  /** The client takes any 200 for a success, even one that was cut short and says nothing. */
+  private static <T> T required(T partOfResponse) throws IOException {
+    if (partOfResponse == null) {
+      throw new IOException("a response was incomplete");
     }
+    return partOfResponse;
+  }
+
+  /** The client throws more than its own exceptions, as when a connection breaks within a body. */
+  private <T> T ask(Request<T> request) throws IOException {
+    try {
+      return request.send();
+    } catch (IOException | RuntimeException failure) {
+      String message = cannotUse(Objects.toString(failure.getMessage(), failure.toString()));
+      throw failure instanceof S3Exception response && isDenial(response)
+          ? new BackupStore.Denied(message, failure)
+          : new IOException(message, failure);
+    }
+  }
+
+  /** A response without S3's code of an error is a proxy's, as during an outage. */
+  private static boolean isDenial(S3Exception response) {
+    String code = response.awsErrorDetails().errorCode();
+    return response.statusCode() / 100 == 4
+        && !CONFLICTS.contains(response.statusCode())
+        && !response.isThrottlingException()
+        && code != null
+        && !code.equals("RequestTimeout");
+  }
+
+  private static boolean isConflict(IOException failure) {
+    return failure.getCause() instanceof S3Exception response
+        && CONFLICTS.contains(response.statusCode());
+  }
+
+  private String cannotUse(String reason) {
+    return "Cannot use " + this + ": " + reason + ".";
   }
 
   /** Holds one part in memory. A file that is smaller than that takes a single request. */
@@ -144,23 +258,67 @@ final class BucketStore implements BackupStore {
     /** Null unless an upload in parts is under way. */
     private String id;
 
+    private int partBytes = MIN_PART_BYTES;
+    private long writtenBytes;
+
     PartedUpload(String name) {
       this.name = name;
       key = prefix + name;
     }
 
     @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      if (unsent.size() >= PART_BYTES * (1 + parts.size() / PARTS_OF_ONE_SIZE)) {
-        sendPart();
-      }
-      unsent.write(bytes, offset, length);
+    public void expect(long bytes) {
+      partBytes = Math.toIntExact(Math.max(MIN_PART_BYTES, 2 * bytes / PARTS_OF_ONE_SIZE));
     }
 
     @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        if (unsent.size() == nextPartBytes()) {
+          sendPart();
+        }
+        int count = Math.min(length - done, nextPartBytes() - unsent.size());
+        unsent.write(bytes, offset + done, count);
+        done += count;
+      }
+      writtenBytes += length;
+    }
+
+    /**
+     * Only the bucket's own list says whether the file is there. S3 sends its 200 before it has
+     * joined the parts, and refuses the retry of a request whose response was lost.
+     */
+    @Override
     public void finish() throws IOException {
+      IOException failure = null;
+      try {
+        sendRest();
+      } catch (IOException inDoubt) {
+        failure = inDoubt;
+      }
+      if (sizesOfNamesFrom(name).getOrDefault(name, -1L) != writtenBytes) {
+        throw failure != null
+            ? failure
+            : new IOException(cannotUse(name + " was uploaded, but is not there whole"));
+      }
+      id = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (id != null) {
+        ask(() -> s3.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id)));
+      }
+    }
+
+    private int nextPartBytes() {
+      return Math.multiplyExact(
+          partBytes, 1 + Math.max(0, parts.size() - PARTS_OF_ONE_SIZE) / PARTS_BETWEEN_GROWTHS);
+    }
+
+    private void sendRest() throws IOException {
       if (id == null) {
-        put(name, unsent.toByteArray(), null);
+        put(name, unsent.toByteArray(), _ -> {});
         return;
       }
       sendPart();
@@ -173,35 +331,32 @@ final class BucketStore implements BackupStore {
                           .key(key)
                           .uploadId(id)
                           .multipartUpload(all -> all.parts(parts))));
-      id = null;
-    }
-
-    @Override
-    public void close() throws IOException {
-      if (id != null) {
-        ask(() -> s3.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id)));
-      }
     }
 
     private void sendPart() throws IOException {
       if (id == null) {
         id =
-            ask(() -> s3.createMultipartUpload(create -> create.bucket(bucket).key(key)))
-                .uploadId();
+            ask(
+                () ->
+                    required(
+                        s3.createMultipartUpload(create -> create.bucket(bucket).key(key))
+                            .uploadId()));
       }
       byte[] bytes = unsent.toByteArray();
       int number = parts.size() + 1;
       String tag =
-          ask(() ->
-                  s3.uploadPart(
-                      part ->
-                          part.bucket(bucket)
-                              .key(key)
-                              .uploadId(id)
-                              .partNumber(number)
-                              .contentMD5(Md5Utils.md5AsBase64(bytes)),
-                      RequestBody.fromBytes(bytes)))
-              .eTag();
+          ask(
+              () ->
+                  required(
+                      s3.uploadPart(
+                              part ->
+                                  part.bucket(bucket)
+                                      .key(key)
+                                      .uploadId(id)
+                                      .partNumber(number)
+                                      .contentMD5(Md5Utils.md5AsBase64(bytes)),
+                              RequestBody.fromBytes(bytes))
+                          .eTag()));
       parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       unsent.reset();
     }
