@@ -36,12 +36,18 @@ public final class Backup {
   /**
    * What a run has done.
    *
-   * @param position the last that the backup holds
+   * @param position the last up to which the backup holds every request
+   * @param lastRequestPosition a later one if it also holds requests that were acknowledged above a
+   *     position that is still open, and else the same
    * @param hasGap whether the log had been trimmed past the end of the run before
    * @param deployPositions for each deploy, the last position that the old code ran
    */
   public record Result(
-      long position, long addedBytes, boolean hasGap, List<Long> deployPositions) {}
+      long position,
+      long lastRequestPosition,
+      long addedBytes,
+      boolean hasGap,
+      List<Long> deployPositions) {}
 
   private final LogReader log;
   private final BackupFolder folder;
@@ -95,13 +101,20 @@ public final class Backup {
       throws IOException {
     LogHead head = log.awaitSettled();
     BackupListing before = found.orElse(BackupListing.empty(head.snapshot().clusterId()));
-    if (before.endPosition() > head.nextPosition()
-        || !new HistoryCheck(log, head, folder, before.withoutUnsettled()).passes()) {
-      throw new BackupRefused(
-          folder
-              + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
-    }
-    return new Backup(log, folder, head, before.withoutUnsettled(), bytesPerSecond);
+    BackupListing settled = before.withoutUnsettledEnd();
+    UnsettledCheck.Verdict verdict =
+        before.endPosition() <= head.nextPosition()
+                && new HistoryCheck(log, head, folder, settled).passes()
+            ? UnsettledCheck.of(log, head, folder, before)
+            : UnsettledCheck.Verdict.LOST;
+    return switch (verdict) {
+      case IN_LOG -> new Backup(log, folder, head, settled, bytesPerSecond);
+      case UNKNOWN -> new Backup(log, folder, head, before, bytesPerSecond);
+      case LOST ->
+          throw new BackupRefused(
+              folder
+                  + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
+    };
   }
 
   LogHead head() {
@@ -111,10 +124,19 @@ public final class Backup {
   /** What {@link #copy} has done. */
   Result result() {
     return new Result(
-        head.nextPosition() - 1,
+        head.endPosition() - 1,
+        endOfRequests() - 1,
         addedBytes,
         hasGap,
         head.code().ancestors().stream().map(old -> old.endPosition() - 1).toList());
+  }
+
+  private long endOfRequests() {
+    return head.unsettled().stream()
+        .filter(UnsettledCheck::hasRequests)
+        .mapToLong(LoggedBatch::endPosition)
+        .max()
+        .orElse(head.endPosition());
   }
 
   /**
@@ -123,7 +145,7 @@ public final class Backup {
    */
   BackupListing copy(boolean wantsBases) throws IOException {
     copyTail("input", head.snapshot(), head.batches(), head.endPosition());
-    if (!head.unsettled().isEmpty()) {
+    if (endOfRequests() > head.endPosition()) {
       // These were acknowledged too. Each run has its own file, so that a failed one harms none.
       List<LoggedBatch> all =
           Stream.concat(head.batches().stream(), head.unsettled().stream()).toList();
@@ -148,6 +170,7 @@ public final class Backup {
   private void copyTail(String kind, Snapshot start, List<LoggedBatch> batches, long endPosition)
       throws IOException {
     if (segments.stream()
+        .filter(old -> !old.hasUnsettledBatches())
         .anyMatch(old -> old.firstNumber() == start.number() && old.endPosition() == endPosition)) {
       return;
     }

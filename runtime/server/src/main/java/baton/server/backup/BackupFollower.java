@@ -98,7 +98,7 @@ public final class BackupFollower implements Closeable {
     BackupListing next = run.copy(false);
     Backup.Result result = run.result();
     if (last != null && !result.hasGap() && run.head().isSnapshotChecked()) {
-      next = withoutOldInput(last.lastSegment(), next);
+      next = withoutOldInput(last.withoutUnsettledEnd().lastSegment(), next);
     }
     if (upkeep == null && System.nanoTime() - sweptNanos >= garbageTerm.toNanos()) {
       sweep(folder.publishAndFindGarbage(next));
@@ -123,10 +123,17 @@ public final class BackupFollower implements Closeable {
     lock.close();
   }
 
-  /** The last run's input is covered by this run's deltas and input. */
+  /**
+   * Drops the last run's input if it is empty, or this run's begins with it. Otherwise it stays
+   * until it is merged: deltas may have no input, and its end is a position that was reported.
+   */
   private static BackupListing withoutOldInput(Segment old, BackupListing next) {
-    boolean isCovered = old.deltaCount() == 0 && !old.equals(next.withoutUnsettled().lastSegment());
-    return isCovered ? next.without(old::equals) : next;
+    Segment latest = next.withoutUnsettledEnd().lastSegment();
+    boolean isCovered =
+        old.firstPosition() == old.endPosition() || old.firstNumber() == latest.firstNumber();
+    return isCovered && old.deltaCount() == 0 && !old.equals(latest)
+        ? next.without(old::equals)
+        : next;
   }
 
   private BackupListing withUpkeep(BackupListing listing) throws IOException {
@@ -165,11 +172,12 @@ public final class BackupFollower implements Closeable {
     List<Segment> small = mergeable(published);
     Snapshot.Base base = run.head().snapshot().base();
     if (!small.isEmpty()) {
+      SegmentMerger merger = new SegmentMerger(folder, published, small);
       upkeep =
           background.submit(
               () -> {
-                Segment merged = merge(small);
-                return listing -> listing.without(small::contains).with(merged);
+                Segment merged = merger.write();
+                return listing -> listing.without(merger::replaces).with(merged);
               });
     } else if (run.lacks(base)) {
       upkeep =
@@ -196,33 +204,5 @@ public final class BackupFollower implements Closeable {
       }
     }
     return List.of();
-  }
-
-  /** Each segment begins with the cut that the one before it ends with, which is kept only once. */
-  private Segment merge(List<Segment> parts) throws IOException {
-    Segment first = parts.getFirst();
-    Segment last = parts.getLast();
-    try (BackupFolder.Draft file =
-        folder.create("deltas-" + first.firstNumber() + "-" + last.lastNumber())) {
-      file.expect(parts.stream().mapToLong(part -> part.file().bytes()).sum());
-      for (Segment part : parts) {
-        folder.read(
-            part.file(),
-            item -> {
-              boolean isOpening =
-                  item instanceof BackupRecord.Cut(Snapshot cut)
-                      && cut.number() == part.firstNumber();
-              if (!isOpening || part.equals(first)) {
-                file.add(item);
-              }
-            });
-      }
-      return new Segment(
-          file.finish(),
-          first.firstNumber(),
-          last.lastNumber(),
-          first.firstPosition(),
-          last.endPosition());
-    }
   }
 }

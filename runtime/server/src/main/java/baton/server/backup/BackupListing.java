@@ -3,6 +3,7 @@ package baton.server.backup;
 import baton.engine.cluster.port.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,14 +41,24 @@ record BackupListing(
       return lastNumber - firstNumber;
     }
 
-    /** Whether it has voids that the cluster may have filled since. The next run replaces it. */
+    /**
+     * Whether it has voids that the cluster may have filled since. The next run drops it if it sees
+     * that the log has its batches.
+     */
     boolean hasUnsettledBatches() {
       return file.name().startsWith(UNSETTLED);
     }
   }
 
-  BackupListing withoutUnsettled() {
-    return without(Segment::hasUnsettledBatches);
+  /** What the last run saved above the settled position. */
+  Optional<Segment> unsettledEnd() {
+    return segments.isEmpty()
+        ? Optional.empty()
+        : Optional.of(lastSegment()).filter(Segment::hasUnsettledBatches);
+  }
+
+  BackupListing withoutUnsettledEnd() {
+    return unsettledEnd().map(last -> without(last::equals)).orElse(this);
   }
 
   BackupListing without(Predicate<Segment> isDropped) {

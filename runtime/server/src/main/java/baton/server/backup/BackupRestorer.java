@@ -23,6 +23,8 @@ import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.SnapshotStamp;
 import baton.engine.cluster.storage.TransferSteps;
+import baton.server.archive.LogHead;
+import baton.server.archive.Mark;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -63,6 +66,9 @@ public final class BackupRestorer {
   private int appendCount;
   private Snapshot.Base base = Snapshot.Base.EMPTY;
   private Snapshot written;
+
+  /** What was written. A read of the log would also show what waiting workers have added since. */
+  private LogHead restored;
 
   /** The number of the last cut that has been read from the segment in hand. */
   private long readNumber;
@@ -121,13 +127,34 @@ public final class BackupRestorer {
     }
   }
 
+  /** What the operator must know if the backup was taken while positions were open. */
+  public Optional<String> warning() {
+    if (point.source().hasUnsettledBatches()) {
+      return Optional.of(
+          "Some positions before %d were still open when the backup was taken. All that had been acknowledged is restored, but not what the cluster may have committed there later."
+              .formatted(wantedEnd));
+    } else if (listing.unsettledEnd().isPresent()
+        && wantedEnd == listing.withoutUnsettledEnd().endPosition()) {
+      return Optional.of(
+          "The backup also holds acknowledged requests after position %d. To keep them, restore without --to-position."
+              .formatted(wantedEnd - 1));
+    }
+    return Optional.empty();
+  }
+
+  /** Where the restored cluster's feed goes on. It is known once {@link #fill} has returned. */
+  public Mark mark() {
+    return restored.markAt(restored.endPosition() - 1);
+  }
+
   /** Call it once. Returns the last position that it restored. */
   public long fill(Log empty) throws IOException {
     log = new SteppedLog(empty);
     Timeline timeline = folder.timelineOf(listing);
     readUnusedLog();
     // It begins at once, or the log would pass for empty, and a cluster could be founded in it.
-    ControlLogState begun = begin(new Restored(writeCode(), listing.format()));
+    DeployedCode code = writeCode();
+    ControlLogState begun = begin(new Restored(code, listing.format()));
     writeBase();
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
     for (BackupListing.Segment segment : point.deltas()) {
@@ -135,10 +162,10 @@ public final class BackupRestorer {
       folder.read(segment.file(), this::takeDelta);
     }
     List<LoggedBatch> input = writeInput();
-    List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
-    last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
-    commit(begun, input, last);
+    Timeline resumed = timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros);
+    commit(begun, input, List.of(written, resumed));
+    restored = new LogHead(written, code, input, List.of(), resumed, listing.format());
     return wantedEnd - 1;
   }
 

@@ -33,7 +33,9 @@ record RestorePoint(
     }
     String reason = "the log had been trimmed past it when the backup was taken";
     RestorePoint withinABatch = null;
-    for (BackupListing.Segment segment : listing.segments().reversed()) {
+    List<BackupListing.Segment> settledFirst = new ArrayList<>(listing.segments().reversed());
+    settledFirst.sort(Comparator.comparing(BackupListing.Segment::hasUnsettledBatches));
+    for (BackupListing.Segment segment : settledFirst) {
       if (segment.firstPosition() > wantedEnd || segment.endPosition() < wantedEnd) {
         continue;
       }

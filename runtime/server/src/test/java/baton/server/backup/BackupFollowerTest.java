@@ -11,6 +11,8 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,6 +63,30 @@ class BackupFollowerTest {
     assertThat(new BackupFolder(store).verify().segments()).hasSizeLessThan(7);
     assertThat(store.sizes()).hasSizeLessThan(12);
     for (long position : new long[] {5, 45, 49, 1_229, 1_245, 3_219, 3_305, 3_309}) {
+      assertThat(restoredEnd(OptionalLong.of(position))).isEqualTo(position + 1);
+    }
+  }
+
+  @Test
+  void everyReportedPositionCanBeRestoredAlthoughDeltasHaveNoInput() throws IOException {
+    List<Long> reported = new ArrayList<>();
+    history.withoutFeed();
+    try (BackupFollower follower = followerOf(store)) {
+      for (int run = 0; run < 9; run++) {
+        history.batch(10, 1).batch(10, 2);
+        reported.add(follower.catchUp().position());
+        if (run % 2 == 0) {
+          history.cutWithinLastBatch();
+        }
+        for (int i = 0; i < Backup.DELTAS_IN_A_SEGMENT / 8; i++) {
+          history.batch(10, 3).cut();
+        }
+      }
+      settle(follower);
+    }
+
+    assertThat(new BackupFolder(store).verify().segments()).hasSizeLessThan(6);
+    for (long position : reported) {
       assertThat(restoredEnd(OptionalLong.of(position))).isEqualTo(position + 1);
     }
   }

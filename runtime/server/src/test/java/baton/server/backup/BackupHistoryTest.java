@@ -24,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two runs part after their first snapshot, as when a copy of the log is put back. */
 class BackupHistoryTest {
@@ -301,7 +304,9 @@ class BackupHistoryTest {
 
   @Test
   void aBackupOfADeadClusterHasWhatWasAcknowledgedAboveAGap() throws IOException {
-    assertThat(backUp(old.lead(1).place(4).finish(30, 400).finish(10, 2)).position()).isEqualTo(49);
+    Backup.Result result = backUp(old.lead(1).place(4).finish(30, 400).finish(10, 2));
+    assertThat(result.position()).isEqualTo(19);
+    assertThat(result.lastRequestPosition()).isEqualTo(39);
 
     ControlLogState restored = restore(OptionalLong.empty());
     assertThat(restored.unsettledBatches()).isEmpty();
@@ -324,6 +329,80 @@ class BackupHistoryTest {
         .extracting(LoggedBatch::digest)
         .containsExactly(3L, 33L);
     assertThat(backup).isDirectoryNotContaining("glob:**/unsettled*");
+  }
+
+  @Test
+  void thePositionOfAStalledClustersBackupMeansTheSameOnceItHasGoneOn() throws IOException {
+    OptionalLong printed =
+        OptionalLong.of(backUp(old.lead(1).place(3).finish(10, 2).finish(30, 400)).position());
+    long digest = restore(printed).batches().getLast().digest();
+    assertThat(warningAt(printed)).get().asString().contains("also holds");
+    assertThat(warningAt(OptionalLong.empty())).get().asString().contains("still open");
+
+    backUp(old.finish(20, 30));
+
+    assertThat(restore(printed).batches().getLast().digest()).isEqualTo(digest);
+    assertThat(warningAt(printed)).isEmpty();
+    assertThat(warningAt(OptionalLong.empty())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatLacksWhatWasSavedAboveAGapIsRefused(boolean keepsFeed) throws IOException {
+    backUp(old.lead(1).place(4).finish(20, 30).finish(30, 400));
+    (keepsFeed ? other : other.withoutFeed()).lead(1).place(4).finish(20, 30);
+
+    assertRefused(other);
+    assertRefused(other.closeGaps(2));
+    assertRefused(other.cut());
+    assertRefused(other.lead(3).batch(100, 5).cut());
+    assertThat(restore(OptionalLong.empty()).batches().getLast().digest()).isEqualTo(431);
+  }
+
+  @Test
+  void soIsOneThatGaveThosePositionsOutAgainAndWasTrimmed() throws IOException {
+    backUp(old.lead(1).place(4).finish(20, 30).finish(40, 400));
+    other.withoutFeed().lead(1).place(2).finish(20, 30).closeGaps(2);
+
+    assertRefused(other.lead(3).batch(100, 5).cut());
+    assertRefused(other.cut().trim());
+  }
+
+  @Test
+  void whatWasSavedAboveAGapGoesOnlyOnceTheLogIsSeenToHaveIt() throws IOException {
+    Path prompt = folder.resolve("prompt");
+    backUp(old.withoutFeed().lead(1).place(2).finish(20, 30));
+    backUp(old, prompt);
+
+    backUp(old.closeGaps(2).cut().lead(3).batch(10, 5).cut(), prompt);
+    assertThat(prompt).isDirectoryNotContaining("glob:**/unsettled*");
+
+    backUp(old.cut().trim());
+    backUp(old.batch(10, 6).cut());
+    assertThat(restore(OptionalLong.of(29)).batches().getLast().digest()).isEqualTo(31);
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(42);
+  }
+
+  @Test
+  void aLeaderThatFilledItsGapsNeedsNoOtherProof() throws IOException {
+    backUp(old.withoutFeed().lead(1).place(2).finish(20, 30));
+
+    backUp(old.finish(10, 2).cut().cut().trim());
+
+    assertThat(backup).isDirectoryNotContaining("glob:**/unsettled*");
+  }
+
+  @Test
+  void aRestoreNamesTheMarkOfWhatItWrote() throws IOException {
+    backUp(old.lead(1).batch(10, 2).cut().lead(2).batch(10, 3));
+    for (long position : new long[] {-1, 9, 15, 19, 29}) {
+      FileLog log = newLog();
+      var restorer = new BackupRestorer(new FolderStore(backup), OptionalLong.of(position));
+      restorer.fill(log);
+
+      assertThat(restorer.mark())
+          .isEqualTo(new LogReader(log, Duration.ZERO).head().markAt(position));
+    }
   }
 
   @Test
@@ -364,6 +443,10 @@ class BackupHistoryTest {
     FileLog log = newLog();
     new BackupRestorer(new FolderStore(backup), position).fill(log);
     return ControlLogState.read(log);
+  }
+
+  private Optional<String> warningAt(OptionalLong position) throws IOException {
+    return new BackupRestorer(new FolderStore(backup), position).warning();
   }
 
   private FileLog newLog() throws IOException {

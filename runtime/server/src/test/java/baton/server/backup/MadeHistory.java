@@ -14,6 +14,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
@@ -38,6 +39,7 @@ final class MadeHistory {
   private long lastCommitted;
   private long position;
   private long digest;
+  private boolean keepsInput = true;
 
   MadeHistory(Log log) {
     this.log = log;
@@ -45,6 +47,12 @@ final class MadeHistory {
         .appendTo(log);
     code = logged("first");
     commit(new Restored(code), latest);
+  }
+
+  /** Later deltas have no input, as by default. */
+  MadeHistory withoutFeed() {
+    keepsInput = false;
+    return this;
   }
 
   MadeHistory deploy(String release) {
@@ -80,7 +88,8 @@ final class MadeHistory {
   }
 
   MadeHistory finish(long firstPosition, long contents) {
-    queue.reported(firstPosition, new long[0], List.of(), contents, 0);
+    List<Payload> parts = List.of(new Payload.InlinePayload(new byte[1]));
+    queue.reported(firstPosition, new long[0], parts, contents, 0);
     commit(queue.nextManifest().orElseThrow());
     queue.committed();
     return catchUp();
@@ -123,9 +132,8 @@ final class MadeHistory {
   private MadeHistory cut(long at, long itsDigest, Snapshot.Base base, Snapshot.Base spare) {
     byte[] input = SnapshotIndex.Batches.CODEC.encode(new SnapshotIndex.Batches(unsnapshotted));
     long number = latest.number() + 1;
-    BlobRef index =
-        write(
-            new SnapshotIndex(number, latest, List.of(), Blobs.write(log, Streams.CATALOG, input)));
+    BlobRef batches = keepsInput ? Blobs.write(log, Streams.CATALOG, input) : BlobRef.NONE;
+    BlobRef index = write(new SnapshotIndex(number, latest, List.of(), batches));
     unsnapshotted.removeIf(logged -> logged.endPosition() <= at);
     latest =
         new Snapshot(

@@ -84,7 +84,9 @@ public final class BackupCommand implements Callable<Integer> {
         Backup.Result result = follower.catchUp();
         Duration lag = Duration.ofNanos(System.nanoTime() - heldAsOfNanos);
         heldAsOfNanos = startNanos;
-        if (result.position() != last.position()) {
+        if (result.position() != last.position()
+            || result.lastRequestPosition() != last.lastRequestPosition()
+            || !result.deployPositions().equals(last.deployPositions())) {
           if (lag.compareTo(MAX_LAG) > 0) {
             notes.printf("The backup was up to %d s behind the cluster.%n", lag.toSeconds());
           }
@@ -112,6 +114,11 @@ public final class BackupCommand implements Callable<Integer> {
     if (result.hasGap()) {
       notes.println(
           "Some positions since the last run cannot be restored, since the log has been trimmed; raise keepFeedSeconds.");
+    }
+    if (result.lastRequestPosition() > result.position()) {
+      notes.printf(
+          "The cluster has stopped or stalled with positions open. The backup also holds all that was acknowledged above them, up to position %d; a restore without --to-position keeps that.%n",
+          result.lastRequestPosition());
     }
     spec.commandLine().getOut().println(result.position());
   }

@@ -1,8 +1,6 @@
 package baton.cli.data;
 
 import baton.command.UsageException;
-import baton.server.archive.LogHead;
-import baton.server.archive.LogReader;
 import baton.server.backup.BackupRestorer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,24 +44,12 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean mayMeanAHost = log.isBareNewName();
     long restored = log.write(restorer::fill);
     spec.commandLine().getOut().println(restored);
-    if (mayMeanAHost) {
-      spec.commandLine()
-          .getErr()
-          .printf("Restored into a new folder, which `baton dev --dir %s` serves.%n", log.where);
-    }
-    noteMark();
-    return 0;
-  }
-
-  /** The restore has succeeded by now, so a log that does not answer only costs this note. */
-  private void noteMark() throws IOException {
     PrintWriter notes = spec.commandLine().getErr();
-    try {
-      LogHead head = log.read(LogReader::head);
-      notes.println(
-          "The feed goes on from here with --after " + head.markAt(head.endPosition() - 1));
-    } catch (UsageException unreadable) {
-      notes.println("The log is restored, but its mark is not known. " + unreadable.getMessage());
+    if (mayMeanAHost) {
+      notes.printf("Restored into a new folder, which `baton dev --dir %s` serves.%n", log.where);
     }
+    restorer.warning().ifPresent(notes::println);
+    notes.println("The feed goes on from here with --after " + restorer.mark());
+    return 0;
   }
 }
