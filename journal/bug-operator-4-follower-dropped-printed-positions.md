@@ -6,7 +6,7 @@
 
 **Cause.** Each run dropped the input of the run before, as covered by the new deltas. Without `keepFeedSeconds` those have no input.
 
-**Fix.** A run's input is dropped only if it is empty, or the next run's begins with it. Otherwise it stays until `SegmentMerger` joins the small segments, which now writes that input between their snapshots. Keeping each file for good would add 43,000 a day to the listing.
+**Fix.** A run's input is dropped only if it is empty, or the next run's begins with it. Otherwise it stays until `SegmentMerger` joins the small segments, which now writes that input between their snapshots. A restore prefers saved input to a snapshot that only holds the same requests. Keeping each file for good would add 43,000 a day to the listing.
 
 **Test.** `BackupFollowerTest.everyReportedPositionCanBeRestoredAlthoughDeltasHaveNoInput`.
 

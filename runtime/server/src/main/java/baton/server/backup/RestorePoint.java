@@ -32,12 +32,15 @@ record RestorePoint(
       throw new BackupRefused("The backup ends at position " + (listing.endPosition() - 1) + ".");
     }
     String reason = "the log had been trimmed past it when the backup was taken";
+    RestorePoint equivalent = null;
     RestorePoint withinABatch = null;
     List<BackupListing.Segment> settledFirst = new ArrayList<>(listing.segments().reversed());
     settledFirst.sort(Comparator.comparing(BackupListing.Segment::hasUnsettledBatches));
     for (BackupListing.Segment segment : settledFirst) {
       if (segment.firstPosition() > wantedEnd || segment.endPosition() < wantedEnd) {
         continue;
+      } else if (segment.hasUnsettledBatches() && (equivalent != null || withinABatch != null)) {
+        break;
       }
       Search search = new Search(wantedEnd);
       folder.read(segment.file(), search);
@@ -60,15 +63,19 @@ record RestorePoint(
         RestorePoint point =
             new RestorePoint(
                 base, deltas.get(), start, segment, hasInput ? wantedEnd : start.position());
-        if (!hasInput || !search.wouldFinishABatch) {
+        if (!hasInput) {
+          // A run may have saved the input itself, which ends at the very position.
+          equivalent = point;
+        } else if (!search.wouldFinishABatch) {
           return point;
+        } else if (withinABatch == null) {
+          // A replay cut it, and may have differed from the first run. An earlier one is safer.
+          withinABatch = point;
         }
-        // A replay cut it, and may have differed from the first run. An earlier one is safer.
-        withinABatch = withinABatch == null ? point : withinABatch;
       }
     }
-    if (withinABatch != null) {
-      return withinABatch;
+    if (equivalent != null || withinABatch != null) {
+      return equivalent != null ? equivalent : withinABatch;
     }
     throw new BackupRefused(
         "The backup cannot restore position " + (wantedEnd - 1) + ": " + reason + ".");
