@@ -14,7 +14,11 @@ With only the first mended, the simulator answered every client, and real proces
 
 **Fix.** [Heavy requests wait at their origins](341-heavy-requests-wait-at-their-origins.md). And the end of a client's input marks its calls as abandoned. They still run and get their responses unless they have to queue.
 
+That answered 147 clients in one run, and only 99 in the next, since most runs still ended after their clients had gone. Two more changes were needed.
+Newcomers get every turn while clients are giving up, with which 346 runs answered all 150. And a result no longer waits on its slow host for the next run, with which 219 did.
+
 **Tests.** `LongRequestsTest.abandonedReadsDoNotCrowdOutTheirRetries` was an expected failure. Its clients now also tell the origin when they have given up.
 `HttpConnectionTest.theCallsOfAClientThatClosesItsSocketAreNoLongerAwaited` covers the second cause.
+`LongRequestsTest.fewRunsAreWastedOnClientsThatAreAboutToGiveUp` and `HostLaneTest.aLongRequestsResultDoesNotWaitForTheNextRun` cover the two further changes.
 
 **Cost.** A client that closes only its sending half, and goes on reading, gets a 503 for calls that have queued for a second, or 200 ms for a long read.

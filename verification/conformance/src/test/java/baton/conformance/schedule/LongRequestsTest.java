@@ -248,6 +248,31 @@ class LongRequestsTest {
     assertThat(waiting).isEmpty();
   }
 
+  /** Ten times as many come as can run, and each client waits as long as four runs take. */
+  @Test
+  void fewRunsAreWastedOnClientsThatAreAboutToGiveUp() {
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(200 * EventLoop.MILLI);
+    for (int client = 0; client < 1_000; client++) {
+      Submission read = PAYROLLS.submission("", Call.on("Payroll", "p", "forecast", client));
+      attempt(client, read, 800 * EventLoop.MILLI);
+      cluster.runWithoutTheLog(20 * EventLoop.MILLI);
+    }
+
+    List<RequestTimes> runs = new ArrayList<>();
+    cluster.runWithoutTheLog(2 * EventLoop.SECOND);
+    while (cluster.unansweredCount() > 0) {
+      cluster.runBatch(0).answers().stream()
+          .filter(answer -> answer.reply() != null)
+          .forEach(answer -> runs.add(answer.reply().times()));
+    }
+
+    assertThat(runs).hasSizeGreaterThan(80);
+    assertThat(
+            runs.stream().filter(run -> run.ranNanos() - run.admittedNanos() > 800_000_000).count())
+        .isLessThan(10);
+  }
+
   @Test
   void theBacklogOfClientsThatHaveGoneIsDropped() {
     mayRefuse = true;

@@ -66,6 +66,10 @@ final class HeavyQueue {
 
   private final List<Entry> sent = new ArrayList<>();
   private boolean hasSentNewest;
+
+  /** How long the last request that was dropped had waited. */
+  private long patienceNanos;
+
   private long lastEndNanos;
   private long lastGapNanos;
 
@@ -119,7 +123,7 @@ final class HeavyQueue {
       while (line.entries.peek() instanceof Entry first
           && (isAbandoned(first, nowNanos) || waitsTooLong(line, aheadNanos, nowNanos))) {
         remove(first);
-        handedBack.accept(first.request);
+        handBack(first, nowNanos);
       }
       aheadNanos += line.entries.isEmpty() ? 0 : turnNanos;
     }
@@ -135,7 +139,7 @@ final class HeavyQueue {
       Entry next = goesFirst(waiting.getLast(), inTurn, nowNanos) ? waiting.getLast() : inTurn;
       remove(next);
       if (isAbandoned(next, nowNanos)) {
-        handedBack.accept(next.request);
+        handBack(next, nowNanos);
         continue;
       } else if (lines.remove(next.client().client()) instanceof Line line) {
         line.sinceNanos = nowNanos;
@@ -149,13 +153,21 @@ final class HeavyQueue {
 
   /**
    * While there is a backlog, every other turn goes to a newcomer. Otherwise clients that wait for
-   * less than the queue takes would each give up just as their turn had come.
+   * less than the queue takes would each give up just as their turn had come. Newcomers get every
+   * turn until the other has outlasted the last client that gave up.
    */
   private boolean goesFirst(Entry newest, Entry inTurn, long nowNanos) {
     long waitedNanos = nowNanos - inTurn.sinceNanos;
-    return !hasSentNewest
+    return (!hasSentNewest || waitedNanos <= patienceNanos)
         && waitedNanos > AdmissionWindow.TARGET_NANOS
         && nowNanos - newest.sinceNanos < waitedNanos / 2;
+  }
+
+  private void handBack(Entry entry, long nowNanos) {
+    if (!entry.client().isAwaited()) {
+      patienceNanos = nowNanos - entry.sinceNanos;
+    }
+    handedBack.accept(entry.request);
   }
 
   /** It must be the first or the last of its line. */

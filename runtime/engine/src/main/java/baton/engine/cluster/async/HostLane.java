@@ -55,6 +55,7 @@ final class HostLane {
   private final LaneLoad load;
   private final StageTimes times = new StageTimes();
   private final int sequencer;
+  private final boolean isSlow;
   private final List<Envelope> inbox = new ArrayList<>();
   private List<Envelope> urgent = new ArrayList<>();
 
@@ -93,6 +94,7 @@ final class HostLane {
     this.platform = platform;
     this.lane = lane;
     sequencer = context.topology().sequencer();
+    isSlow = context.topology().isSlowHost(address);
     this.results = results;
     load = new LaneLoad(platform.monotonicNanos());
     decoder = new HostDecoder(context);
@@ -222,6 +224,9 @@ final class HostLane {
           nextEncoder = nextEncoder == CodecLane.FIRST ? CodecLane.SECOND : CodecLane.FIRST;
         }
         nextNanos = output.wakeAtNanos();
+        if (isSlow && !(output.closed().isEmpty() && output.envelopes().isEmpty())) {
+          break; // Or they would wait for a long run.
+        }
       }
       long workedNanos = platform.monotonicNanos() - startNanos;
       encoding.accept(nextEncoder, inTurn(() -> () -> endJob(workedNanos)));

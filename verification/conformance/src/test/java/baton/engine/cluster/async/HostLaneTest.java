@@ -70,6 +70,22 @@ class HostLaneTest implements HostLane.Results {
     assertThat(lane.counters().get(AsyncCounter.VISITS)).isEqualTo(runCount);
   }
 
+  @Test
+  void aLongRequestsResultDoesNotWaitForTheNextRun() {
+    int slowHost = topology.slowHost(0);
+    HostLane lane = laneOf(slowHost, RehearsalLane.RESERVING, Long.MAX_VALUE);
+    for (int age = 1; age <= 2; age++) {
+      lane.receive(new Envelope(0, slowHost, AsyncCodec.encode(read(age, 300_000))));
+      takeTurn(lane);
+    }
+
+    lane.receive(new Envelope(topology.sequencer(), slowHost, AsyncCodec.encode(placed(0))));
+    takeTurn(lane);
+
+    assertThat(sent).contains("1 ran at 0");
+    assertThat(lane.counters().get(AsyncCounter.VISITS)).isOne();
+  }
+
   /** A mark that passed a batch's luggage would leave its writes out of the snapshot. */
   @Test
   void aHostsEnvelopesKeepTheirOrderWhenItsEncodersEndInAnother() {
