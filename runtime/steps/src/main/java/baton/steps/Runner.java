@@ -2,6 +2,7 @@ package baton.steps;
 
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.steps.bytes.ByteSlice;
 import java.util.List;
 
 /**
@@ -65,6 +66,19 @@ public interface Runner {
    * @throws UnreadableState which a {@link Host} lets pass, without changing the current cell
    */
   Entity decode(EntityType type, String key, byte[] state);
+
+  /**
+   * Bytes that depend only on the entity's values, and are valid until this runner is next used. A
+   * stored form is not so: it also shows which version wrote it, and when it was last encoded.
+   */
+  default ByteSlice canonicalForm(Entity entity) {
+    return ByteSlice.of(encode(entity));
+  }
+
+  /** The same for a stored entity. Not during a visit. */
+  default ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
+    return canonicalForm(decode(type, key, state));
+  }
 
   /**
    * Roughly the heap that the entity which was last encoded or decoded takes as objects. Its stored

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Two workers and three log nodes under {@code baton cluster}. Closing it kills them all. */
+/** Two workers and three log nodes under {@code baton cluster}. Closing it stops them all. */
 final class ClusterProcesses extends WorkerEndpoint {
   private final int firstPort;
   private final Path application;

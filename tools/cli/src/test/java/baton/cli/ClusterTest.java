@@ -50,7 +50,7 @@ class ClusterTest {
       assertThat(cluster("start", name).errors()).isEmpty();
     }
     awaitTrimmings(3);
-    assertThat(cluster("down").status()).isZero(); // In the middle of the load, like a blackout.
+    killAll(); // In the middle of the load, like a blackout.
 
     for (int worker = 0; worker < 4; worker++) {
       empty("worker-" + worker);
@@ -58,6 +58,13 @@ class ClusterTest {
     bank.useWorkers(port, 7);
     up(Bank.writeSource(application, "two"), 7);
     assertThat(bank.version()).as("a start deploys nothing").isEqualTo("one");
+
+    bank.moveSome();
+    assertThat(cluster("down").status()).isZero();
+    long replayCount = countReplays();
+    assertThat(replayCount).isPositive();
+    up(application, 7);
+    assertThat(countReplays()).as("a stop under load leaves no replay").isEqualTo(replayCount);
     loading = false;
     load.join();
     bank.audit();
@@ -164,6 +171,22 @@ class ClusterTest {
     process.onExit().join();
   }
 
+  private void killAll() throws IOException {
+    List<ProcessHandle> processes =
+        nodes().map(node -> ProcessHandle.of(node.path("pid").asLong()).orElseThrow()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+  }
+
+  private long countReplays() throws IOException {
+    long count = 0;
+    for (int worker = 0; worker < 7; worker++) {
+      String output = Files.readString(folder.resolve("cluster/output/worker-" + worker + ".log"));
+      count += output.lines().filter(line -> line.contains("replaying: positions")).count();
+    }
+    return count;
+  }
+
   private void empty(String name) throws IOException {
     Path data = Path.of(node(name).path("data").asText());
     try (Stream<Path> files = Files.walk(data)) {
@@ -173,14 +196,13 @@ class ClusterTest {
     }
   }
 
-  private JsonNode node(String name) throws IOException {
+  private Stream<JsonNode> nodes() throws IOException {
     JsonNode listing = new ObjectMapper().readTree(folder.resolve("cluster/cluster.json").toFile());
-    return listing
-        .path("nodes")
-        .valueStream()
-        .filter(node -> node.path("name").asText().equals(name))
-        .findAny()
-        .orElseThrow();
+    return listing.path("nodes").valueStream();
+  }
+
+  private JsonNode node(String name) throws IOException {
+    return nodes().filter(node -> node.path("name").asText().equals(name)).findAny().orElseThrow();
   }
 
   private Commands.Outcome cluster(String command, Object... more) {

@@ -6,7 +6,12 @@ import baton.steps.bytes.Tag;
 
 /**
  * What all the transactions of a batch share. A transaction's number within the batch, added to the
- * first position, is its position. The seed and the limits are the same throughout a generation.
+ * first position, is its position. All but the position, the time and the rules for IDs is the same
+ * throughout a generation.
+ *
+ * @param environment names what results depend on beside the log, such as the JDK. It is the same
+ *     on every worker that ran a call, and empty if it is not known
+ * @param digestsWrites whether the digest covers what the calls wrote, and not only their replies
  */
 public record Batch(
     @Tag(1) long firstPosition,
@@ -14,7 +19,20 @@ public record Batch(
     @Tag(3) long seedHigh,
     @Tag(4) long seedLow,
     @Tag(5) Limits limits,
-    @Tag(6) IdRules idRules) {
+    @Tag(6) IdRules idRules,
+    @Tag(7) String environment,
+    @Tag(value = 8, since = 16) boolean digestsWrites) {
+  /** One of no known environment. */
+  public Batch(
+      long firstPosition,
+      long timeMillis,
+      long seedHigh,
+      long seedLow,
+      Limits limits,
+      IdRules idRules) {
+    this(firstPosition, timeMillis, seedHigh, seedLow, limits, idRules, "", true);
+  }
+
   /** One that refuses no ID. */
   public Batch(long firstPosition, long timeMillis, long seedHigh, long seedLow, Limits limits) {
     this(firstPosition, timeMillis, seedHigh, seedLow, limits, IdRules.NONE);
@@ -29,7 +47,27 @@ public record Batch(
     return new Facts(position, timeMillis, seedHigh, seedLow, lowerLimits);
   }
 
+  public Batch in(String otherEnvironment) {
+    return new Batch(
+        firstPosition,
+        timeMillis,
+        seedHigh,
+        seedLow,
+        limits,
+        idRules,
+        otherEnvironment,
+        digestsWrites);
+  }
+
   public Batch movedTo(long position, long laterTimeMillis, IdRules laterRules) {
-    return new Batch(position, laterTimeMillis, seedHigh, seedLow, limits, laterRules);
+    return new Batch(
+        position,
+        laterTimeMillis,
+        seedHigh,
+        seedLow,
+        limits,
+        laterRules,
+        environment,
+        digestsWrites);
   }
 }

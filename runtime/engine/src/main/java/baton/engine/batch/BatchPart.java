@@ -17,7 +17,11 @@ import java.util.stream.Collectors;
  * so a replay may run each group on any worker, after fetching its keys. Each worker writes one
  * part once the plan is known and another after the run, and parts may be joined end to end.
  */
-public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<StruckCall> strikes) {
+public record BatchPart(
+    List<LoggedCall> calls,
+    List<LoggedKey> keys,
+    List<StruckCall> strikes,
+    List<UndigestedKey> undigested) {
   /**
    * @param imposedError null, or the JSON of an abort that came from a worker's lack of memory and
    *     not from the code. A replay gives it again without running the call
@@ -30,11 +34,17 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
   /** The call at that position had no effect. It may be in another part. */
   public record StruckCall(int group, long position) {}
 
+  /** The digest of the batch that begins at that position leaves this entity out. */
+  public record UndigestedKey(long batchPosition, int typeNumber, String key) {}
+
   /**
    * A batch whose runner is known has one group of calls. The keys that it does not write are in
    * this other one.
    */
   public static final int ONLY_READ = 1;
+
+  /** In place of a key's group, for an {@link UndigestedKey}. */
+  private static final int UNDIGESTED = Integer.MAX_VALUE - 1;
 
   private static final int HEADER = 0;
   private static final int CALL = 1;
@@ -64,6 +74,10 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
 
     public void addKey(int group, int typeNumber, String key) {
       out.writeUnsigned(KEY + (long) typeNumber).writeUnsigned(group).writeString(key);
+    }
+
+    public void addUndigested(int typeNumber, String key) {
+      addKey(UNDIGESTED, typeNumber, key);
     }
 
     public void addStrike(int group, int transaction) {
@@ -135,13 +149,23 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
       new Writer(scratch, struck.position).addStrike(struck.group, 0);
       out.writeRaw(scratch.array(), 0, scratch.size());
     }
+    for (UndigestedKey left : undigested) {
+      new Writer(scratch, left.batchPosition).addUndigested(left.typeNumber, left.key);
+      out.writeRaw(scratch.array(), 0, scratch.size());
+    }
     Writer names = new Writer(scratch, 0);
     keys.forEach(logged -> names.addKey(logged.group, logged.typeNumber, logged.key));
     return out.writeRaw(scratch.array(), 0, scratch.size()).toByteArray();
   }
 
+  /** One whose lists can be added to. */
+  public static BatchPart empty() {
+    return new BatchPart(
+        new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  }
+
   public static BatchPart decode(byte[] bytes) {
-    BatchPart part = new BatchPart(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    BatchPart part = empty();
     long firstPosition = 0;
     for (ByteReader in = new ByteReader(PartCompression.expand(bytes)); in.hasMore(); ) {
       int tag = in.readBelow(Integer.MAX_VALUE);
@@ -155,7 +179,12 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
         int group = in.readBelow(Integer.MAX_VALUE);
         part.strikes.add(new StruckCall(group, firstPosition + in.readBelow(Integer.MAX_VALUE)));
       } else {
-        part.keys.add(new LoggedKey(in.readBelow(Integer.MAX_VALUE), tag - KEY, in.readString()));
+        int group = in.readBelow(Integer.MAX_VALUE);
+        if (group == UNDIGESTED) {
+          part.undigested.add(new UndigestedKey(firstPosition, tag - KEY, in.readString()));
+        } else {
+          part.keys.add(new LoggedKey(group, tag - KEY, in.readString()));
+        }
       }
     }
     return part;

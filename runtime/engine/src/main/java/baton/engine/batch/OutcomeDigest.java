@@ -1,14 +1,16 @@
 package baton.engine.batch;
 
+import baton.abi.EntityType;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.calls.Errors;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * Hashes a transaction's outcome, for the digest by which a replay checks that it gives the same
- * results as the first run. It is not cryptographic. Digests are in the log, so the function must
- * never change.
+ * Hashes a transaction's outcome and the entities that it wrote, for the digest by which a replay
+ * checks that it gives the same results as the first run. It is not cryptographic. Digests are in
+ * the log, so the function must never change.
  */
 public final class OutcomeDigest {
   private OutcomeDigest() {}
@@ -29,12 +31,17 @@ public final class OutcomeDigest {
    */
   public static long of(long position, boolean hasCommitted, byte[] body) {
     return hash(
-        position << 1 | (hasCommitted ? 1 : 0), hasCommitted ? body : Errors.withoutTrace(body));
+        position << 1 | (hasCommitted ? 1 : 0),
+        new ByteReader(hasCommitted ? body : Errors.withoutTrace(body)));
   }
 
-  private static long hash(long seed, byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    long hash = HashCommon.murmurHash3(seed) + bytes.length;
+  /** Of one version of an entity. That of an entity which does not exist is zero. */
+  public static long ofEntity(EntityType type, String key, ByteSlice canonicalForm) {
+    return hash(((long) type.number() << Integer.SIZE) + key.hashCode(), canonicalForm.reader());
+  }
+
+  private static long hash(long seed, ByteReader in) {
+    long hash = HashCommon.murmurHash3(seed) + in.remaining();
     while (in.remaining() >= Long.BYTES) {
       hash = HashCommon.murmurHash3(hash ^ in.readLong());
     }

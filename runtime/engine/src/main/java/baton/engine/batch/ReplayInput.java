@@ -2,7 +2,9 @@ package baton.engine.batch;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What one worker holds of the parts that it reads for a replay. Many workers may have written
@@ -18,6 +20,7 @@ public final class ReplayInput {
   private final List<BatchPart.LoggedCall> calls = new ArrayList<>();
   private final List<BatchPart.LoggedKey> keys = new ArrayList<>();
   private final List<BatchPart.StruckCall> strikes = new ArrayList<>();
+  private final Set<BatchPart.UndigestedKey> undigested = new HashSet<>();
   private long endPosition;
   private long callBytes;
   private long keyBytes;
@@ -47,6 +50,7 @@ public final class ReplayInput {
       }
     }
     part.strikes().stream().filter(struck -> covers(struck.position())).forEach(strikes::add);
+    undigested.addAll(part.undigested());
     if (callBytes > maxBytes) {
       calls.sort(Comparator.comparingLong(BatchPart.LoggedCall::position));
       while (callBytes > maxBytes && calls.getLast().position() > calls.getFirst().position()) {
@@ -76,6 +80,10 @@ public final class ReplayInput {
 
   public List<BatchPart.StruckCall> strikes() {
     return strikes;
+  }
+
+  public Set<BatchPart.UndigestedKey> undigested() {
+    return undigested;
   }
 
   private boolean covers(long position) {

@@ -9,6 +9,7 @@ import baton.engine.cluster.health.StragglerDetector;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
 import baton.engine.cluster.membership.Reconfigurator;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineCoordinator;
 import baton.engine.cluster.scheduling.OrderProgress;
 import baton.engine.cluster.scheduling.Ordering;
@@ -25,6 +26,8 @@ import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.WireFrame;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What the leader, which is worker zero, does besides being a member: it orders requests, takes
@@ -50,6 +53,9 @@ final class LeaderRole {
   private final long firstPosition;
   private boolean going;
   private long goingSince;
+
+  /** It stays set, since a generation that has drained never serves again. */
+  private boolean isStopping;
 
   LeaderRole(
       WorkerServices services,
@@ -172,7 +178,10 @@ final class LeaderRole {
     stragglerDetector.noteBatches(
         !going || progress.hasUncommitted(), progress.committedPosition());
     stragglerDetector.tick(monitor, snapshotCoordinator.isLate(), isReplayAdvancing);
-    if (going) {
+    isStopping |= going && reconfigurator.isClusterStopping();
+    if (isStopping) {
+      drainToStop();
+    } else if (going) {
       snapshotCoordinator.tick();
       quarantine.tick(clock.now() - goingSince);
       reconfigurator.tick(
@@ -206,12 +215,27 @@ final class LeaderRole {
       return;
     }
     Roster plan = reconfigurator.readyPlan().get();
-    ordering.drain();
-    if (!ordering.progress().isAllInSnapshot()) {
-      snapshotCoordinator.cutNow();
-    } else if (handover.isDue(settings.membership().heartbeatMillis())) {
+    if (drain() && handover.isDue(settings.membership().heartbeatMillis())) {
       handOver(plan);
     }
+  }
+
+  /** The next start may be on another JDK or release, so it is left nothing to replay. */
+  private void drainToStop() {
+    if (drain()) {
+      List<Integer> all = IntStream.range(0, channel.roster().size()).boxed().toList();
+      channel.send(BroadcastTree.LEADER, new Message.Dismiss(all, LifecycleEvent.ALL_LEAVING));
+    }
+  }
+
+  /** Places no more batches, and returns whether a snapshot holds all that were. */
+  private boolean drain() {
+    ordering.drain();
+    if (ordering.progress().isAllInSnapshot()) {
+      return true;
+    }
+    snapshotCoordinator.cutNow();
+    return false;
   }
 
   private void handOver(Roster plan) {

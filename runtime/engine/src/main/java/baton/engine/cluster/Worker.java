@@ -312,10 +312,10 @@ public final class Worker {
       return;
     }
     Optional<Generation> generation = roles.generation();
-    boolean isLast =
-        generation.filter(own -> own.roster().size() == 1).isPresent()
-            && admission.heldCount() == 0;
-    if (isLast || !roles.isInside()) {
+    boolean isLast = generation.filter(own -> own.roster().size() == 1).isPresent();
+    if (isLast && admission.heldCount() > 0) {
+      return; // Nobody else could answer those calls.
+    } else if (!roles.isInside() || (isLast && !generation.get().isServing())) {
       roles.retire();
       leaveCallbacks.forEach(Runnable::run);
       leaveCallbacks.clear();

@@ -13,6 +13,7 @@ import java.util.Map;
 public final class DigestCheck {
   private final List<LoggedBatch> batches;
   private final long snapshotPosition;
+  private final ReplayEnvironment environment;
 
   /** What has been replayed of the batches that are not checked yet, by their first positions. */
   private final Map<Long, ReplayedCalls> unchecked = new HashMap<>();
@@ -23,7 +24,8 @@ public final class DigestCheck {
   /** The last place where a snapshot was cut, or the replay stopped for one. */
   private long cutPosition;
 
-  public DigestCheck(Snapshot snapshot, List<LoggedBatch> batches) {
+  public DigestCheck(Snapshot snapshot, List<LoggedBatch> batches, ReplayEnvironment environment) {
+    this.environment = environment;
     this.batches = batches;
     snapshotPosition = snapshot.position();
     cutPosition = snapshotPosition;
@@ -62,6 +64,11 @@ public final class DigestCheck {
               ? ", in the request " + calls.firstRequestId()
               : ", among %d requests from %s on"
                   .formatted(calls.callCount(), calls.firstRequestId());
+    }
+    if (environment.differsFrom(logged.batch())) {
+      where +=
+          ". It first ran on JDK %s, and this worker has JDK %s"
+              .formatted(logged.batch().environment(), environment.name());
     }
     String caveat =
         cutPosition > first

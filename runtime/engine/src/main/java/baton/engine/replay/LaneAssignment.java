@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -32,12 +33,13 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
    * Takes batches from the start of the list until a lane has a budget's worth. Empty if one worker
    * had better run them, or the log does not say who first did.
    */
-  static Optional<LaneAssignment> of(List<LoggedBatch> batches, int workerCount, long budgetBytes) {
+  static Optional<LaneAssignment> of(
+      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
     List<IntList> lanes = Stream.<IntList>generate(IntArrayList::new).limit(workerCount).toList();
-    Map<Integer, Integer> workersByRunner = balance(batches, workerCount, budgetBytes);
+    Map<Integer, Integer> workersByRunner = balance(batches, workerCount, environment, budgetBytes);
     long[] laneBytes = new long[workerCount];
     int count = 0;
-    for (; count < batches.size() && mayJoin(batches, count); count++) {
+    for (; count < batches.size() && mayJoin(batches, count, environment); count++) {
       LoggedBatch logged = batches.get(count);
       if (!logged.parts().isEmpty()) {
         Integer worker = workersByRunner.get(logged.runner());
@@ -59,10 +61,15 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
     return (int) lanes.stream().filter(lane -> !lane.isEmpty()).count();
   }
 
-  /** A stretch never spans the positions that a restore has skipped. */
-  private static boolean mayJoin(List<LoggedBatch> batches, int index) {
+  /**
+   * A stretch never spans the positions that a restore has skipped. A batch of another environment
+   * is left to the coordinator, which sees whether its digest is complete.
+   */
+  private static boolean mayJoin(
+      List<LoggedBatch> batches, int index, ReplayEnvironment environment) {
     LoggedBatch logged = batches.get(index);
     return (logged.parts().isEmpty() || logged.runner() != LoggedBatch.UNKNOWN_RUNNER)
+        && !environment.differsFrom(logged.batch())
         && (index == 0 || logged.batch().firstPosition() == batches.get(index - 1).endPosition());
   }
 
@@ -70,11 +77,17 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
    * Each runner's work goes to the lane that has least, the largest first. The leader comes last.
    */
   private static Map<Integer, Integer> balance(
-      List<LoggedBatch> batches, int workerCount, long budgetBytes) {
-    long[] loads = new long[Math.min(workerCount, MAX_LANES)];
+      List<LoggedBatch> batches, int workerCount, ReplayEnvironment environment, long budgetBytes) {
+    int[] workers =
+        IntStream.range(0, workerCount)
+            .filter(worker -> !environment.foreignWorkers().contains(worker))
+            .toArray();
+    long[] loads = new long[Math.min(workers.length, MAX_LANES)];
     Map<Integer, Long> bytesByRunner = new TreeMap<>();
     long mostBytes = 0;
-    for (int i = 0; i < batches.size() && mayJoin(batches, i) && mostBytes <= budgetBytes; i++) {
+    for (int i = 0;
+        i < batches.size() && mayJoin(batches, i, environment) && mostBytes <= budgetBytes;
+        i++) {
       LoggedBatch logged = batches.get(i);
       mostBytes =
           Math.max(
@@ -91,7 +104,7 @@ record LaneAssignment(int batchCount, List<IntList> lanes) {
         least = loads[lane] < loads[least] ? lane : least;
       }
       loads[least] += bytesByRunner.get(runner);
-      workersByRunner.put(runner, workerCount - 1 - least);
+      workersByRunner.put(runner, workers[workers.length - 1 - least]);
     }
     return workersByRunner;
   }

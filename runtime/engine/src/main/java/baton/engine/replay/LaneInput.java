@@ -19,10 +19,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +83,7 @@ final class LaneInput {
   final Int2ObjectLinkedOpenHashMap<Step> steps = new Int2ObjectLinkedOpenHashMap<>();
 
   final SlotTable<Copy> copies = new SlotTable<>();
+  final Set<BatchPart.UndigestedKey> undigested = new HashSet<>();
 
   /** By owner, in the order in which they are claimed. */
   final List<List<Copy>> claimed;
@@ -114,6 +117,7 @@ final class LaneInput {
           }
           Step step = new Step(index, logged.batch(), BatchPart.effectiveCalls(parts));
           steps.put(step.index, step);
+          parts.forEach(part -> undigested.addAll(part.undigested()));
           parts.forEach(part -> part.keys().forEach(key -> addUse(step, key, types, owners)));
         });
   }

@@ -1,6 +1,5 @@
 package baton.engine.replay;
 
-import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.control.LoggedBatch;
@@ -64,6 +63,7 @@ public final class ReplayCoordinator {
   private final long fingerprintKey;
   private final long budgetBytes;
   private final long laneBudgetBytes;
+  private final ReplayEnvironment environment;
   private final ReplayMember.Ports ports;
   private final Listener listener;
   private final DigestCheck digests;
@@ -103,6 +103,7 @@ public final class ReplayCoordinator {
       List<LoggedBatch> batches,
       long budgetBytes,
       long laneBudgetBytes,
+      ReplayEnvironment environment,
       ReplayMember.Ports ports,
       Listener listener) {
     this.listener = listener;
@@ -111,9 +112,10 @@ public final class ReplayCoordinator {
     this.batches = List.copyOf(batches);
     this.budgetBytes = budgetBytes;
     this.laneBudgetBytes = laneBudgetBytes;
+    this.environment = environment;
     this.ports = ports;
     fingerprintKey = snapshot.fingerprintKey();
-    digests = new DigestCheck(snapshot, this.batches);
+    digests = new DigestCheck(snapshot, this.batches, environment);
     reached =
         new CutPoint(
             snapshot.position(),
@@ -194,7 +196,10 @@ public final class ReplayCoordinator {
     return first < reached.position() || first < abandonedEnd
         ? Optional.empty()
         : LaneAssignment.of(
-            batches.subList(nextBatch, batches.size()), owners.workerCount(), laneBudgetBytes);
+            batches.subList(nextBatch, batches.size()),
+            owners.workerCount(),
+            environment,
+            laneBudgetBytes);
   }
 
   private void deal(LaneAssignment assignment) {
@@ -240,15 +245,26 @@ public final class ReplayCoordinator {
     long end = stretch.getLast().endPosition();
     ports.read(
         log -> InputReader.read(log, parts, first, end, budgetBytes),
-        input -> begin(stretch.stream().map(LoggedBatch::batch).toList(), input));
+        input -> begin(stretch, input));
   }
 
-  private void begin(List<Batch> stretch, ReplayInput input) {
+  private void begin(List<LoggedBatch> stretch, ReplayInput input) {
     require(Stage.READING);
+    environment.requireCheckable(stretch, input.undigested());
     stretchEnd = input.endPosition();
     List<BatchPart.LoggedCall> calls =
-        BatchPart.effectiveCalls(List.of(new BatchPart(input.calls(), List.of(), input.strikes())));
-    host = new ReplayHost(program, stretch, calls, stretchEnd, fingerprintKey, budgetBytes, true);
+        BatchPart.effectiveCalls(
+            List.of(new BatchPart(input.calls(), List.of(), input.strikes(), List.of())));
+    host =
+        new ReplayHost(
+            program,
+            stretch.stream().map(LoggedBatch::batch).toList(),
+            calls,
+            input.undigested(),
+            stretchEnd,
+            fingerprintKey,
+            budgetBytes,
+            true);
     fetch(
         input.keys().stream()
             .map(logged -> new Name(logged.typeNumber(), logged.key()))

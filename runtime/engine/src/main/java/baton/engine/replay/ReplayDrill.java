@@ -72,7 +72,15 @@ public final class ReplayDrill {
     Wiring first = new Wiring(0);
     coordinator =
         new ReplayCoordinator(
-            program, WORKERS, snapshot, batches, budgetBytes, budgetBytes, first, first);
+            program,
+            WORKERS,
+            snapshot,
+            batches,
+            budgetBytes,
+            budgetBytes,
+            ReplayEnvironment.ANY,
+            first,
+            first);
     coordinator.start();
     while (events.poll() instanceof Runnable event) {
       event.run();

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -62,6 +63,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final Runner.Parking parking;
   private final ReplayScout scout;
   private final ReplayedOutcomes outcomes;
+  private final ReplayedWrites writes;
   private volatile boolean isCancelled;
   private int nextCall;
   private long countedCalls;
@@ -80,6 +82,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
 
   // The call in progress.
   private final List<ReplaySlot> written = new ArrayList<>();
+  private Batch batch;
   private Outcome.Call waiting;
 
   /** The copy that was entered last, and its size before that decoded it. */
@@ -92,6 +95,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       Program program,
       List<Batch> batches,
       List<BatchPart.LoggedCall> calls,
+      Set<BatchPart.UndigestedKey> undigested,
       long endPosition,
       long fingerprintKey,
       long budgetBytes,
@@ -104,6 +108,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     this.isSoleHost = isSoleHost;
     executor = new StepExecutor(program, 0);
     parking = executor.newParking();
+    writes = new ReplayedWrites(executor, undigested);
     scout = new ReplayScout(program, budgetBytes, this::lentValueOf, this::factsOf);
   }
 
@@ -169,6 +174,8 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       scout.noteUse();
       uncounted = copy;
       uncountedBytes = copy.memoryBytes();
+    } else if (copy != null) {
+      writes.entering(batch, copy);
     }
     return copy;
   }
@@ -223,7 +230,8 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   /** Starts the next call, or carries on with it. Returns whether it has ended. */
   private boolean proceed() {
     BatchPart.LoggedCall logged = calls.get(nextCall);
-    Facts facts = factsOf(logged);
+    batch = batchOf(logged);
+    Facts facts = batch.factsAt(logged.position());
     if (logged.imposedError() != null) {
       finish(logged, new Outcome.Aborted(logged.imposedError()));
       return true;
@@ -253,16 +261,20 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
     Undo undo = executor.undo();
     if (hasCommitted) {
-      written.forEach(ReplaySlot::keepWrites);
+      written.forEach(slot -> writes.keep(batch, slot));
     } else {
       undo.revert(0, undo.mark());
     }
     forgetRun();
     scout.noteEnd();
     nextCall++;
-    if (outcomes.add(batchOf(logged), logged, outcome) instanceof byte[] record) {
+    if (outcomes.add(batch, logged, outcome) instanceof byte[] record) {
       records.add(new Recorded(logged.call().requestId(), record));
       heldBytes += record.length;
+    }
+    if (nextCall < calls.size()
+        && batchOf(calls.get(nextCall)).firstPosition() != batch.firstPosition()) {
+      outcomes.addWrites(writes.takeDigest());
     }
   }
 
@@ -300,6 +312,9 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   private Slice endSlice() {
+    if (waiting == null) {
+      outcomes.addWrites(writes.takeDigest());
+    }
     copies.clear();
     Queue<ReplaySlot> changed = new ArrayDeque<>();
     for (var each = originals.entrySet().iterator(); each.hasNext() && waiting == null; ) {

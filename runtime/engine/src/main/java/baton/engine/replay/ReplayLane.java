@@ -41,6 +41,8 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private final long budgetBytes;
   private final StepExecutor executor;
   private final ReplayedOutcomes outcomes;
+  private final ReplayedWrites writes;
+  private Batch batch;
 
   /** What the running batch has claimed. It is small enough to stay in the processor's cache. */
   private final SlotTable<Copy> reachable = new SlotTable<>();
@@ -67,6 +69,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     types = program.entityTypes();
     executor = new StepExecutor(program, 0);
     outcomes = new ReplayedOutcomes(fingerprintKey);
+    writes = new ReplayedWrites(executor, input.undigested);
     awaitedPlans = input.claimed.size();
     results = new ByteWriter[awaitedPlans];
     resultBytes = new long[awaitedPlans];
@@ -111,6 +114,10 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     Copy copy = reachable.find(type, key);
     if (copy == null) {
       giveUp();
+    } else {
+      int before = copy.memoryBytes();
+      writes.entering(batch, copy);
+      hold(copy.memoryBytes() - before);
     }
     return hasGivenUp ? null : copy;
   }
@@ -166,11 +173,15 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
       drop(copy);
       copy.load(version.storedOrNull());
     }
+    batch = step.batch;
     reachable.clear();
     step.reads.forEach(reachable::add);
     step.writes.forEach(copy -> copy.mayWrite = true);
     for (int i = 0; i < step.calls.size() && !hasGivenUp; i++) {
-      run(step.batch, step.calls.get(i));
+      run(step.calls.get(i));
+    }
+    if (!hasGivenUp) {
+      outcomes.addWrites(writes.takeDigest());
     }
     pass(step.passes);
     for (Copy copy : step.reads) {
@@ -181,7 +192,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     }
   }
 
-  private void run(Batch batch, BatchPart.LoggedCall logged) {
+  private void run(BatchPart.LoggedCall logged) {
     Outcome outcome =
         logged.imposedError() == null
             ? executor.runOnce(this, batch.factsAt(logged.position()), logged.call())
@@ -205,7 +216,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
       giveUp();
     }
     int before = copy.memoryBytes();
-    copy.keepWrites();
+    writes.keep(batch, copy);
     executor.measureGrowth(copy);
     hold(copy.memoryBytes() - before);
   }

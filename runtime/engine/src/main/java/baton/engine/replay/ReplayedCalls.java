@@ -24,6 +24,11 @@ public record ReplayedCalls(
     out.writeUnsigned(firstPosition).writeString(firstRequestId);
   }
 
+  ReplayedCalls plusDigest(long more) {
+    return new ReplayedCalls(
+        batchPosition, digest + more, callCount, firstPosition, firstRequestId);
+  }
+
   public ReplayedCalls plus(ReplayedCalls other) {
     ReplayedCalls earlier = firstPosition < other.firstPosition ? this : other;
     return new ReplayedCalls(

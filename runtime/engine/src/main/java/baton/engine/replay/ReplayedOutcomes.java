@@ -52,6 +52,13 @@ final class ReplayedOutcomes {
         .encode(scratch);
   }
 
+  /** Adds the digest of some writes to the batch of the last call. */
+  void addWrites(long digest) {
+    if (digest != 0) {
+      replayed.add(replayed.removeLast().plusDigest(digest));
+    }
+  }
+
   /** The calls since the last time, batch by batch. */
   List<ReplayedCalls> take() {
     List<ReplayedCalls> taken = replayed;

@@ -142,6 +142,16 @@ public final class StepExecutor {
     return slot.encode(runner);
   }
 
+  /**
+   * Ends the slot's {@link EntityChange}, if it has one. It must have no writes that are neither
+   * kept nor undone.
+   */
+  public void endChange(ValueSlot slot) {
+    if (slot.change != null) {
+      slot.change.end(runner);
+    }
+  }
+
   /** See {@link Runner#sizeBoundOf}. */
   public long sizeBound(ValueSlot slot) {
     return slot.entity == null ? 0 : runner.sizeBoundOf(slot.entity);

@@ -37,6 +37,13 @@ public class ValueSlot extends Cell {
   /** At least what had been added by then, since it was last encoded or decoded. */
   private int grownBytes;
 
+  /** The change that has begun and not ended, or null. */
+  EntityChange change;
+
+  // What the last change found at its end, if no write has been kept since.
+  boolean hasContentHash;
+  long contentHash;
+
   public ValueSlot(EntityType type, String key) {
     super(type, key);
   }
@@ -77,6 +84,7 @@ public class ValueSlot extends Cell {
 
   /** Replaces the value. */
   public final void load(byte[] bytes) {
+    forgetContent();
     stored = bytes;
     sizeBytes = bytes.length;
     decodedBytes = 0;
@@ -167,12 +175,14 @@ public class ValueSlot extends Cell {
    * been undone.
    */
   public void keepWrites() {
+    hasContentHash = false;
     if (isDecoded) {
       stored = null;
     }
   }
 
   public void unload() {
+    forgetContent();
     stored = null;
     entity = null;
     isDecoded = false;
@@ -190,6 +200,23 @@ public class ValueSlot extends Cell {
   /** The same for a value that has not been decoded. */
   public static int memoryBytesOf(byte[] stored) {
     return OVERHEAD_BYTES + stored.length;
+  }
+
+  /** Whether an {@link EntityChange} has begun and not ended. */
+  public boolean hasOpenChange() {
+    return change != null;
+  }
+
+  /** False after writes that were kept outside any change, until the entity is next encoded. */
+  public boolean canBeginChange() {
+    return change == null && (stored != null || hasContentHash);
+  }
+
+  private void forgetContent() {
+    if (change != null) {
+      throw new IllegalStateException(this + " loses its value before its change has ended");
+    }
+    hasContentHash = false;
   }
 
   /** Whether it has writes that its scheduler has yet to pass on. */

@@ -106,8 +106,9 @@ class DecoderFuzzTest {
   void schedulerMessages() throws Exception {
     Stream<AsyncControl> messages =
         Stream.of(
-            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000),
-            new AsyncControl.ReplayBatches(List.of(Samples.batch(5, 9)), true, 1_000),
+            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2)),
+            new AsyncControl.ReplayBatches(
+                List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
             new AsyncControl.Replayed(9, 1_000, 5, 7, true),
             new AsyncControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20),
             new AsyncControl.Closed(

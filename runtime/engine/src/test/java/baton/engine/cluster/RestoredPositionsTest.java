@@ -75,7 +75,7 @@ class RestoredPositionsTest {
 
   private void runFrom(long position) {
     manifests = newWriter(position);
-    manifests.replayed(0);
+    manifests.replayed(0, "");
     LongStream.range(0, BATCH_COUNT)
         .map(number -> position + number * BATCH_POSITIONS)
         .forEach(first -> settle(first));

@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
@@ -44,6 +45,10 @@ public final class Samples {
 
   static LoggedBatch batch(long from, long to) {
     return new LoggedBatch(
-        new Batch(from, 1_000, 1, 2, Limits.DEFAULT), to, List.of(BLOB_REF), 77, 4_000);
+        new Batch(from, 1_000, 1, 2, Limits.DEFAULT, IdRules.NONE, "", false),
+        to,
+        List.of(BLOB_REF),
+        77,
+        4_000);
   }
 }

@@ -200,7 +200,7 @@ final class HttpRouter {
             CALLERS,
             (exchange, path) -> watching.watch(exchange, path.get(2), path.get(3), path.get(4))),
         page("healthz", ANYONE, () -> Response.text(200, "text/plain", "alive\n")),
-        page("readyz", ANYONE, this::readiness),
+        get("readyz", ANYONE, (exchange, _) -> exchange.respond(readiness(exchange))),
         page("startupz", ANYONE, this::startup),
         page("metrics", MONITORS_AND_OPERATORS, () -> metrics.scrape(backend.admin())),
         page("v1/admin/status", OPERATORS, admin::status),
@@ -272,8 +272,11 @@ final class HttpRouter {
     return Response.text(200, "text/plain", "caught up\n");
   }
 
-  private Response readiness() {
-    backend.probed();
+  /** A probe with {@code ?once} is no load balancer's, so the worker need not drain for it. */
+  private Response readiness(HttpExchange exchange) {
+    if (!exchange.head.uri().endsWith("?once")) {
+      backend.probed();
+    }
     if (backend.isDraining()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is leaving");
     } else if (!backend.isReady()) {

@@ -148,6 +148,11 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
+  public String environment() {
+    return JdkEnvironment.OWN;
+  }
+
+  @Override
   public long heapBytes() {
     return Runtime.getRuntime().maxMemory();
   }

@@ -48,6 +48,7 @@ public final class ValueWriter {
   private boolean entersConstants;
   private boolean omitsNames;
   private boolean isForStorage;
+  private boolean isCanonical;
   private ObjectVisitor walk;
 
   /** Strings and objects with an identity are numbered in the order that they are first written. */
@@ -75,6 +76,7 @@ public final class ValueWriter {
     entersConstants = false;
     omitsNames = false;
     isForStorage = false;
+    isCanonical = false;
     nextNumber = 0;
     lastStringNumber = BackReferences.NEW;
     depth = 0;
@@ -119,6 +121,22 @@ public final class ValueWriter {
     isForStorage = true;
     recentStrings.clear();
     return this;
+  }
+
+  /**
+   * Says that what is written next is only compared, and never read. It leaves out the names of
+   * frozen objects and the hashes of keys, which may depend on when a state was last encoded.
+   */
+  public ValueWriter canonically() {
+    isCanonical = true;
+    omitsNames = true;
+    recentStrings.clear();
+    return this;
+  }
+
+  /** See {@link #canonically}. */
+  public boolean isCanonical() {
+    return isCanonical;
   }
 
   /** Writes an entity's stored form, straight after {@link #begin}. */
@@ -284,7 +302,9 @@ public final class ValueWriter {
 
   void writeString(String text) {
     int number =
-        isForStorage && text.length() <= LONGEST_SHORT_STRING && bytes.size() < LOOSELY_SHARED_BYTES
+        (isForStorage || isCanonical)
+                && text.length() <= LONGEST_SHORT_STRING
+                && bytes.size() < LOOSELY_SHARED_BYTES
             ? recentStrings.numberOf(text, nextNumber)
             : seen.numberOf(text, true, nextNumber);
     if (number == BackReferences.NEW) {

@@ -19,6 +19,7 @@ import baton.steps.PendingEffect;
 import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.UnreadableState;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
@@ -27,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
@@ -266,11 +268,28 @@ final class StepRunner implements Runner {
     return stored;
   }
 
+  @Override
+  public ByteSlice canonicalForm(Entity entity) {
+    return written(entity, execution.values::canonicalForm);
+  }
+
+  @Override
+  public ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    return canonicalForm(decode(type, key, state, null));
+  }
+
   private byte[] encodeAfresh(Entity entity) {
-    byte[] stored;
+    byte[] stored = written(entity, execution.values::encode);
+    return execution.typeOf(entity).hasPending()
+        ? HiddenState.summaryOf(entity).appendTo(stored)
+        : stored;
+  }
+
+  private <T> T written(Entity entity, Function<Entity, T> writer) {
     Context outer = Context.install(execution);
     try {
-      stored = execution.values.encode(entity);
+      return writer.apply(entity);
     } catch (Unencodable problem) {
       throw new IllegalStateException(
           "%s cannot be stored (%s), although each value was checked as it was added. This is a bug in Baton"
@@ -278,9 +297,6 @@ final class StepRunner implements Runner {
     } finally {
       Context.install(outer);
     }
-    return execution.typeOf(entity).hasPending()
-        ? HiddenState.summaryOf(entity).appendTo(stored)
-        : stored;
   }
 
   @Override

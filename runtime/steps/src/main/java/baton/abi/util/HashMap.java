@@ -230,7 +230,8 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   public void writeContents(ValueWriter out) {
     NodeCodec.write(out, this);
     out.countHeap(Sizes.HEAP_BYTES_FOR_A_TABLE);
-    boolean storesHashes = !table.allMatch(link -> TableKeys.isSimple(link.key));
+    boolean storesHashes =
+        !out.isCanonical() && !table.allMatch(link -> TableKeys.isSimple(link.key));
     out.uncounted().writeBoolean(storesHashes);
     if (storesHashes) {
       out.uncounted().writeInt(staleBuild != null ? staleBuild : out.build());

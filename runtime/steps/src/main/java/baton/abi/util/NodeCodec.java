@@ -21,7 +21,7 @@ final class NodeCodec {
       out.writeValue(node.key);
       out.writeValue(node.value);
       out.countHeap(moreHeapOf(node));
-      frozenCount += MarkWord.isFrozen(node.mark) ? 1 : 0;
+      frozenCount += MarkWord.isFrozen(node.mark) && !out.isCanonical() ? 1 : 0;
     }
     out.uncounted().writeBoolean(frozenCount > 0);
     if (frozenCount > 0) {

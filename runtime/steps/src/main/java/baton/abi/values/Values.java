@@ -17,6 +17,7 @@ import baton.abi.journal.Leaves;
 import baton.abi.journal.MarkWord;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -354,6 +355,15 @@ public final class Values {
         .writeState(entity);
     lastHeapBytes = stateWriter.heapBytes();
     return stateBytes.toByteArray();
+  }
+
+  /** See {@link ValueWriter#canonically}. The bytes last until the next state is written. */
+  public ByteSlice canonicalForm(Entity entity) {
+    stateWriter
+        .begin(stateBytes.clear(), ObjectVisitor.PLAIN, Long.MAX_VALUE)
+        .canonically()
+        .writeState(entity);
+    return ByteSlice.of(stateBytes);
   }
 
   /** Unlike the measurements that enforce the limit on size, it changes no mark and no bound. */

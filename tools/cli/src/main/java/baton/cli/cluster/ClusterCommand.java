@@ -56,12 +56,12 @@ public final class ClusterCommand {
     System.out.printf("%s %s, as pid %d%n", name, serves ? "serves" : "is starting", node.pid());
   }
 
-  @Command(name = "down", description = "Stops every node. The data stays.")
+  @Command(name = "down", description = "Stops every node, after a last snapshot. The data stays.")
   void down(@Option(names = "--dir", required = true, paramLabel = "DIR") Path path)
       throws IOException, InterruptedException {
     ClusterFolder folder = ClusterFolder.existing(path);
     try (Closeable _ = folder.lock()) {
-      new NodeProcesses(folder).kill(folder.nodes());
+      new NodeProcesses(folder).stop(folder.nodes());
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 record NodeProcesses(ClusterFolder folder) {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Duration REAPING = Duration.ofSeconds(5);
+  private static final Duration LEAVING = Duration.ofSeconds(20);
   private static final int POLL_MILLIS = 50;
   private static final int PROBE_MILLIS = 2_000;
 
@@ -98,14 +100,35 @@ record NodeProcesses(ClusterFolder folder) {
   }
 
   /**
-   * Kills outright. All that was acknowledged is synced, so an orderly end would only cost time, in
-   * handing work to nodes that are about to stop too.
+   * Gives the workers time for a last snapshot, so that the next start has nothing to replay, and
+   * then kills what is left. That takes a majority of the log nodes, if those are the folder's own.
    */
+  void stop(List<NodeEntry> nodes) throws InterruptedException {
+    List<NodeEntry> log = nodes.stream().filter(node -> node.hasRole(NodeEntry.LOG)).toList();
+    List<NodeEntry> workers =
+        nodes.stream().filter(node -> node.hasRole(NodeEntry.WORKER)).toList();
+    if (log.isEmpty() || 2 * processesOf(log).size() > log.size()) {
+      processesOf(workers).forEach(ProcessHandle::destroy);
+      await(() -> processesOf(workers).isEmpty(), LEAVING);
+    }
+    kill(nodes);
+  }
+
+  /** Kills outright, which loses nothing, since all that was acknowledged is synced. */
   void kill(List<NodeEntry> nodes) throws InterruptedException {
-    List<ProcessHandle> victims = nodes.stream().flatMap(node -> node.process().stream()).toList();
+    List<ProcessHandle> victims = processesOf(nodes);
     victims.forEach(ProcessHandle::destroyForcibly);
-    Instant deadline = Instant.now().plus(REAPING); // A container may have nobody to reap them.
-    while (victims.stream().anyMatch(ProcessHandle::isAlive) && Instant.now().isBefore(deadline)) {
+    // A container may have nobody to reap them.
+    await(() -> victims.stream().noneMatch(ProcessHandle::isAlive), REAPING);
+  }
+
+  private static List<ProcessHandle> processesOf(List<NodeEntry> nodes) {
+    return nodes.stream().flatMap(node -> node.process().stream()).toList();
+  }
+
+  private static void await(BooleanSupplier isDone, Duration timeout) throws InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
+    while (!isDone.getAsBoolean() && Instant.now().isBefore(deadline)) {
       Thread.sleep(POLL_MILLIS);
     }
   }
@@ -137,7 +160,8 @@ record NodeProcesses(ClusterFolder folder) {
       return StatusServer.isServing(Address.parse(node.address()));
     }
     try {
-      var probe = (HttpURLConnection) URI.create(node.http() + "/readyz").toURL().openConnection();
+      var probe =
+          (HttpURLConnection) URI.create(node.http() + "/readyz?once").toURL().openConnection();
       AnyCertificate.accept(probe);
       probe.setConnectTimeout(PROBE_MILLIS);
       probe.setReadTimeout(PROBE_MILLIS);

@@ -83,7 +83,7 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
   /** Only a worker that serves can tell, and it stops serving briefly whenever another joins. */
   private boolean isRunning(Instant deadline) throws IOException, InterruptedException {
     do {
-      HttpURLConnection probe = open("/readyz");
+      HttpURLConnection probe = open("/readyz?once");
       AnyCertificate.accept(probe);
       String answer = bodyOf(probe);
       if (probe.getResponseCode() == HttpURLConnection.HTTP_OK) {

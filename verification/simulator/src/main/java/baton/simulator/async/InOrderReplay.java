@@ -16,6 +16,7 @@ import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.Outcome;
 import baton.steps.PendingSummary;
+import baton.steps.Runner;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.program.Program;
 import java.util.Arrays;
@@ -37,11 +38,14 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
   private final long fingerprintKey;
   private final ReportedSources sources;
   private final StepExecutor executor;
+  private final Runner hasher;
   private final Overlay overlay;
   private final PendingIndex pending;
   private final SlotTable<ValueSlot> slots = new SlotTable<>();
   private final Set<BatchPart.LoggedKey> loggedKeys = new HashSet<>();
   private final Map<StateKey, Long> lastWrites = new HashMap<>();
+  private final Set<BatchPart.UndigestedKey> undigested = new HashSet<>();
+  private long digest;
 
   InOrderReplay(
       Program program, Map<StateKey, byte[]> state, long fingerprintKey, ReportedSources sources) {
@@ -49,6 +53,7 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     this.state = state;
     this.fingerprintKey = fingerprintKey;
     executor = new StepExecutor(program, 0);
+    hasher = program.newRunner(null);
     overlay = new Overlay(key -> state.get(StateKey.decode(key)));
     pending = new PendingIndex(overlay);
   }
@@ -64,7 +69,9 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     for (AsyncSimulator.Logged logged : batches) {
       loggedKeys.clear();
       logged.parts().forEach(part -> loggedKeys.addAll(part.keys()));
-      long digest = 0;
+      undigested.clear();
+      logged.parts().forEach(part -> undigested.addAll(part.undigested()));
+      digest = 0;
       for (BatchPart.LoggedCall call : logged.callsInOrder()) {
         Outcome outcome = run(call, logged.batch());
         digest += OutcomeDigest.of(call.position(), outcome);
@@ -75,7 +82,8 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
       }
       if (digest != logged.digest()) {
         throw new AssertionError(
-            "a replay gave other replies in the batch at " + logged.batch().firstPosition());
+            "a replay gave other replies or writes in the batch at "
+                + logged.batch().firstPosition());
       }
     }
     pending.flush();
@@ -121,14 +129,14 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     if (outcome instanceof Outcome.Committed) {
       slots.inOrder().stream()
           .filter(ValueSlot::isChanged)
-          .forEach(slot -> write(slot, call.position()));
+          .forEach(slot -> write(slot, batch, call.position()));
     }
     executor.undo().clear();
     slots.clear();
     return outcome;
   }
 
-  private void write(ValueSlot slot, long position) {
+  private void write(ValueSlot slot, Batch batch, long position) {
     byte[] before = overlay.read(slot.name());
     slot.keepWrites();
     byte[] after = executor.encode(slot);
@@ -138,6 +146,10 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
             "a replay changed " + slot.name() + ", which was logged as only read");
       }
       lastWrites.put(slot.name(), position);
+      var name = new BatchPart.UndigestedKey(batch.firstPosition(), slot.type.number(), slot.key);
+      if (batch.digestsWrites() && !undigested.contains(name)) {
+        digest += hashOf(slot, after) - hashOf(slot, before);
+      }
     }
     if (after == ValueSlot.ABSENT) {
       overlay.delete(slot.name());
@@ -147,6 +159,13 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     if (slot.type.hasPending()) {
       pending.update(slot.name(), PendingSummary.in(before), PendingSummary.in(after));
     }
+  }
+
+  private long hashOf(ValueSlot name, byte[] stored) {
+    return stored == null || stored == ValueSlot.ABSENT
+        ? 0
+        : OutcomeDigest.ofEntity(
+            name.type, name.key, hasher.canonicalForm(name.type, name.key, stored));
   }
 
   private void record(Submission.Call call, SubmissionReply reply) {

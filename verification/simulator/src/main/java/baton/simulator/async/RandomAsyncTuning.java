@@ -41,6 +41,7 @@ public final class RandomAsyncTuning {
     tuning = tuning.with("minRemoteReads", tuning.convoyLength());
     tuning = tuning.with("gatheringWindows", tuning.heatSlotBits() % 4);
     tuning = tuning.with("patternSamples", 1 + tuning.heatSlotBits() % 3);
+    tuning = tuning.maxMoves() == 1 ? tuning.with("digestBytesInAMicro", 0) : tuning;
     tuning = tuning.with("futileFetches", 1 + tuning.heatSlotBits() / 3);
     tuning = tuning.with("maxFollows", 1 << tuning.maxMoves());
     return sometimes(tuning, "leaseMillis", 1 + random.nextInt(5), random);

@@ -118,6 +118,11 @@ public final class FaultSimulation {
           () -> cluster.settings.with("budgetBytes", 2 * cluster.settings.tuning().budgetBytes());
     }
     cluster.machines.forEach(machine -> machine.disk.isPagedOut = seed % 5 == 3);
+    if (seed % 6 == 5) { // From a generator of its own. Each process starts on one of two JDKs.
+      SplittableRandom jdks = new SplittableRandom(seed);
+      cluster.settings = cluster.settings.with("replayOnAnyJdk", true);
+      cluster.machines.forEach(machine -> machine.environment = () -> "jdk" + jdks.nextInt(2));
+    }
   }
 
   /**

@@ -10,7 +10,6 @@ import baton.engine.replay.ReplayCoordinator;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -80,12 +79,9 @@ final class ReplayAudit {
             .map(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()))
             .toList();
     List<BatchPart.LoggedCall> calls = BatchPart.effectiveCalls(read);
-    List<BatchPart> parts =
-        Stream.generate(
-                () -> new BatchPart(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()))
-            .limit(3)
-            .toList();
+    List<BatchPart> parts = Stream.generate(BatchPart::empty).limit(3).toList();
     read.forEach(part -> parts.getLast().keys().addAll(part.keys()));
+    read.forEach(part -> parts.getLast().undigested().addAll(part.undigested()));
     long position = logged.batch().firstPosition();
     for (BatchPart.LoggedCall call : calls) {
       for (; position < call.position(); position++) {

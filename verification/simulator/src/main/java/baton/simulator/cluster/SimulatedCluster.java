@@ -55,6 +55,9 @@ final class SimulatedCluster {
   /** How long the code that is running takes. The thread that runs it is then busy for as long. */
   long spentMicros;
 
+  /** That of the process whose event or job is running. */
+  String runningEnvironment = "";
+
   /** As if each thread for rehearsals were in a request that does not end. */
   boolean areRehearsalsStuck;
 

@@ -48,6 +48,9 @@ final class SimulatedMachine {
   /** Gives each new process its settings. */
   Supplier<Settings> settings;
 
+  /** Gives each new process its JDK. */
+  Supplier<String> environment = () -> "usual";
+
   private final SimulatedCluster cluster;
   private SimulatedProcess process;
 

@@ -48,6 +48,7 @@ final class SimulatedProcess implements Platform {
   private final SimulatedMachine machine;
   private final ArrayDeque<Consumer<Worker>> inbox = new ArrayDeque<>();
   private final long clockOriginNanos;
+  private final String environment;
   private long restNanos;
 
   /** How long the frames of the present run of events have taken so far. */
@@ -70,6 +71,7 @@ final class SimulatedProcess implements Platform {
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
     this.machine = machine;
+    environment = machine.environment.get();
     cluster.foundOnce();
     eventLoop = cluster.eventLoop;
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
@@ -207,6 +209,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public String environment() {
+    return environment;
+  }
+
+  @Override
   public long heapBytes() {
     return machine.heapBytes;
   }
@@ -297,6 +304,7 @@ final class SimulatedProcess implements Platform {
   private void run(Job job) {
     timedOut = false;
     hasLoaded = false;
+    cluster.runningEnvironment = environment;
     int stepsBefore = machine.disk.stepCount();
     long appendsBefore = cluster.log.appendCount();
     try {
@@ -343,6 +351,7 @@ final class SimulatedProcess implements Platform {
     if (ended || inbox.isEmpty() || eventLoop.now() < busyUntil) {
       return;
     }
+    cluster.runningEnvironment = environment;
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().accept(worker);

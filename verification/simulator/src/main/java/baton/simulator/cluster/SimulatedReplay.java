@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.pending.PendingIndex;
 import baton.engine.replay.ReplayCoordinator;
+import baton.engine.replay.ReplayEnvironment;
 import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.state.Change;
@@ -110,6 +111,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
             batches.stream().filter(logged -> logged.endPosition() > reached.position()).toList(),
             budgetBytes,
             budgetBytes,
+            ReplayEnvironment.ANY,
             new Ports(0),
             this);
     replay.start();

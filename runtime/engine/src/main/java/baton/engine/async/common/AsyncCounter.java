@@ -100,6 +100,7 @@ public enum AsyncCounter {
   HURRIED_ASKS,
   /** Times that a batch stayed open for the answer to one. */
   BATCH_PAUSES,
+  UNDIGESTED_WRITES,
   /** Times that a cohort kept its positions while it fetched. */
   COHORT_FETCHES,
   /** Runs on copies, which only found the keys of a cohort. */

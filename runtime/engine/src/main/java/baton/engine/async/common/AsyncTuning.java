@@ -27,6 +27,7 @@ import java.util.Map;
  * @param largeBytes an object of this size is never luggage, and its requests go to it
  * @param minRoomBytes an actor has this much room for objects, however small the cache is set
  * @param saveStepBytes a host saves about this much for a snapshot between two batches
+ * @param digestBytesInAMicro how fast a host may hash larger residents for its digests, on average
  * @param hintMillis how long an origin believes that an object is busy, and where
  * @param idleMillis a host gives back an object that it has not used for between this and twice
  *     this
@@ -69,6 +70,7 @@ public record AsyncTuning(
     @Range(min = 1) int largeBytes,
     @Range(min = 0) int minRoomBytes,
     @Range(min = 0) int saveStepBytes,
+    @Range(min = 0) int digestBytesInAMicro,
     @Range(min = 0) int hintMillis,
     @Range(min = 1) int idleMillis,
     @Range(min = 1) int convoyLength,
@@ -107,6 +109,7 @@ public record AsyncTuning(
           /* largeBytes= */ 32 << 10,
           /* minRoomBytes= */ 128 << 10,
           /* saveStepBytes= */ 256 << 10,
+          /* digestBytesInAMicro= */ 32,
           /* hintMillis= */ 1_000,
           /* idleMillis= */ 1_500,
           /* convoyLength= */ 4,

@@ -45,6 +45,16 @@ public final class BatchInput {
     }
   }
 
+  /** Adds the digests of some {@link baton.engine.run.EntityChange}s. */
+  public void addWrites(long writesDigest) {
+    digest += writesDigest;
+  }
+
+  /** Says that the digest holds nothing of that entity. */
+  public void addUndigested(EntityType type, String key) {
+    part.addUndigested(type.number(), key);
+  }
+
   public BatchReport close(BatchSources sources) {
     return new BatchReport(
         firstPosition, sources.toArray(), PartCompression.compress(part.takePart()), digest);

@@ -626,6 +626,7 @@ public final class BatchHost {
     require(!batch.returnsResidents, "an object's return goes before the next ask for it");
     counters.increment(reason);
     paused = batch;
+    run.endChanges(batch);
   }
 
   /**
@@ -921,6 +922,7 @@ public final class BatchHost {
   }
 
   private void close(HostBatch batch) {
+    run.endChanges(batch);
     unsaved.saveUrgent();
     closed.add(batch);
     if (isSlow) {

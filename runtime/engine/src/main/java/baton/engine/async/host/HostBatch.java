@@ -31,6 +31,8 @@ public final class HostBatch {
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
 
+  final HostedWrites writes = new HostedWrites();
+
   /** How many of its positions have been used. */
   int usedCount;
 

@@ -76,6 +76,7 @@ public final class HostEncoder {
               parcel.join.moves(),
               parcel.hostWait));
     }
+    batch.writes.addTo(input);
     return input.close(batch.sources);
   }
 

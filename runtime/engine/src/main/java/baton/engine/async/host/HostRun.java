@@ -60,6 +60,7 @@ final class HostRun {
   private final AsyncCounters counters;
   private final RunAhead<HostedSlot> standIns;
   private final Contention contention;
+  private final DigestBudget digestBudget;
   private final Scope scope = new Scope();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -115,6 +116,7 @@ final class HostRun {
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
     contention = new Contention(context.program());
+    digestBudget = new DigestBudget(context.tuning());
     roomBytes = context.budgets().budgetBytes();
     writeScores = new int[context.types().count()];
     standIns = new RunAhead<>(context.types().count(), HostedSlot::new);
@@ -215,6 +217,11 @@ final class HostRun {
       finish((Submission.Call) submission, outcome, batch, first);
     }
     return verdict;
+  }
+
+  /** Call it when the batch closes or pauses. */
+  void endChanges(HostBatch batch) {
+    batch.writes.endResidentChanges(executor);
   }
 
   /** How many objects the last run used or lacked. */
@@ -454,6 +461,9 @@ final class HostRun {
       } else if (isCopy(slot) && parcel.isLogged) {
         batch.keys.add(slot); // It is a remote read.
       }
+      if (parcel.isLogged && batch.batch.digestsWrites() && !context.types().isRecord(slot.type)) {
+        addToDigest(slot, batch);
+      }
       if (isWritten(slot)) {
         require(parcel.isLogged, "only a logged call writes", slot);
         slot.noteWrite(facts.position(), batch.epoch);
@@ -463,6 +473,23 @@ final class HostRun {
       policy.wasSentHere(facts.position());
     }
     require(record == null || record.used >= facts.position(), "a call stamps its ID", record);
+  }
+
+  /**
+   * Once a write has been left out, so is each batch that uses the entity before its next encoding.
+   * Otherwise a replay would have to hash it for each batch that only reads it.
+   */
+  private void addToDigest(HostedSlot slot, HostBatch batch) {
+    if (slot.hasOpenChange() || (slot.canBeginChange() && !isWritten(slot))) {
+      return;
+    }
+    boolean isLuggage = slot.access == HostedSlot.Access.LUGGAGE;
+    if (slot.canBeginChange() && (isLuggage || digestBudget.admits(slot, batch.placedNanos))) {
+      batch.writes.beginChange(slot);
+    } else {
+      counters.incrementIf(isWritten(slot), AsyncCounter.UNDIGESTED_WRITES);
+      batch.writes.leaveOut(slot);
+    }
   }
 
   private void noteSource(HostBatch batch, HostedSlot slot) {

@@ -85,6 +85,7 @@ final class HostedSlot extends ValueSlot {
     if (unsavedEpoch == SAVED) {
       return null;
     }
+    executor.endChange(this); // It may leave, or lose its decoded form, in the middle of a batch.
     WrittenVersion version = new WrittenVersion(written, unsavedEpoch, executor.encode(this));
     unsavedEpoch = SAVED;
     return version;

@@ -125,8 +125,8 @@ final class Parting {
 
   void endPeriod() {
     long shareCount =
-        (lastPosition - firstPosition + 1) * sharePercent / 100 / topology.hostCount();
-    if (topology.hostCount() > 1 && 100 * requestCount > CROWDED_PERCENT * shareCount) {
+        (lastPosition - firstPosition + 1) * sharePercent / 100 / topology.usableHostCount();
+    if (topology.usableHostCount() > 1 && 100 * requestCount > CROWDED_PERCENT * shareCount) {
       choose(requestCount - shareCount);
     }
     for (HostedSlot slot : members) {
@@ -174,6 +174,6 @@ final class Parting {
     turn = turn % (topology.hostCount() - 1) + 1;
     int host =
         topology.host(Math.floorMod(outbox.self() - topology.host(0) - turn, topology.hostCount()));
-    return host < topology.lowestHostInUse() ? nextOtherHost() : host;
+    return topology.isInUse(host) ? host : nextOtherHost();
   }
 }

@@ -39,6 +39,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -67,6 +68,9 @@ public final class RequestOrigin {
 
   /** In order of position. */
   private final ArrayDeque<StandingBatch> placed = new ArrayDeque<>();
+
+  /** By their first positions, the placed batches that have not been reported. */
+  private final TreeMap<Long, StandingBatch> unreported = new TreeMap<>();
 
   /** The workflows that get room when the settled position rises. */
   private final Set<WorkflowRoom> unsettled = new LinkedHashSet<>();
@@ -204,6 +208,13 @@ public final class RequestOrigin {
       case AsyncMessage.Arrived arrived ->
           gather(arrived.ticket().age(), parts -> parts.add(arrived));
       case AsyncMessage.Deposit deposit -> gather(deposit.age(), parts -> parts.add(deposit));
+      case AsyncMessage.Kept(long position, long digest) -> {
+        StandingBatch standing = unreported.floorEntry(position).getValue();
+        require(standing.awaitedDigestCount > 0, "an owner sends only a digest that is awaited");
+        standing.awaitedDigestCount--;
+        standing.input.addWrites(digest);
+        reportIfComplete(standing);
+      }
       case AsyncMessage.Lent(long age, Loan loan) -> scout.lent(requestOf(age), loan);
       case AsyncMessage.Busy busy ->
           scout.busy(busy.age() == AsyncMessage.Busy.UNASKED ? null : requestOf(busy.age()), busy);
@@ -346,6 +357,7 @@ public final class RequestOrigin {
     standing.undecidedCount = standing.members.size();
     standing.input = new BatchInput(given.firstPosition(), context.types(), new ByteWriter());
     standing.sources = new BatchSources(given.firstPosition());
+    unreported.put(given.firstPosition(), standing);
     placed.add(standing);
     timeMillis = Math.max(timeMillis, given.timeMillis());
     long position = given.firstPosition();
@@ -464,9 +476,10 @@ public final class RequestOrigin {
     } else {
       Submission.Call call = (Submission.Call) request.submission();
       reply = RequestRules.replyOf(call, outcome, standing.batch, position);
+      boolean keepsWrites = keepsWrites(outcome) && !call.isRead();
       for (int shard : arrived.ticket().stays()) {
-        outbox.send(
-            shard, new AsyncMessage.Keep(request.age, keepsWrites(outcome), standing.epoch));
+        outbox.send(shard, new AsyncMessage.Keep(request.age, keepsWrites, standing.epoch));
+        standing.awaitedDigestCount += keepsWrites && standing.batch.digestsWrites() ? 1 : 0;
       }
       if (!call.isRead()) {
         record(standing, request, reply, luggage);
@@ -620,6 +633,14 @@ public final class RequestOrigin {
     request.batch = null;
     if (--standing.undecidedCount == 0) {
       standing.ended.forEach(arrived -> stand(standing, arrived));
+      reportIfComplete(standing);
+    }
+  }
+
+  /** Only its owner has an entity's final value, so the digest of a write comes from there. */
+  private void reportIfComplete(StandingBatch standing) {
+    if (standing.undecidedCount == 0 && standing.awaitedDigestCount == 0) {
+      unreported.remove(standing.batch.firstPosition());
       reports.add(standing.input.close(standing.sources));
     }
   }

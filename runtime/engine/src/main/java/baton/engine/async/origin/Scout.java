@@ -178,10 +178,7 @@ final class Scout {
       int moveCount = result.moves() - request.firstMoves;
       // One that was sent on again and again has no host of its own, and all origins agree on the
       // highest.
-      int host =
-          moveCount > 1
-              ? context.topology().host(context.topology().hostCount() - 1)
-              : result.host();
+      int host = moveCount > 1 ? context.topology().highestHostInUse() : result.host();
       request.score.gathering.ran(host, moveCount > 0, request.sentMillis, timeMillis);
     }
     ended(request);

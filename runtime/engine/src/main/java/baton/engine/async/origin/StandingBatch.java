@@ -28,6 +28,9 @@ final class StandingBatch {
   BatchInput input;
   BatchSources sources;
 
+  /** How many owners have yet to tell it the digest of what they have kept. */
+  int awaitedDigestCount;
+
   StandingBatch(boolean isLong) {
     this.isLong = isLong;
   }

@@ -18,6 +18,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.EntityChange;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
@@ -39,7 +40,8 @@ import java.util.function.BiPredicate;
  * its errands.
  *
  * <p>A cold object may be lent, or have stamps that are later than the position. The traveller then
- * <em>guesses</em>: it goes on with the owner's last value, only to find its other keys.
+ * <em>guesses</em>: it goes on with the owner's last value, only to find its other keys. It guesses
+ * too once it has run on a {@linkplain baton.engine.async.wire.Topology#isForeign foreign} worker.
  */
 public final class Visits {
 
@@ -172,6 +174,7 @@ public final class Visits {
     if (outcome != null) {
       counters.increment(AsyncCounter.VISITS);
       stay.lease.countLastVisit();
+      isGuessing |= context.topology().isForeign(outbox.self());
       isStopped |= executor().usage().exceededLimit() && scope.isUnderBudget();
       isStopped |= executor().needsOneStack(outcome) || outcome instanceof Outcome.Stranded;
     }
@@ -287,19 +290,31 @@ public final class Visits {
   private void keep(AsyncMessage.Keep keep) {
     Stay kept = end(keep.age());
     require(kept.position != Ticket.NO_POSITION, "only a run at a position stands");
+    long digest = 0;
     for (Stay.Copy copy : kept.copies.inOrder()) {
       if (copy.taken != null) {
         require(copy.taken.isLuggageOf(keep.age()), "a traveller holds what it wrote", copy);
         WrittenVersion version = null;
         if (keep.keepsWrites()) {
-          copy.keepWrites();
+          digest += keepWrites(copy, kept.lease.executor());
           version =
               new WrittenVersion(kept.position, keep.epoch(), kept.lease.executor().encode(copy));
         }
         owner.takeBack(copy.taken, kept.position, version);
       }
     }
+    if (keep.keepsWrites() && context.first().digestsWrites()) {
+      outbox.sendToOrigin(keep.age(), new AsyncMessage.Kept(kept.position, digest));
+    }
     kept.drop();
+  }
+
+  /** Returns what the writes add to their batch's digest. */
+  private long keepWrites(Stay.Copy copy, StepExecutor executor) {
+    EntityChange change = context.first().digestsWrites() ? new EntityChange(copy) : null;
+    copy.keepWrites();
+    executor.endChange(copy);
+    return change == null ? 0 : change.digest();
   }
 
   private Stay end(long age) {

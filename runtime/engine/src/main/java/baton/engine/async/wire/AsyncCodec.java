@@ -57,6 +57,7 @@ public final class AsyncCodec {
   private static final int SHOW = 30;
   private static final int SHOWN = 31;
   private static final int HURRY = 32;
+  private static final int KEPT = 33;
   private static final int REFERRED = 34;
   private static final int WITHDRAW = 35;
   private static final int WITHDRAWN = 36;
@@ -97,6 +98,8 @@ public final class AsyncCodec {
               .writeUnsigned(m.age())
               .writeBoolean(m.keepsWrites())
               .writeUnsigned(m.epoch());
+      case AsyncMessage.Kept m ->
+          out.writeByte(KEPT).writeUnsigned(m.position()).writeLong(m.digest());
       case AsyncMessage.Leave m -> out.writeByte(LEAVE).writeUnsigned(m.age());
       case AsyncMessage.Take m ->
           out.writeByte(TAKE)
@@ -307,6 +310,7 @@ public final class AsyncCodec {
       }
       case ERRAND -> new AsyncMessage.Errand(readTicket(in));
       case KEEP -> new AsyncMessage.Keep(in.readUnsigned(), in.readBoolean(), readInt(in));
+      case KEPT -> new AsyncMessage.Kept(in.readUnsigned(), in.readLong());
       case LEAVE -> new AsyncMessage.Leave(in.readUnsigned());
       case TAKE ->
           new AsyncMessage.Take(

@@ -118,6 +118,9 @@ public sealed interface AsyncMessage {
   /** A part of a traveller's luggage, which it need not carry any further. */
   record Deposit(long age, int offset, byte[] luggage) implements ToOrigin {}
 
+  /** The answer to a {@link Keep} of writes that are digested, by the request at that position. */
+  record Kept(long position, long digest) implements ToOrigin {}
+
   record Lent(long age, Loan loan) implements ToOrigin {}
 
   /**

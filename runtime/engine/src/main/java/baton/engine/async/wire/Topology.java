@@ -3,6 +3,7 @@ package baton.engine.async.wire;
 import baton.engine.state.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -10,8 +11,10 @@ import java.util.stream.IntStream;
  * then the slow hosts, and last the sequencer.
  *
  * @param shards which shard owns each partition
+ * @param foreignWorkers see {@link #isForeign}. If there are any, each worker has all three actors
  */
-public record Topology(Placement shards, int hostCount, int slowHostCount) {
+public record Topology(
+    Placement shards, int hostCount, int slowHostCount, Set<Integer> foreignWorkers) {
   /** The addressee of an envelope that has one {@link AsyncMessage.Mark}. */
   public static final int EVERY_OWNER = -1;
 
@@ -23,7 +26,28 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
   public Topology {
     if (slowHostCount < 1 || hostCount < slowHostCount || shards.workerCount() < hostCount) {
       throw new IllegalArgumentException("a host needs a shard, and a slow host needs a host");
+    } else if (!foreignWorkers.isEmpty()
+        && (slowHostCount < shards.workerCount() || foreignWorkers.size() >= hostCount)) {
+      throw new IllegalArgumentException("some worker that is not foreign needs both hosts");
     }
+  }
+
+  public Topology(Placement shards, int hostCount, int slowHostCount) {
+    this(shards, hostCount, slowHostCount, Set.of());
+  }
+
+  /**
+   * Whether that worker lacks the generation's environment, as in the middle of an upgrade of the
+   * JDK. It stores objects and admits requests. But its results might differ, so its hosts stay
+   * idle, and what it runs of a traveller only finds keys.
+   */
+  public boolean isForeign(int worker) {
+    return foreignWorkers.contains(worker);
+  }
+
+  /** How many hosts are not on foreign workers. */
+  public int usableHostCount() {
+    return hostCount - foreignWorkers.size();
   }
 
   public int shardCount() {
@@ -51,13 +75,31 @@ public record Topology(Placement shards, int hostCount, int slowHostCount) {
    * No object is given to a lower host. Every request waits for the leader's machine, so its host
    * stays idle where the others can spare it.
    */
-  public int lowestHostInUse() {
-    return host(hostCount < MIN_HOSTS_TO_SPARE_ONE ? 0 : 1);
+  private int lowestHostInUse() {
+    return host(usableHostCount() < MIN_HOSTS_TO_SPARE_ONE ? 0 : 1);
+  }
+
+  /** Whether that host is given objects and requests. */
+  public boolean isInUse(int host) {
+    return host >= lowestHostInUse() && !isForeign(host - shardCount());
+  }
+
+  public int highestHostInUse() {
+    int host = host(hostCount - 1);
+    while (!isInUse(host)) {
+      host--;
+    }
+    return host;
   }
 
   /** The host beside that shard, if that is in use. */
   public int homeHostOf(int shard) {
-    return Math.max(lowestHostInUse(), host(shard * hostCount / shardCount()));
+    int beside = Math.max(lowestHostInUse(), host(shard * hostCount / shardCount()));
+    if (isInUse(beside)) {
+      return beside;
+    }
+    int[] inUse = IntStream.range(host(0), slowHost(0)).filter(this::isInUse).toArray();
+    return inUse[shard % inUse.length];
   }
 
   /** The slow host beside that host. */

@@ -15,13 +15,16 @@ public sealed interface AsyncControl {
 
   /**
    * The replay has ended at that position. New requests start from the batch's position and time.
+   *
+   * @param foreignWorkers those that lack the batch's environment
    */
   @Tag(1)
   record Serve(
       @Tag(1) Batch first,
       @Tag(2) long replayedPosition,
       @Tag(3) int largestWorker,
-      @Tag(4) long largestBudgetBytes)
+      @Tag(4) long largestBudgetBytes,
+      @Tag(5) List<Integer> foreignWorkers)
       implements AsyncControl {}
 
   /** The replay has paused for a snapshot. */
@@ -46,9 +49,12 @@ public sealed interface AsyncControl {
   @Tag(5)
   record FullOfChanges(@Tag(1) boolean isFull) implements AsyncControl {}
 
-  /** The sender's {@code budgetBytes}. Each member says it once, before the replay. */
+  /**
+   * The sender's {@code budgetBytes} and environment. Each member says them once, before the
+   * replay.
+   */
   @Tag(6)
-  record MemoryBudget(@Tag(1) long bytes) implements AsyncControl {
+  record MemoryBudget(@Tag(1) long bytes, @Tag(2) String environment) implements AsyncControl {
     /** Heaps that are meant to be equal differ a little. */
     boolean isClearlyBelow(long otherBytes) {
       return otherBytes - bytes > bytes / 4;
@@ -58,7 +64,10 @@ public sealed interface AsyncControl {
   /** To the worker that is to coordinate the replay. */
   @Tag(7)
   record ReplayBatches(
-      @Tag(1) List<LoggedBatch> batches, @Tag(2) boolean isLast, @Tag(3) long smallestBudgetBytes)
+      @Tag(1) List<LoggedBatch> batches,
+      @Tag(2) boolean isLast,
+      @Tag(3) long smallestBudgetBytes,
+      @Tag(4) List<Integer> foreignWorkers)
       implements AsyncControl {}
 
   /** To that worker, once it has paused: have a snapshot cut, and go on. */

@@ -28,6 +28,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.replay.InputReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -47,7 +48,7 @@ final class AsyncOrdering implements Ordering {
   private final BatchSettings settings;
   private final WorkerClock clock;
   private final AsyncPackets packets;
-  private final Function<Batch, AsyncContext> contextFrom;
+  private final Function<AsyncControl.Serve, AsyncContext> contextFrom;
   private final Consumer<AsyncControl.ReplayBatches> replayHere;
   private final ClusterClock clusterClock;
   private final List<LoggedBatch> toReplay;
@@ -60,6 +61,11 @@ final class AsyncOrdering implements Ordering {
   private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
 
   private boolean areAllStarted;
+
+  /** Null until every member has been heard. */
+  private EnvironmentChoice choice;
+
+  /** Of those that are not foreign. */
   private int largestWorker;
 
   /** The worker that coordinates the replay. */
@@ -103,7 +109,7 @@ final class AsyncOrdering implements Ordering {
   AsyncOrdering(
       SchedulerContext context,
       AsyncPackets packets,
-      Function<Batch, AsyncContext> contextFrom,
+      Function<AsyncControl.Serve, AsyncContext> contextFrom,
       Consumer<AsyncControl.ReplayBatches> replayHere,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
@@ -161,14 +167,21 @@ final class AsyncOrdering implements Ordering {
     if (!areAllStarted || budgets.size() < context.channel().roster().size()) {
       return;
     }
-    budgets.forEach(
-        (worker, budget) ->
-            largestWorker =
-                budget.bytes() > budgets.get(largestWorker).bytes() ? worker : largestWorker);
+    choice =
+        EnvironmentChoice.among(
+            budgets, toReplay.isEmpty() ? "" : toReplay.getLast().batch().environment());
+    List<Integer> foreign = choice.foreignWorkers();
+    noteForeignWorkers();
+    largestWorker =
+        budgets.keySet().stream()
+            .filter(worker -> !foreign.contains(worker))
+            .max(Comparator.comparingLong(worker -> budgets.get(worker).bytes()))
+            .orElseThrow();
     // A request that only the largest worker could run must be replayed there too.
     boolean isSmall =
         budgets.get(BroadcastTree.LEADER).isClearlyBelow(budgets.get(largestWorker).bytes());
-    replayer = isSmall ? largestWorker : BroadcastTree.LEADER;
+    replayer =
+        isSmall || foreign.contains(BroadcastTree.LEADER) ? largestWorker : BroadcastTree.LEADER;
     replayStartNanos = clock.monotonicNanos();
     if (!toReplay.isEmpty()) {
       context
@@ -189,16 +202,34 @@ final class AsyncOrdering implements Ordering {
     }
     long smallest =
         budgets.values().stream().mapToLong(AsyncControl.MemoryBudget::bytes).min().orElseThrow();
-    if (isSmall) {
+    if (replayer != BroadcastTree.LEADER) {
       toReplay.forEach(
           logged ->
               packets.sendTo(
-                  replayer, new AsyncControl.ReplayBatches(List.of(logged), false, smallest)));
-      packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(), true, smallest));
+                  replayer,
+                  new AsyncControl.ReplayBatches(List.of(logged), false, smallest, foreign)));
+      packets.sendTo(replayer, new AsyncControl.ReplayBatches(List.of(), true, smallest, foreign));
     } else {
-      replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true, smallest));
+      replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true, smallest, foreign));
     }
     toReplay.clear();
+  }
+
+  private void noteForeignWorkers() {
+    if (!choice.foreignWorkers().isEmpty()) {
+      int example = choice.foreignWorkers().getFirst();
+      context
+          .telemetry()
+          .notice(
+              LifecycleEvent.MIXED_JDKS,
+              "only the %d of %d workers on Java %s run calls; %s is on %s"
+                  .formatted(
+                      budgets.size() - choice.foreignWorkers().size(),
+                      budgets.size(),
+                      choice.environment(),
+                      context.channel().roster().member(example).name(),
+                      budgets.get(example).environment()));
+    }
   }
 
   @Override
@@ -264,16 +295,18 @@ final class AsyncOrdering implements Ordering {
       return;
     }
     context.telemetry().count("replay_nanos", clock.monotonicNanos() - replayStartNanos);
-    manifests.replayed(reached.digest());
-    AsyncContext actors = contextFrom.apply(manifests.first());
-    sequencer = new PositionSequencer(actors);
-    sequencerAddress = actors.topology().sequencer();
-    packets.sendToAll(
+    manifests.replayed(reached.digest(), choice.environment());
+    AsyncControl.Serve serve =
         new AsyncControl.Serve(
             manifests.first(),
             reached.position(),
             largestWorker,
-            budgets.get(largestWorker).bytes()));
+            budgets.get(largestWorker).bytes(),
+            choice.foreignWorkers());
+    AsyncContext actors = contextFrom.apply(serve);
+    sequencer = new PositionSequencer(actors);
+    sequencerAddress = actors.topology().sequencer();
+    packets.sendToAll(serve);
   }
 
   /** Only once it serves. */

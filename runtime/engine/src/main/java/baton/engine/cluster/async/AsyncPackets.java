@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -59,8 +60,9 @@ final class AsyncPackets {
   }
 
   /** An actor's address is its role's number times the number of workers, plus its worker. */
-  Topology topology() {
-    return new Topology(channel.roster().placement(), workerCount, workerCount);
+  Topology topology(List<Integer> foreignWorkers) {
+    return new Topology(
+        channel.roster().placement(), workerCount, workerCount, Set.copyOf(foreignWorkers));
   }
 
   void send(List<Envelope> envelopes) {

@@ -3,7 +3,6 @@ package baton.engine.cluster.async;
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.wire.Envelope;
-import baton.engine.batch.Batch;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.StreamOffsets;
@@ -242,12 +241,17 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   /** Only once this worker is restored. */
-  private AsyncContext contextFrom(Batch first) {
+  private AsyncContext contextFrom(AsyncControl.Serve serve) {
     Tuning budgets = context.settings().tuning();
     AsyncTuning tuning =
         AsyncTuning.within(budgets).with(context.ports().platform().schedulerConstants());
     return new AsyncContext(
-        program, packets.topology(), tuning, budgets, first, context.snapshot().fingerprintKey());
+        program,
+        packets.topology(serve.foreignWorkers()),
+        tuning,
+        budgets,
+        serve.first(),
+        context.snapshot().fingerprintKey());
   }
 
   /** Hosts start before a turn, so that they work beside the shard. */
@@ -318,7 +322,7 @@ public final class AsyncScheduler implements Scheduler {
     served = serve;
     int version = context.channel().roster().version();
     AsyncContext own =
-        contextFrom(serve.first()).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
+        contextFrom(serve).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
     if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
       own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
     }
@@ -330,7 +334,8 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   private AsyncControl.MemoryBudget ownBudget() {
-    return new AsyncControl.MemoryBudget(context.settings().tuning().budgetBytes());
+    return new AsyncControl.MemoryBudget(
+        context.settings().tuning().budgetBytes(), context.ports().platform().environment());
   }
 
   private void receiveEarly() {

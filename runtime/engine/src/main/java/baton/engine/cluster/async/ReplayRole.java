@@ -5,6 +5,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.replay.ReplayCoordinator;
+import baton.engine.replay.ReplayEnvironment;
 import baton.engine.replay.ReplayMember;
 import baton.engine.replay.ReplayOwner;
 import baton.engine.state.Placement;
@@ -61,6 +62,11 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
               batches,
               budgetBytes,
               some.smallestBudgetBytes(),
+              new ReplayEnvironment(
+                  context.settings().process().replayOnAnyJdk()
+                      ? ""
+                      : context.ports().platform().environment(),
+                  some.foreignWorkers()),
               this,
               this);
       batches.clear();

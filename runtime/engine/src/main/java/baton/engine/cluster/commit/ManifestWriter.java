@@ -12,6 +12,7 @@ import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.control.UnsettledBatches;
 import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class ManifestWriter {
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
   private final Consumer<Manifest> committed;
-  private final Batch first;
+  private Batch first;
   private final UnsettledBatches unsettled = new UnsettledBatches();
 
   /** The settled batches that have a position beyond the latest snapshot, in order. */
@@ -89,7 +90,9 @@ public final class ManifestWriter {
             context.ports().platform().secretRandom(),
             context.ports().platform().secretRandom(),
             context.settings().limits(),
-            new IdRules(horizonMillis, context.settings().batches().datedIdsOnly()));
+            new IdRules(horizonMillis, context.settings().batches().datedIdsOnly()),
+            "",
+            context.channel().roster().version() >= ClusterVersion.V0_3_1);
     recordedEnd = first.firstPosition();
   }
 
@@ -101,11 +104,14 @@ public final class ManifestWriter {
   /**
    * Call it once, before the first batch is placed. The log may not know the sum of digests that
    * the replay has reached, if a restore cut its last batch short.
+   *
+   * @param environment that in which this generation runs its calls
    */
-  public void replayed(long digest) {
+  public void replayed(long digest, String environment) {
     if (queue != null) {
       throw new IllegalStateException("the replay has ended twice");
     }
+    first = first.in(environment);
     queue = new CommitQueue(first, digest);
   }
 

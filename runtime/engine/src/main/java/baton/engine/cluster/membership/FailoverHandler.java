@@ -204,7 +204,10 @@ public final class FailoverHandler implements Links.Trouble {
     }
     if (workers.contains(self)) {
       membership.dismissed(why);
-      outcomes.gaveUp("it was holding the others up");
+      outcomes.gaveUp(
+          why == LifecycleEvent.ALL_LEAVING
+              ? "all workers are stopping"
+              : "it was holding the others up");
       return;
     }
     accused.addAll(workers);

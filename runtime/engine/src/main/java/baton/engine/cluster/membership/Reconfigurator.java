@@ -8,6 +8,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.support.Periodic;
@@ -123,6 +124,17 @@ public final class Reconfigurator {
   /** Returns whether that is news. */
   public boolean leaving(int worker) {
     return leavers.add(roster.member(worker));
+  }
+
+  /**
+   * Whether every member is leaving, and nobody is there to take over. Before cluster version 16
+   * the leader cannot tell the others so, and first takes over their partitions.
+   */
+  public boolean isClusterStopping() {
+    return leavers.size() == roster.size()
+        && pendingJoins.isEmpty()
+        && readyPlan().isEmpty()
+        && (roster.size() == 1 || roster.version() >= ClusterVersion.V0_3_1);
   }
 
   public void deploy(WireFrame.Deploy request) {

@@ -13,6 +13,7 @@ public enum LifecycleEvent {
   DEPOSED,
   ENTERED_GENERATION,
   USING_LEADERS_SETTING,
+  MIXED_JDKS,
   LEFT_GENERATION,
   SERVING,
   CAUGHT_UP,
@@ -25,6 +26,8 @@ public enum LifecycleEvent {
   DISMISSED_AS_SLOW,
   @Tag(2)
   DISMISSED_AS_CUT_OFF,
+  @Tag(value = 3, since = ClusterVersion.V0_3_1)
+  ALL_LEAVING,
   LEADER_MOVED_ON,
   CUT_OFF_FROM_LOG,
   LINK_BROKEN,

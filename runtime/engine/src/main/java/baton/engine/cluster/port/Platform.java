@@ -45,6 +45,12 @@ public interface Platform {
   /** Advises the worker's thread to run no event for that long after this run of them. */
   default void rest(long nanos) {}
 
+  /**
+   * Names all that a call's result depends on beside the log, such as the JDK's release and its
+   * rules for time zones. It is never empty, and never changes.
+   */
+  String environment();
+
   /** The most that the heap may grow to. */
   long heapBytes();
 

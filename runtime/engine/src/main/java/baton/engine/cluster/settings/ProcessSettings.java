@@ -25,6 +25,10 @@ public record ProcessSettings(
                 + "output.")
         @Range(min = 10)
         int delayMillis,
+    @Help(
+            "Replays calls that another JDK ran, even if the log's digests do not cover all that "
+                + "they wrote. A stored value may then change.")
+        boolean replayOnAnyJdk,
     @Range(min = 0, max = 20_000) int drillAfterMillis,
     @Range(min = 1) int maxDrillRuns) {
   public static final ProcessSettings DEFAULT =
@@ -32,6 +36,7 @@ public record ProcessSettings(
           /* maxEffectsInFlight= */ 256,
           /* frameMicros= */ 250,
           /* delayMillis= */ 250,
+          /* replayOnAnyJdk= */ false,
           /* drillAfterMillis= */ 10_000,
           /* maxDrillRuns= */ 64);
 
@@ -41,6 +46,7 @@ public record ProcessSettings(
         maxEffectsInFlight,
         frameMicros,
         delayMillis,
+        replayOnAnyJdk,
         drillAfterMillis,
         maxDrillRuns);
   }

@@ -47,7 +47,7 @@ class AsyncOrderingTest {
               });
   private final AsyncPackets packets =
       new AsyncPackets(channel, Tuning.DEFAULT.maxWorkersWithoutHubs());
-  private final Topology topology = packets.topology();
+  private final Topology topology = packets.topology(List.of());
   private final AsyncOrdering ordering = newOrdering();
 
   @Test
@@ -104,20 +104,21 @@ class AsyncOrderingTest {
                 Snapshot.first(1, 1),
                 _ -> {}),
             packets,
-            first ->
+            serve ->
                 new AsyncContext(
                     noClasses,
                     topology,
                     AsyncTuning.DEFAULT.with("firstLead", LEAD),
                     Tuning.DEFAULT,
-                    first,
+                    serve.first(),
                     0),
-            /* replayHere= */ null,
+            /* replayHere= */ _ -> {},
             /* controlLog= */ null,
             new StreamOffsets(Snapshot.first(1, 1)),
             ControlLogState.read(new MemoryLog()),
             new ClusterClock(clock, telemetry));
-    leader.heard(0, new AsyncControl.MemoryBudget(1 << 20));
+    leader.heard(0, new AsyncControl.MemoryBudget(1 << 20, "usual"));
+    leader.serve();
     leader.replayed(new AsyncControl.Replayed(0, 0, 0, 0, true));
     return leader;
   }
