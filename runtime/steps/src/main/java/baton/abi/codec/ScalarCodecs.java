@@ -38,7 +38,11 @@ final class ScalarCodecs {
     addTimes(codecs);
     addCalendarParts(codecs);
     codecs.<URI>add(29, URI.class, UriCodec::write, UriCodec::read);
-    addText(codecs, 30, ZonedDateTime.class, ZonedDateTime::parse);
+    codecs.<ZonedDateTime>add(
+        30,
+        ZonedDateTime.class,
+        (out, time) -> out.writeParsedText(time.toString()),
+        ZonedTimes::read);
     addText(codecs, 31, OffsetDateTime.class, OffsetDateTime::parse);
     addText(codecs, 32, OffsetTime.class, OffsetTime::parse);
     addText(codecs, 33, Period.class, Period::parse);
