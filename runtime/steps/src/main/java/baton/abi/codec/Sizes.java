@@ -18,6 +18,13 @@ public final class Sizes {
   /** What {@link #ofPlainValue} answers, or more, if it cannot vouch for the value. */
   public static final long UNKNOWN = Leaves.UNKNOWN_SIZE;
 
+  /**
+   * In place of a first depth of zero, this has {@link #ofPlainValue} vouch for no {@code subList},
+   * since that keeps its whole list in memory. It is a bit of the depth, which compiled records
+   * pass on.
+   */
+  public static final int WITHOUT_VIEWS = 1 << 8;
+
   private static final int SCALAR_BYTES = 32;
   private static final int DEEPEST = 16;
   static final Class<?> SUBLIST = List.of(0, 1).subList(0, 1).getClass();
@@ -73,7 +80,10 @@ public final class Sizes {
     } else if (value instanceof Entity entity) {
       return SCALAR_BYTES + 2L * entity.key().length();
     }
-    return depth > DEEPEST ? UNKNOWN : ofComposite(value, depth + 1);
+    boolean isBarredView = depth >= WITHOUT_VIEWS && value.getClass() == SUBLIST;
+    return isBarredView || depth % WITHOUT_VIEWS > DEEPEST
+        ? UNKNOWN
+        : ofComposite(value, depth + 1);
   }
 
   private static long ofComposite(Object value, int depth) {

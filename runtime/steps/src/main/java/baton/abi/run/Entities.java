@@ -7,6 +7,7 @@ import baton.World;
 import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
+import baton.abi.values.Context;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -27,6 +28,12 @@ public final class Entities {
   public static Entity unchecked(Class<?> type, String key) {
     Execution execution = Execution.current();
     return execution.stubs.stub(typeToGet(execution, type, key), key);
+  }
+
+  /** Replaces {@code this} where it is used as a value, by a reference that has no state. */
+  public static Entity referenceTo(Entity self) {
+    Context context = Context.current();
+    return context.stubs.stub(context.typeOf(self), self.key());
   }
 
   private static EntityType typeToGet(Execution execution, Class<?> type, String key) {

@@ -19,6 +19,7 @@ import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteSlice;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.release.CompilerRelease;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -461,7 +462,8 @@ public final class Values {
    * call is remote.
    */
   private boolean passesAsValue(Object value) {
-    long sizeBound = Sizes.ofPlainValue(value, 0);
+    boolean copiesViews = context.compiler().isAtLeast(CompilerRelease.V0_3_1);
+    long sizeBound = Sizes.ofPlainValue(value, copiesViews ? Sizes.WITHOUT_VIEWS : 0);
     if (sizeBound > LARGEST_UNCHARGED_BOUND && sizeBound < Sizes.UNKNOWN) {
       context.meter.spendTicks(sizeBound / BOUND_BYTES_PER_TICK);
     }

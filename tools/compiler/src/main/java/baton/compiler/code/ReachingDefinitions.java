@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IINC;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.NOP;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import baton.compiler.application.Method;
 import java.util.HashMap;
@@ -34,9 +35,19 @@ public final class ReachingDefinitions {
 
   /** Without {@code throughLocals}, loading a variable counts as making its value. */
   public ReachingDefinitions(Method method, boolean throughLocals) {
+    this(method, throughLocals, DUP);
+  }
+
+  /** Likewise without it, but no instruction that only rearranges the stack counts as an origin. */
+  public static ReachingDefinitions throughTheStack(Method method) {
+    return new ReachingDefinitions(method, false, SWAP);
+  }
+
+  /** Values are followed through the instructions from {@code DUP} to that one. */
+  private ReachingDefinitions(Method method, boolean throughLocals, int lastFollowedOpcode) {
     try {
       Frame<SourceValue>[] found =
-          new LeanAnalyzer<>(new Tracer(throughLocals))
+          new LeanAnalyzer<>(new Tracer(throughLocals, lastFollowedOpcode))
               .analyzeAndComputeMaxs(method.owner().name, method.node());
       int index = 0;
       for (AbstractInsnNode instruction : method.node().instructions) {
@@ -66,12 +77,14 @@ public final class ReachingDefinitions {
 
   private final class Tracer extends SourceInterpreter {
     private final boolean throughLocals;
+    private final int lastFollowedOpcode;
 
     /** A slot that some path leaves unset. No code may read it, so it need not collect origins. */
     private final SourceValue unset = new SourceValue(1);
 
-    Tracer(boolean throughLocals) {
+    Tracer(boolean throughLocals, int lastFollowedOpcode) {
       super(ASM9);
+      this.lastFollowedOpcode = lastFollowedOpcode;
       this.throughLocals = throughLocals;
     }
 
@@ -99,7 +112,9 @@ public final class ReachingDefinitions {
         return new SourceValue(
             value.size); // The origin of this value is never asked for, so it is not tracked.
       }
-      return throughLocals || opcode == DUP ? value : super.copyOperation(instruction, value);
+      return throughLocals || (opcode >= DUP && opcode <= lastFollowedOpcode)
+          ? value
+          : super.copyOperation(instruction, value);
     }
 
     @Override

@@ -52,6 +52,8 @@ public final class Gates {
             .toList();
     methods.forEach(this::bypassGatesOnThis);
     constructors.forEach(this::bypassGatesOnThis);
+    methods.forEach(method -> StubEscapingThis.in(method, hierarchy));
+    constructors.forEach(method -> StubEscapingThis.in(method, hierarchy));
     Set<String> called = new HashSet<>();
     for (Method method : application.methods()) {
       Instructions.calls(method.node()).forEach(call -> called.add(call.name + call.desc));

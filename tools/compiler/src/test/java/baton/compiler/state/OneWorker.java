@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import baton.Entity;
 import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.compiler.Compiler;
@@ -83,6 +84,13 @@ final class OneWorker implements Host {
   /** The estimate for the entity that was last encoded or decoded. */
   long lastHeapBytes() {
     return runner.lastHeapBytes();
+  }
+
+  /** Stores one entity and forgets it, as a host does. Returns the instance that had its state. */
+  Entity evict(String name) {
+    Entity entity = cells.remove(name).entity;
+    stored.put(name, runner.encode(entity));
+    return entity;
   }
 
   /** Encodes every live entity and forgets it. */
