@@ -24,4 +24,4 @@ To hash at the end of each visit would spare that, but an entity is then in the 
 **Large, busy entities.** A token bucket lets a host hash 32 MB a second, with a megabyte at once. Entities of up to a kilobyte, those with timers or effects, and a resident's first use are free.
 The log names what is left out, since only the first run knows what it had time for. Such a batch is replayed only on the JDK that ran it.
 
-**What it costs the main job.** COSTS
+**What it costs the main job.** Not measured yet.

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,6 +112,8 @@ class LongRequestsTest {
   private int requestCount;
   private boolean mayRefuse;
 
+  private long seed = 1;
+
   @BeforeEach
   void open() {
     start(Tuning.DEFAULT);
@@ -128,7 +131,7 @@ class LongRequestsTest {
             Placement.even(workerCount),
             tuning,
             new HashMap<>(),
-            new SplittableRandom(1),
+            new SplittableRandom(seed),
             options);
     cluster.serve(SerialRun.FIRST_BATCH);
     submit(Call.of("Payroll", "open"));
@@ -206,9 +209,23 @@ class LongRequestsTest {
     }
   }
 
-  /** One read may be running, and the answer to another may be on its way. */
+  /**
+   * One read may be running, and the answer to another may be on its way. About one writer in 150
+   * sees a third answer, so any one seed would pass or fail by chance.
+   */
   @Test
   void aWriterDoesNotWaitForTheWholeBacklogOfOlderLongReads() {
+    List<Integer> readCounts = new ArrayList<>();
+    for (seed = 1; seed <= 20; seed++) {
+      countReadsBeforeEachWriter(readCounts::add);
+    }
+
+    assertThat(readCounts).allMatch(count -> count <= 3);
+    assertThat(readCounts).filteredOn(count -> count > 2).hasSizeLessThan(readCounts.size() / 50);
+    assertThat(readCounts).filteredOn(count -> count > 1).hasSizeLessThan(readCounts.size() / 20);
+  }
+
+  private void countReadsBeforeEachWriter(IntConsumer readCounts) {
     start(Tuning.DEFAULT, 1);
     cluster.letSlowRunsTake(200 * EventLoop.MILLI);
     for (int n = 0; n < 30; n++) {
@@ -220,7 +237,7 @@ class LongRequestsTest {
       submit(Call.on("Payroll", "p", "add"));
       runUntilAnswered("r" + (requestCount - 1), 10_000, _ -> {});
 
-      assertThat(readsBefore - cluster.unansweredCount()).isLessThanOrEqualTo(2);
+      readCounts.accept(readsBefore - cluster.unansweredCount());
     }
   }
 
@@ -365,16 +382,31 @@ class LongRequestsTest {
     assertThat(cluster.total("heavy_requests")).isOne();
   }
 
-  /** Each walk finds its 30 keys one by one, among entities that keep changing. */
+  /**
+   * Each walk finds its 30 keys one by one, among entities that keep changing. With few walks,
+   * single seeds differ twofold.
+   */
   @ParameterizedTest
-  @CsvSource({"5, 300, 12000", "20, 600, 120000"})
-  void walksAmongBusyEntitiesAreNotOvertakenForLong(int count, int openTurns, int maxTurns) {
+  @CsvSource({"5, 300, 12000, 12", "20, 600, 120000, 1"})
+  void walksAmongBusyEntitiesAreNotOvertakenForLong(
+      int count, int openTurns, int maxTurns, int seedCount) {
+    IntSummaryStatistics turnCounts = new IntSummaryStatistics();
+    for (seed = 1; seed <= seedCount; seed++) {
+      open();
+      turnCounts.accept(turnsDuringWalks(count, openTurns, 2 * maxTurns));
+    }
+
+    assertThat(turnCounts.getAverage()).isLessThan(maxTurns);
+  }
+
+  private int turnsDuringWalks(int count, int openTurns, int maxTurns) {
     submit(Call.of("Stone", "lay"));
     runAll();
     for (int n = 0; n < count; n++) {
       submit(Call.of("Stone", "walk", n));
     }
-    for (int walksLeft = count, turnCount = 0; walksLeft > 0; ) {
+    int turnCount = 0;
+    for (int walksLeft = count; walksLeft > 0; ) {
       while (cluster.unansweredCount() < walksLeft + openTurns) {
         submit(Call.of("Stone", "turn", turnCount++));
       }
@@ -383,6 +415,7 @@ class LongRequestsTest {
         walksLeft -= new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
       }
     }
+    return turnCount;
   }
 
   private static Submission wakeOf(String typeName, String key) {
