@@ -257,6 +257,7 @@ class LostDiskTest {
 
     goOnFromTheFirstDiskAlone();
     nodes.awaitReady(0, 1, 2);
+    writers.reconnect(nodes.settings()); // Even an idle client gives up if it sees the old copies.
     writers.resume();
     writers.assertNothingLost();
   }

@@ -16,6 +16,7 @@ import baton.engine.cluster.scheduling.Ordering;
 import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.SnapshotCoordinator;
+import baton.engine.cluster.storage.LossWatch;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
@@ -49,6 +50,7 @@ final class LeaderRole {
   private final Periodic handover;
   private final ClusterClock clusterClock;
   private final Periodic announcement;
+  private final LossWatch lossWatch;
 
   private final long firstPosition;
   private boolean going;
@@ -71,6 +73,7 @@ final class LeaderRole {
     this.channel = channel;
     controlLog = initialState.controlLog();
     firstPosition = initialState.snapshot().position();
+    lossWatch = new LossWatch(clock, jobs, services.ports().log(), initialState.logState());
     StreamOffsets streamOffsets = new StreamOffsets(initialState.snapshot());
     ordering = scheduler.lead(controlLog, streamOffsets, initialState.logState(), clusterClock);
     quarantine =
@@ -173,6 +176,7 @@ final class LeaderRole {
 
   void tick(HealthMonitor monitor, boolean isReplayAdvancing) {
     controlLog.tick();
+    lossWatch.tick(snapshotCoordinator.latest());
     OrderProgress progress = ordering.progress();
     stragglerDetector.dismissStalled(monitor, reconfigurator.hasPendingJoins());
     stragglerDetector.noteBatches(

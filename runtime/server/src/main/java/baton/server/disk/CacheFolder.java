@@ -26,6 +26,7 @@ record CacheFolder(Path path) {
   private static final String DAMAGE_MARK = "DAMAGED";
   private static final String UNUSABLE_MARK = "UNUSABLE";
   private static final String COMPACTION_MARK = "compacted";
+  private static final String OBJECTION_MARK = "baton-objection";
 
   private static final String LASTING = "lasting-";
 
@@ -124,6 +125,20 @@ record CacheFolder(Path path) {
 
   void noteFullCompaction(Instant time) throws IOException {
     Files.setLastModifiedTime(path.resolve(COMPACTION_MARK), FileTime.from(time));
+  }
+
+  /** The mark lies beside this folder, and outlasts its deletion. */
+  void noteObjection(boolean stands) throws IOException {
+    Path mark = path.toAbsolutePath().resolveSibling(OBJECTION_MARK);
+    if (stands) {
+      DurableFiles.replace(mark, "");
+    } else {
+      Files.deleteIfExists(mark);
+    }
+  }
+
+  boolean hasNotedObjection() {
+    return Files.exists(path.resolveSibling(OBJECTION_MARK));
   }
 
   /** For a full disk, say. The other workers take over this one's partitions. */

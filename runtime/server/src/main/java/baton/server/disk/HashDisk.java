@@ -238,6 +238,16 @@ public final class HashDisk implements Disk, Closeable {
     guard(() -> setAside.drop(clusterId));
   }
 
+  @Override
+  public void noteObjection(boolean stands) {
+    guard(() -> folder.noteObjection(stands));
+  }
+
+  @Override
+  public boolean hasNotedObjection() {
+    return folder.hasNotedObjection();
+  }
+
   /**
    * Blocks until no file holds what was outdated, deleted or expired before this call. That
    * includes whatever was set aside.

@@ -1,6 +1,7 @@
 package baton.server.kafka;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,9 +17,12 @@ final class BrokerWatch implements AutoCloseable {
   private static final int PAUSE_MILLIS = 750;
 
   private final KafkaSettings settings;
+  private final Consumer<List<Replicas>> heard;
   private final Thread thread;
 
-  BrokerWatch(KafkaSettings settings) {
+  /** {@code heard} gets the streams after each probe, or none if no broker has answered. */
+  BrokerWatch(KafkaSettings settings, Consumer<List<Replicas>> heard) {
+    this.heard = heard;
     this.settings = settings;
     thread = Thread.ofPlatform().name("broker-watch").daemon().start(this::run);
   }
@@ -51,7 +55,10 @@ final class BrokerWatch implements AutoCloseable {
             .toList();
     settings.addresses().learn(brokers.known());
     settings.addresses().reached(reachable);
-    return !result.streams().isEmpty() && reachable.size() == brokers.known().size();
+    heard.accept(result.streams());
+    return !result.streams().isEmpty()
+        && result.streams().stream().allMatch(stream -> stream.leader() >= 0)
+        && reachable.size() == brokers.known().size();
   }
 
   @Override

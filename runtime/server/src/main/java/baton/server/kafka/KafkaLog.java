@@ -3,16 +3,20 @@ package baton.server.kafka;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Streams;
 import baton.server.files.PurgeableLog;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
@@ -42,6 +46,9 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private final BrokerWatch brokerWatch;
   private final RenewableClient<Admin> admins;
   private final KnownEnds knownEnds = new KnownEnds();
+  private final LeaderlessStreams leaderless = new LeaderlessStreams();
+  private final OutageAudit audit = new OutageAudit(knownEnds, new AuditSource());
+  private final AtomicBoolean isAuditing = new AtomicBoolean();
   private final AtomicLong nextAppendCheckNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong nextReadCheckNanos = new AtomicLong(System.nanoTime() + CHECK_NANOS);
 
@@ -70,7 +77,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
             Admin::close);
     dateWatch = new DateWatch(system, this::forgetBackoffs);
     topicWatch = new TopicWatch(settings, admins);
-    brokerWatch = new BrokerWatch(settings);
+    brokerWatch = new BrokerWatch(settings, this::heard);
   }
 
   KafkaClients clients() {
@@ -107,8 +114,12 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   @Override
   public long[] append(int stream, List<byte[]> records) {
-    topicWatch.requireSafe();
+    if (knownEnds.isReportingLoss()) {
+      return clients.appenderFor(stream).append(stream, records);
+    }
     long known = knownEnds.of(stream);
+    topicWatch.requireSafe();
+    leaderless.requireNone();
     KafkaClients used = clients;
     long[] offsets;
     try {
@@ -120,6 +131,9 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     for (long offset : offsets) {
       knownEnds.requireNoLoss(stream, known, offset);
       knownEnds.reached(stream, offset + 1);
+    }
+    if (!records.isEmpty()) {
+      audit.appended(stream, offsets[offsets.length - 1], records.getLast());
     }
     return offsets;
   }
@@ -167,7 +181,10 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   @Override
   public List<Entry> readFrom(int stream, long offset) {
     // A deposed broker answers promptly, so a worker that only reads would never leave it.
-    checkEndIfDue(nextReadCheckNanos, stream, _ -> {});
+    // The objections are read so often that they would take every turn.
+    if (stream != Streams.OBJECTIONS) {
+      checkEndIfDue(nextReadCheckNanos, stream, _ -> {});
+    }
     long knownEnd = knownEnds.of(stream);
     return reading(reader -> reader.readFrom(stream, offset, knownEnd));
   }
@@ -175,6 +192,50 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   @Override
   public void confirmEnd(int stream) {
     knownEnds.confirm(stream, () -> replicas.trueEnd(stream));
+  }
+
+  @Override
+  public void requireEnd(int stream, long endOffset) {
+    knownEnds.reached(stream, endOffset);
+    long knownEnd = knownEnds.of(stream);
+    try {
+      reading(reader -> reader.readFrom(stream, Long.MAX_VALUE, knownEnd));
+    } catch (LogUnavailable shortOrSilent) {
+      confirmEnd(stream); // Only the replicas can tell a loss from a deposed broker.
+    }
+  }
+
+  @Override
+  public void onLoss(Consumer<LostRecords> listener) {
+    knownEnds.onLoss(listener);
+  }
+
+  private void heard(List<Replicas> streams) {
+    leaderless.heard(streams, MonotonicTime.INSTANCE.hiResClockMs());
+    List<Integer> due = audit.dueAfter(streams);
+    if (!due.isEmpty() && isAuditing.compareAndSet(false, true)) {
+      Thread.ofPlatform().name("outage-audit").daemon().start(() -> audit(due));
+    }
+  }
+
+  private void audit(List<Integer> streams) {
+    try {
+      streams.forEach(stream -> quietly(() -> audit.check(stream)));
+    } finally {
+      isAuditing.set(false);
+    }
+  }
+
+  private final class AuditSource implements OutageAudit.Source {
+    @Override
+    public long trueEnd(int stream) {
+      return replicas.trueEnd(stream);
+    }
+
+    @Override
+    public Optional<byte[]> recordAt(int stream, long offset) {
+      return reading(reader -> reader.find(stream, offset));
+    }
   }
 
   /** Nothing waits for this, since a worker must go on when it can reach only the leader. */
@@ -187,9 +248,16 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   }
 
   private void checkEnd(int stream, LongConsumer found) {
+    quietly(
+        () -> {
+          confirmEnd(stream);
+          found.accept(knownEnds.of(stream));
+        });
+  }
+
+  private static void quietly(Runnable check) {
     try {
-      confirmEnd(stream);
-      found.accept(knownEnds.of(stream));
+      check.run();
     } catch (FatalException loss) {
       LOG.debug("The next call will report this: {}", loss.getMessage());
     } catch (LogUnavailable failure) {

@@ -6,6 +6,7 @@ import baton.engine.cluster.port.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -98,10 +99,21 @@ final class KafkaReader implements AutoCloseable {
     try {
       return readRange(partition, offset, end);
     } catch (OffsetOutOfRangeException trimmed) {
-      long first = consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition);
+      long first = startOf(partition);
       // The trim may have gone past the end that was read before it.
       return readRange(partition, Math.max(offset, first), Math.max(end, endOf(partition)));
     }
+  }
+
+  /** Empty if that record has been trimmed. */
+  Optional<byte[]> find(int stream, long offset) {
+    return offset < startOf(turnTo(stream))
+        ? Optional.empty()
+        : Optional.of(read(stream, new long[] {offset}).getFirst());
+  }
+
+  private long startOf(TopicPartition partition) {
+    return consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition);
   }
 
   private long endOf(TopicPartition partition) {

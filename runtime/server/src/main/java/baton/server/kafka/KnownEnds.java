@@ -1,8 +1,10 @@
 package baton.server.kafka;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Streams;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,12 +13,22 @@ import java.util.function.LongSupplier;
  */
 final class KnownEnds {
   private final AtomicLongArray ends = new AtomicLongArray(Streams.COUNT);
-  private volatile String loss;
+  private volatile Consumer<LostRecords> listener = _ -> {};
+  private volatile LostRecords loss;
+
+  void onLoss(Consumer<LostRecords> listener) {
+    this.listener = listener;
+  }
+
+  /** Whether the caller is the listener, which may still append. */
+  boolean isReportingLoss() {
+    return loss != null && Thread.holdsLock(this);
+  }
 
   /** Throws {@link FatalException} for good once any stream is known to have lost records. */
   long of(int stream) {
     if (loss != null) {
-      throw new FatalException(loss);
+      throw lost(loss);
     }
     return ends.get(stream);
   }
@@ -38,13 +50,17 @@ final class KnownEnds {
   }
 
   void requireNoLoss(int stream, long known, long end) {
-    if (end < known) {
-      loss =
-          ("The log has lost acknowledged records: stream %d had reached offset %d, and has gone"
-                  + " back to %d. Check the log nodes' folders, or fill a new log with `baton"
-                  + " restore`.")
-              .formatted(stream, known, end);
-      throw new FatalException(loss);
+    if (end < known || loss != null) {
+      throw lost(new LostRecords(stream, known));
     }
+  }
+
+  /** Every thread waits here for the listener, since the exception ends the process. */
+  synchronized FatalException lost(LostRecords found) {
+    if (loss == null) {
+      loss = found;
+      listener.accept(found);
+    }
+    return loss.toException();
   }
 }

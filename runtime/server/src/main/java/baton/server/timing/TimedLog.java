@@ -2,7 +2,9 @@ package baton.server.timing;
 
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LostRecords;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Reports slow appends, whether they succeed or not. */
 public record TimedLog(Log log, DelayReporter delays) implements Log {
@@ -33,6 +35,16 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   @Override
   public void confirmEnd(int stream) {
     log.confirmEnd(stream);
+  }
+
+  @Override
+  public void requireEnd(int stream, long endOffset) {
+    log.requireEnd(stream, endOffset);
+  }
+
+  @Override
+  public void onLoss(Consumer<LostRecords> listener) {
+    log.onLoss(listener);
   }
 
   @Override

@@ -7,6 +7,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.HeldState;
+import baton.engine.cluster.storage.LossStamp;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.wire.WireFrame;
 import baton.server.aborts.AbortFilter;
@@ -40,6 +41,7 @@ class TagsTest {
           DiskMetadata.class,
           DeployStamp.class,
           HeldState.class,
+          LossStamp.class,
           BackupRecord.class,
           WireFrame.class,
           AsyncControl.class,

@@ -36,6 +36,8 @@ final class SimulatedDisk implements Disk {
   /** Of the jobs that write. */
   final JobStall stall = new JobStall();
 
+  boolean hasNotedObjection;
+
   boolean full;
 
   /** Whether it claims that every third read would wait. */
@@ -141,6 +143,16 @@ final class SimulatedDisk implements Disk {
   @Override
   public void dropSetAside(long clusterId) {
     setAside.remove(clusterId);
+  }
+
+  @Override
+  public void noteObjection(boolean stands) {
+    hasNotedObjection = stands;
+  }
+
+  @Override
+  public boolean hasNotedObjection() {
+    return hasNotedObjection;
   }
 
   int stepCount() {

@@ -5,11 +5,13 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,6 +37,9 @@ final class SimulatedLog {
 
   /** Like a log node that has been deposed since before the first record. */
   boolean showsOnlyConfirmedRecords;
+
+  /** A client stops if a stream ends before its own last append, as one of Kafka does. */
+  boolean showsLosses;
 
   /** Reads of given offsets time out, which holds up a search while the cluster goes on. */
   boolean holdsUpReads;
@@ -107,6 +112,11 @@ final class SimulatedLog {
     };
   }
 
+  /** As when every disk that has the stream's last record is lost. */
+  void loseLastRecord(int stream) {
+    streams.get(stream).removeLast();
+  }
+
   /** As a blackout may, if the append of that record was never acknowledged. */
   void replaceLastControlRecord(byte[] record) {
     streams.get(Streams.CONTROL).removeLast();
@@ -147,6 +157,8 @@ final class SimulatedLog {
     private final BooleanSupplier isCutOff;
     private final Runnable timedOut;
     private final long[] confirmedEnds = new long[Streams.COUNT];
+    private final long[] appendedEnds = new long[Streams.COUNT];
+    private Consumer<LostRecords> lossListener = _ -> {};
 
     Connection(BooleanSupplier isCutOff, Runnable timedOut) {
       this.isCutOff = isCutOff;
@@ -170,17 +182,25 @@ final class SimulatedLog {
         }
         throw timeout();
       }
+      if (showsLosses && stream != Streams.OBJECTIONS) {
+        requireNoLoss(stream, appendedEnds[stream]);
+      }
       if (eventLoop.chance(flakiness)) {
         eventLoop.count("log_double_appends", 1);
         land(stream, records.getFirst());
       }
-      return records.stream().mapToLong(record -> land(stream, record)).toArray();
+      long[] offsets = records.stream().mapToLong(record -> land(stream, record)).toArray();
+      appendedEnds[stream] = streams.get(stream).size();
+      return offsets;
     }
 
     @Override
     public List<byte[]> read(int stream, long[] offsets) {
       if (holdsUpReads || fails(stream)) {
         throw timeout();
+      }
+      if (showsLosses && offsets[offsets.length - 1] >= streams.get(stream).size()) {
+        throw new LogUnavailable("stream " + stream + " has no such record");
       }
       if (offsets[0] < starts[stream]) {
         eventLoop.count("log_reads_of_trimmed", 1);
@@ -210,6 +230,27 @@ final class SimulatedLog {
         throw timeout();
       }
       confirmedEnds[stream] = streams.get(stream).size();
+    }
+
+    @Override
+    public void requireEnd(int stream, long endOffset) {
+      if (fails(stream)) {
+        throw timeout();
+      }
+      requireNoLoss(stream, endOffset);
+    }
+
+    private void requireNoLoss(int stream, long endOffset) {
+      if (streams.get(stream).size() < endOffset) {
+        LostRecords lost = new LostRecords(stream, endOffset);
+        lossListener.accept(lost);
+        throw lost.toException();
+      }
+    }
+
+    @Override
+    public void onLoss(Consumer<LostRecords> listener) {
+      lossListener = listener;
     }
 
     @Override

@@ -283,12 +283,7 @@ class WitnessTest {
   /** Not tolerated, by the guarantees. Its disk is the same as if that request had never come. */
   @Test
   void itMissesTheLossOfRequestsSinceItsLastSnapshot() {
-    witness.start();
-    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
-    Runnable loseTheRequest = cluster.log.copy();
-    cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
-    send(witness);
-    assertThat(eventLoop.runUntil(() -> !logState().batches().isEmpty(), SECOND)).isTrue();
+    Runnable loseTheRequest = commitWithoutASnapshot();
     witness.stop();
     loseTheRequest.run();
     assertThat(logState().batches()).isEmpty();
@@ -296,6 +291,106 @@ class WitnessTest {
     witness.start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
     assertThat(serves).isTrue();
+  }
+
+  @Test
+  void aLossThatItSawWhileRunningOutlastsItsRestartAndKeepsOthersOut() {
+    seeALossThatNoSnapshotShows();
+
+    assertStops("saw that before it last stopped");
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isFalse();
+
+    deleteTheStore();
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void recordsThatTakeTheLostOffsetsDoNotEndItsRefusalButTheRightLogDoes() {
+    Runnable mendTheLog = seeALossThatNoSnapshotShows();
+    Log log = cluster.log.connect(() -> false, () -> {});
+    IntStream.range(0, 10).forEach(_ -> new ControlRecord.LeaderProbe().appendTo(log));
+    assertStops("saw that before it last stopped");
+
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  @Test
+  void itsObjectionOutlastsTheLossOfItsOwnDisk() {
+    seeALossThatNoSnapshotShows();
+    deleteTheStore();
+    witness.disk.hasNotedObjection = false;
+
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aRestoreEndsItsRefusal() {
+    seeALossThatNoSnapshotShows();
+
+    markTheLogAsRestored();
+    serve(cluster.addMachine(), 1);
+    serve(witness, 1);
+  }
+
+  /** The log took no objection at first, so another worker has begun to serve. */
+  @Test
+  void aServingWorkerStopsOnceAnOutsiderReportsALoss() {
+    cluster.log.lateLandingChance = 0;
+    seeALossThatNoSnapshotShows(() -> cluster.log.takeDown(Streams.OBJECTIONS, 5 * SECOND));
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+
+    assertStops("saw that before it last stopped");
+    assertThatThrownBy(() -> eventLoop.runFor(5 * SECOND)).hasMessageContaining("have seen");
+  }
+
+  @Test
+  void nobodyLeadsOverAStreamThatHasGoneBackAlone() {
+    cluster.log.showsLosses = true;
+    Runnable mendTheLog = cluster.log.copy();
+    List<Integer> counts = recordCounts();
+    assertThat(counts.subList(Streams.state(0), Streams.COUNT)).anyMatch(count -> count > 0);
+    for (int stream = Streams.CODE; stream < Streams.COUNT; stream++) {
+      if (counts.get(stream) > 0) {
+        cluster.log.loseLastRecord(stream);
+        assertStops("stream %d had reached".formatted(stream));
+        mendTheLog.run();
+      }
+    }
+    serve(witness, 1);
+  }
+
+  /** Starts the witness, and returns what makes the log lose the request. */
+  private Runnable commitWithoutASnapshot() {
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    Runnable loseTheRequest = cluster.log.copy();
+    cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
+    send(witness);
+    assertThat(eventLoop.runUntil(() -> !logState().batches().isEmpty(), SECOND)).isTrue();
+    return loseTheRequest;
+  }
+
+  private Runnable seeALossThatNoSnapshotShows() {
+    return seeALossThatNoSnapshotShows(() -> {});
+  }
+
+  /** Returns what brings the lost records back. */
+  private Runnable seeALossThatNoSnapshotShows(Runnable atTheLoss) {
+    cluster.log.showsLosses = true;
+    Runnable loseTheRequest = commitWithoutASnapshot();
+    Runnable mendTheLog = cluster.log.copy();
+    loseTheRequest.run();
+    atTheLoss.run();
+    send(witness);
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("lost acknowledged records");
+    witness.stop();
+    return mendTheLog;
   }
 
   /** Nothing tells it whether the restore was meant for it. */

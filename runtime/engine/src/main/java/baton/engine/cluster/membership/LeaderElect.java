@@ -14,6 +14,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.StreamEndsCheck;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
@@ -59,6 +60,7 @@ public final class LeaderElect {
   private final LongSupplier secretRandom;
   private final FrameSender frameSender;
   private final Jobs jobs;
+  private final Log log;
   private final LocalSnapshotStore localStore;
   private final ControlLogState logState;
   private final ControlLogWriter controlLog;
@@ -95,6 +97,7 @@ public final class LeaderElect {
     this.settings = settings;
     this.proposedSettings = proposedSettings;
     this.clock = clock;
+    this.log = log;
     this.secretRandom = secretRandom;
     this.frameSender = frameSender;
     this.localStore = localStore;
@@ -117,7 +120,10 @@ public final class LeaderElect {
         if (!localStore.isOpening()) {
           onDisks.put(self, localStore.recoverable());
         }
-        record(PlacementPlanner.afterFailover(logState.roster(), failover.survivors(), onDisks));
+        // The survivors need nothing of most streams, so those are checked while they serve.
+        recordAfter(
+            () -> {},
+            PlacementPlanner.afterFailover(logState.roster(), failover.survivors(), onDisks));
       }
       case WonClaim.Planned(_, Roster plan) -> {
         // The version rises only with nothing to replay, so that a replay that differs can go back.
@@ -229,21 +235,18 @@ public final class LeaderElect {
           .sorted(Comparator.comparing(ClusterMember::address))
           .forEach(members::add);
       onDisks.put(self, localStore.recoverable());
-      List<PartitionAssignment> assignments =
-          PlacementPlanner.afterFailure(logState.roster(), members, onDisks);
-      if (allHere || hasServed) {
-        record(assignments);
-      } else {
-        recordUnlessObjectedTo(assignments);
-      }
+      recordAfter(
+          new StreamEndsCheck(log, logState)::run,
+          PlacementPlanner.afterFailure(logState.roster(), members, onDisks));
     }
   }
 
-  /** A worker that was expected and has not come may have objected since the claim. */
-  private void recordUnlessObjectedTo(List<PartitionAssignment> assignments) {
+  /** A worker that is missing may have stopped because the log has lost records. */
+  private void recordAfter(Runnable furtherCheck, List<PartitionAssignment> assignments) {
     jobs.insist(
         _ -> {
           localStore.witness().requireNoObjection(logState, self.name());
+          furtherCheck.run();
           return assignments;
         },
         this::record);

@@ -88,4 +88,15 @@ public interface Disk extends Store {
 
   /** Does nothing if there is no such copy. */
   void dropSetAside(long clusterId);
+
+  /**
+   * Notes whether this worker has an objection for a loss in the log. The note lies beside the
+   * store, so it tells a store that an operator has deleted from a disk that was lost. A disk that
+   * keeps none is safe: its worker never withdraws.
+   */
+  default void noteObjection(boolean stands) {}
+
+  default boolean hasNotedObjection() {
+    return false;
+  }
 }

@@ -1,6 +1,7 @@
 package baton.engine.cluster.port;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The replicated log: {@link Streams#COUNT} streams, each with dense offsets from zero. Only jobs
@@ -32,8 +33,8 @@ public interface Log {
   /**
    * Every durable record from that offset, or from the first untrimmed one if that is later, to the
    * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only on the
-   * control stream, which is short, and to look for objections as a worker starts. Other records
-   * may yet take the place of those that follow the last acknowledged append.
+   * control stream, which is short, and to look for objections. Other records may yet take the
+   * place of those that follow the last acknowledged append.
    */
   List<Entry> readFrom(int stream, long offset);
 
@@ -43,6 +44,18 @@ public interface Log {
    * one copy need do nothing.
    */
   default void confirmEnd(int stream) {}
+
+  /**
+   * Throws {@link FatalException} if the stream ends before that offset, which it is known to have
+   * reached. A log that has only one copy need do nothing, since no stream of it can go back alone.
+   */
+  default void requireEnd(int stream, long endOffset) {}
+
+  /**
+   * Names who is told when this log is first seen to lack acknowledged records. The listener may
+   * block, and may append. Once it has returned, calls throw {@link FatalException}.
+   */
+  default void onLoss(Consumer<LostRecords> listener) {}
 
   /** Allows the records before that offset to be dropped, oldest first. */
   void trim(int stream, long beforeOffset);

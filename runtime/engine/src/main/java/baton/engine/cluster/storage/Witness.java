@@ -9,6 +9,7 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Streams;
 import baton.engine.state.Change;
 import java.nio.ByteBuffer;
@@ -48,6 +49,7 @@ public final class Witness {
 
   private final Log log;
   private final Disk disk;
+  private final SeenLoss seenLoss;
 
   /** Not this object's own lock, which is held while the disk writes. */
   private final Object deployLock = new Object();
@@ -61,9 +63,13 @@ public final class Witness {
   /** The cluster whose log has passed a check in this process. */
   private volatile OptionalLong acceptedId = OptionalLong.empty();
 
+  /** Whether the last look at the objections found one. */
+  private volatile boolean isObjectedTo;
+
   Witness(Log log, Disk disk) {
     this.log = log;
     this.disk = disk;
+    seenLoss = new SeenLoss(log, disk);
   }
 
   /** Whether that disk holds some cluster's state, which an empty log would lack. */
@@ -72,18 +78,18 @@ public final class Witness {
   }
 
   /**
-   * Reads the control log. Throws {@link FatalException} if that lacks what the disk holds, and
-   * else {@link LogUnavailable} until it holds a cluster.
+   * Reads the control log. Throws {@link FatalException} if that lacks what the disk holds or what
+   * this worker saw it lose, and else {@link LogUnavailable} until it holds a cluster.
    */
   public ControlLogState readLog(String worker) {
     Optional<HeldState> held = held(disk); // First, since the disk goes on following the log.
     Optional<DeployStamp> known = lastDeploy();
-    ControlLogState logState = ControlLogState.read(log);
+    ControlLogState logState = readUnlessLossWasSeen(worker);
     if (objection(held, known, logState).isEmpty()) {
       return accepted(logState, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
-    logState = ControlLogState.read(log);
+    logState = readUnlessLossWasSeen(worker);
     Optional<Objection> objection = objection(held, known, logState);
     if (objection.isEmpty()) {
       return accepted(logState, worker);
@@ -99,6 +105,17 @@ public final class Witness {
     throw new FatalException(
         "This worker's disk holds snapshot %d, but %s.%s"
             .formatted(lacked.number(), objection.get().reason(), ADVICE));
+  }
+
+  private ControlLogState readUnlessLossWasSeen(String worker) {
+    ControlLogState logState = ControlLogState.read(log);
+    Optional<LostRecords> lost =
+        logState.snapshot().flatMap(latest -> seenLoss.standingIn(latest.clusterId(), worker));
+    if (lost.isPresent()) {
+      throw new FatalException(
+          lost.get().describe() + " This worker saw that before it last stopped." + ADVICE);
+    }
+    return logState;
   }
 
   /** Does not block. Call it with the code of each generation. */
@@ -136,10 +153,13 @@ public final class Witness {
           "a restore into the log has not ended. If it was stopped, run it again");
     } else if (logState.snapshot().isEmpty()) {
       throw new LogUnavailable(Log.IS_EMPTY);
-    } else if (acceptedId.isEmpty()) {
+    } else if (acceptedId.isEmpty() || isObjectedTo) {
       requireNoObjection(logState, worker);
     }
     long clusterId = logState.snapshot().get().clusterId();
+    if (acceptedId.isEmpty()) {
+      log.onLoss(lost -> seenLoss.keep(clusterId, lost, worker));
+    }
     acceptedId = OptionalLong.of(clusterId);
     heardOf(clusterId, logState.code().orElseThrow());
     return logState;
@@ -174,14 +194,20 @@ public final class Witness {
   }
 
   /**
-   * Call it before a cold start without some worker. Throws {@link LogUnavailable} while another
+   * Call it before a generation that was not planned. Throws {@link LogUnavailable} while another
    * worker objects. An objection of this one is withdrawn, since it has given up its disk's state.
    */
   public void requireNoObjection(ControlLogState logState, String worker) {
-    Objections objections = Objections.to(logState.snapshot().orElseThrow(), log);
+    Snapshot latest = logState.snapshot().orElseThrow();
+    Objections objections = Objections.to(latest, log);
     SortedSet<String> objectors = objections.read();
     if (objectors.remove(worker)) {
       objections.withdraw(worker);
+    }
+    SortedSet<String> witnesses = seenLoss.witnessesIn(latest, worker);
+    isObjectedTo = !objectors.isEmpty() || !witnesses.isEmpty();
+    if (!witnesses.isEmpty()) {
+      throw new LogUnavailable(SeenLoss.describe(witnesses));
     }
     if (!objectors.isEmpty()) {
       throw new LogUnavailable(

@@ -1,0 +1,87 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.LostRecords;
+import baton.engine.cluster.port.Streams;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that a stream which has been without two replicas in sync has kept what this process knew
+ * of it, since only then can records be lost. Appends alone would miss that: some streams are
+ * seldom written, and retries or other workers may fill the lost offsets first. Safe for several
+ * threads.
+ */
+final class OutageAudit {
+  /** Both methods block, and throw {@link LogUnavailable}. */
+  interface Source {
+    long trueEnd(int stream);
+
+    /** Empty if that record has been trimmed. */
+    Optional<byte[]> recordAt(int stream, long offset);
+  }
+
+  private record Appended(long offset, int checksum) {
+    static final Appended NOTHING = new Appended(-1, 0);
+  }
+
+  private final KnownEnds knownEnds;
+  private final Source source;
+  private final Map<Integer, Appended> lastByStream = new ConcurrentHashMap<>();
+
+  /** For each stream in doubt, the last record that this process appended before the outage. */
+  private final Map<Integer, Appended> doubted = new ConcurrentHashMap<>();
+
+  OutageAudit(KnownEnds knownEnds, Source source) {
+    this.knownEnds = knownEnds;
+    this.source = source;
+  }
+
+  void appended(int stream, long offset, byte[] record) {
+    lastByStream.merge(
+        stream,
+        new Appended(offset, Blobs.checksum(record, 0)),
+        (one, other) -> one.offset() > other.offset() ? one : other);
+  }
+
+  /**
+   * Takes what the brokers say, which is nothing if none answers. Returns the streams that are in
+   * doubt, and can now be {@linkplain #check checked}.
+   */
+  List<Integer> dueAfter(List<Replicas> streams) {
+    List<Integer> working =
+        streams.stream()
+            .filter(
+                stream ->
+                    stream.leader() >= 0 && stream.inSync().size() >= ReplicaQuorum.MIN_COPIES)
+            .map(Replicas::stream)
+            .toList();
+    IntStream.range(0, Streams.COUNT)
+        .filter(stream -> !working.contains(stream))
+        .forEach(
+            stream ->
+                doubted.putIfAbsent(stream, lastByStream.getOrDefault(stream, Appended.NOTHING)));
+    return working.stream().filter(doubted::containsKey).toList();
+  }
+
+  /** Blocks. Throws {@link FatalException} if the stream has lost records. */
+  void check(int stream) {
+    if (knownEnds.of(stream) > 0) {
+      knownEnds.confirm(stream, () -> source.trueEnd(stream));
+    }
+    Appended last = doubted.getOrDefault(stream, Appended.NOTHING);
+    if (!last.equals(Appended.NOTHING)
+        && source
+            .recordAt(stream, last.offset())
+            .filter(found -> Blobs.checksum(found, 0) != last.checksum())
+            .isPresent()) {
+      throw knownEnds.lost(new LostRecords(stream, last.offset() + 1));
+    }
+    doubted.remove(stream);
+  }
+}

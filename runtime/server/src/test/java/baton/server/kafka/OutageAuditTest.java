@@ -1,0 +1,67 @@
+package baton.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.port.FatalException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutageAuditTest implements OutageAudit.Source {
+  private static final int STREAM = 9;
+
+  private final List<byte[]> records = new ArrayList<>();
+  private final KnownEnds ends = new KnownEnds();
+  private final OutageAudit audit = new OutageAudit(ends, this);
+
+  @BeforeEach
+  void appendAndLoseTwoReplicas() {
+    append(1);
+    assertThat(audit.dueAfter(inSync(0, 1))).isEmpty();
+    assertThat(audit.dueAfter(inSync(0))).isEmpty();
+  }
+
+  @Test
+  void aWholeStreamIsCheckedOnce() {
+    assertThat(audit.dueAfter(inSync(0, 2))).containsExactly(STREAM);
+    audit.check(STREAM);
+    assertThat(audit.dueAfter(inSync(0, 2))).isEmpty();
+  }
+
+  @Test
+  void aLossShowsThoughNobodyAppendsAgain() {
+    records.clear();
+    assertThatThrownBy(() -> audit.check(STREAM)).isInstanceOf(FatalException.class);
+  }
+
+  @Test
+  void aLossShowsThoughOtherRecordsHaveTakenItsOffsets() {
+    records.set(0, new byte[] {2});
+    append(3);
+    assertThatThrownBy(() -> audit.check(STREAM)).isInstanceOf(FatalException.class);
+    assertThatThrownBy(() -> ends.of(0)).hasMessageContaining("lost acknowledged records");
+  }
+
+  private void append(int value) {
+    records.add(new byte[] {(byte) value});
+    ends.reached(STREAM, records.size());
+    audit.appended(STREAM, records.size() - 1, records.getLast());
+  }
+
+  private static List<Replicas> inSync(Integer... brokers) {
+    return List.of(new Replicas(STREAM, 0, List.of(0, 1, 2), List.of(brokers)));
+  }
+
+  @Override
+  public long trueEnd(int stream) {
+    return records.size();
+  }
+
+  @Override
+  public Optional<byte[]> recordAt(int stream, long offset) {
+    return Optional.of(records.get((int) offset));
+  }
+}
