@@ -153,6 +153,7 @@ class ClockTest extends ClusterFixture {
 
     cluster.machines.stream().filter(machine -> machine != first).forEach(SimulatedMachine::start);
     eventLoop.runFor(15 * SECOND);
+    timeOfCall(0); // The log's time is that of its last batch, and the clients may have finished.
     assertThat(oracle.timeMillis()).isCloseTo(first.wallMillis(), within(3_000L));
   }
 

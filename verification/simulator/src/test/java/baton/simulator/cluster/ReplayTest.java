@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.steps.Runner;
 import java.lang.reflect.Method;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,7 +145,9 @@ class ReplayTest extends ClusterFixture {
       startsWithinBatches += oracle.isSnapshotWithinABatch() ? 1 : 0;
       survivor.start();
       long wanted = oracle.snapshotNumber() + 2;
-      for (int i = 0; i < 60_000 && oracle.snapshotNumber() < wanted && !cluster.isWhole(); i++) {
+      BooleanSupplier isTimeToDie =
+          () -> oracle.snapshotNumber() >= wanted && oracle.isSnapshotWithinABatch();
+      for (int i = 0; i < 60_000 && !isTimeToDie.getAsBoolean() && !cluster.isWhole(); i++) {
         eventLoop.runFor(MILLI);
       }
     }
