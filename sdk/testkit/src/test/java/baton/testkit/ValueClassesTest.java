@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A client cannot pass by the checks of one of Kotlin's value classes. The Java here stands for
- * what Kotlin 2.4 makes of the following, with the relevant part of its metadata:
+ * what Kotlin 2.4 makes of the following, with the metadata of these signatures:
  *
  * <pre>{@code
  * @JvmInline value class Amount(val cents: Long) { init { require(cents > 0) } }
@@ -35,7 +35,8 @@ class ValueClassesTest {
         }
       }
       @kotlin.Metadata(
-          d1 = "\\0\\0\\102\\31\\22\\6\\20\\2\\32\\2\\60\\3\\22\\10\\20\\4\\32\\4\\30\\1\\60\\5\\242\\6\\4\\10\\6\\20\\7",
+          mv = {2, 4, 0},
+          d1 = "\\0\\30\\12\\2\\30\\2\\12\\2\\20\\0\\12\\0\\12\\2\\30\\2\\12\\0\\12\\2\\20\\16\\12\\2\\10\\2\\30\\0\\62\\2\\60\\1\\102\\31\\22\\6\\20\\2\\32\\2\\60\\3\\22\\10\\20\\4\\32\\4\\30\\1\\60\\5\\242\\6\\4\\10\\6\\20\\7",
           d2 = {"Lshop/Transfer;", "", "amount", "Lshop/Amount;", "note", "", "<init>",
                 "(JLjava/lang/String;Lkotlin/jvm/internal/DefaultConstructorMarker;)V"})
       final class Transfer {
@@ -71,8 +72,10 @@ class ValueClassesTest {
         compile(
             """
             @kotlin.Metadata(
-                d1 = "\\0\\0\\112\\25\\20\\4\\32\\2\\60\\5\\62\\6\\20\\6\\32\\2\\60\\7\\110\\7\\242\\6\\2\\20\\10",
-                d2 = {"Lshop/Bad;", "", "<init>", "()V", "pay", "", "amount", "Lshop/Amount;", "(J)J"})
+                mv = {2, 4, 0},
+                d1 = "\\0\\42\\12\\2\\30\\2\\12\\2\\20\\0\\12\\2\\10\\3\\12\\2\\20\\11\\12\\0\\12\\2\\30\\2\\12\\0\\12\\2\\30\\2\\12\\2\\30\\2\\12\\0\\10\\306\\2\\30\\0\\62\\2\\60\\1\\102\\11\\10\\2\\242\\6\\4\\10\\2\\20\\3\\112\\47\\20\\4\\32\\2\\60\\5\\62\\6\\20\\6\\32\\2\\60\\7\\110\\7\\142\\2\\10\\11\\142\\14\\10\\12\\22\\10\\10\\13\\22\\4\\10\\10\\50\\4\\242\\6\\2\\20\\10",
+                d2 = {"Lshop/Bad;", "", "<init>", "()V", "pay", "", "amount", "Lshop/Amount;", "(J)J",
+                      "Lkotlin/jvm/JvmStatic;", "Lkotlin/jvm/JvmName;", "name"})
             class Bad { @baton.Workflow public static long pay(long amount) { return amount; } }
             """);
     assertThatThrownBy(() -> Testkit.compiled(classes))
@@ -93,7 +96,7 @@ class ValueClassesTest {
             """
             package kotlin;
             @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
-            public @interface Metadata { String[] d1(); String[] d2(); }
+            public @interface Metadata { int[] mv(); String[] d1(); String[] d2(); }
             """);
     String[] arguments = {
       "-cp", System.getProperty("java.class.path"), "-d", "" + classes, "" + shop, "" + metadata

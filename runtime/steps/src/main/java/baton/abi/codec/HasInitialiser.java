@@ -11,7 +11,7 @@ import java.lang.annotation.Target;
 public @interface HasInitialiser {
   /**
    * A static method of the field's class that returns the initial value. Empty if the initialiser
-   * needs the object, an entity or the request.
+   * needs a parameter, the object, an entity or the request.
    */
   String method() default "";
 }

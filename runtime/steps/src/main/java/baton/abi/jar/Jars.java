@@ -11,6 +11,9 @@ import java.util.zip.ZipOutputStream;
 
 /** Writes jars, as the same bytes whenever and wherever it runs. */
 public final class Jars {
+  /** The inner jar in which a compiled one carries the class files that it was made from. */
+  public static final String INPUT = "META-INF/baton/input.jar";
+
   private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   private Jars() {}

@@ -4,6 +4,7 @@ import baton.abi.codec.HasInitialiser;
 import baton.abi.codec.RetiredFields;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.JarLoader;
+import baton.abi.jar.Jars;
 import baton.abi.values.Context;
 import baton.steps.Limits;
 import baton.steps.calls.OldEffectNames;
@@ -16,6 +17,7 @@ import baton.steps.upgrade.FieldRetirement;
 import baton.steps.upgrade.HashChanges;
 import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
+import baton.steps.upgrade.KotlinClasses;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SearchPlan;
@@ -88,13 +90,11 @@ public final class Compatibility {
                         consent),
                     versionOf(present).history())),
             false);
+    Version presentVersion = versionOf(present);
+    Version nextVersion = versionOf(next);
     DeployChanges changes =
         new DeployChanges(
-            versionOf(present),
-            versionOf(next),
-            storedKinds,
-            consent,
-            field -> initialValue(next, field));
+            presentVersion, nextVersion, storedKinds, consent, field -> initialValue(next, field));
     Context outer = Context.install(new Execution(next, null));
     try {
       Execution.current().values.open(next.codecs());
@@ -104,8 +104,8 @@ public final class Compatibility {
     } finally {
       Context.install(outer);
     }
-    Upgrade upgrade = new Upgrade(versionOf(present), versionOf(next), storedKinds);
-    List<String> obstacles = metered(next, upgrade::obstacles);
+    Upgrade upgrade = new Upgrade(presentVersion, nextVersion, storedKinds);
+    List<String> obstacles = metered(next, () -> upgrade.obstacles(consent));
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
@@ -119,9 +119,7 @@ public final class Compatibility {
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
         obstacles.isEmpty() && !present.isOfEarlierCompiler()
-            ? metered(
-                next,
-                () -> Reversibility.warnings(versionOf(present), versionOf(next), storedKinds))
+            ? metered(next, () -> Reversibility.warnings(presentVersion, nextVersion, storedKinds))
             : List.of();
     return new Review(
         Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
@@ -165,7 +163,8 @@ public final class Compatibility {
   private static Object initialValue(CompiledProgram program, Field field) {
     String name = field.getAnnotation(HasInitialiser.class).method();
     if (name.isEmpty()) {
-      throw new IllegalStateException("depends on the object, an entity or the request");
+      throw new IllegalStateException(
+          "depends on a parameter, the object, an entity or the request");
     }
     Execution execution = new Execution(program, null);
     Context outer = Context.install(execution);
@@ -190,6 +189,7 @@ public final class Compatibility {
         DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)),
         CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
         HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
-        IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)));
+        IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
+        new KotlinClasses(program.resource(Jars.INPUT)));
   }
 }

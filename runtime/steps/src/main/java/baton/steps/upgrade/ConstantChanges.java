@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -47,6 +46,7 @@ final class ConstantChanges {
 
   private final ClassMapping mapping;
   private final CodeChanges code;
+  private final KotlinChanges kotlin;
   private final StoredTypes stored;
   private final Map<Object, List<String>> oldNames;
   private final Map<Object, List<String>> newNames;
@@ -55,9 +55,11 @@ final class ConstantChanges {
   /** The pairs that are alike or are being compared, so that a cycle ends. */
   private final Map<Object, Object> paired = new IdentityHashMap<>();
 
-  ConstantChanges(ClassMapping mapping, CodeChanges code, StoredTypes stored) {
+  ConstantChanges(
+      ClassMapping mapping, CodeChanges code, KotlinChanges kotlin, StoredTypes stored) {
     this.mapping = mapping;
     this.code = code;
+    this.kotlin = kotlin;
     this.stored = stored;
     oldNames = mapping.old().allNamesOfConstants();
     newNames = mapping.next().allNamesOfConstants();
@@ -149,6 +151,10 @@ final class ConstantChanges {
               was instanceof Enum<?> constant ? nameOf(constant) : name,
               was instanceof Enum ? "" : " in a class that the code still uses");
     }
+    if (!SingletonProperties.of(was, kotlin).isEmpty()) {
+      return "The constant %s has changed in its properties, and the stored objects that hold it would change with it. Leave them as they were, and add another object, or put @Renamed on a property that has a new name. Have a getter work out what you mean to edit."
+          .formatted(name);
+    }
     return "The constant %s has changed, and the stored objects that hold it would change with it. Leave it as it was, and add another constant."
         .formatted(name);
   }
@@ -204,7 +210,7 @@ final class ConstantChanges {
     if (mapping.isOld(type)) {
       return code.isSameClass(type, now.getClass())
           && pairFields(was, now)
-          && pairAll(propertiesOf(was, now), propertiesOf(now, was))
+          && pairProperties(was, now)
           && ((StoredClasses.standInBeneath(type) == null && !(was instanceof Throwable))
               || pairAll(elementsOf(was), elementsOf(now)));
     } else if (type.isArray()
@@ -239,8 +245,9 @@ final class ConstantChanges {
       if (field.isSynthetic() && !entry.getKey().contains("$")) {
         continue;
       } else if (newField != null) {
-        Object value = StoredClasses.read(field, was);
-        open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now)));
+        if (!pairValues(field, was, newField, now)) {
+          return false;
+        }
       } else if (was instanceof Enum
           ? hasNewField(was, now)
           : !stored.hasInstances(was.getClass())) {
@@ -250,32 +257,28 @@ final class ConstantChanges {
     return true;
   }
 
-  /** Kotlin keeps the properties of an {@code object} in static fields. These are in both. */
-  private static List<Object> propertiesOf(Object value, Object other) {
-    Map<String, Field> own = staticsOf(value);
-    Map<String, Field> others = staticsOf(other);
-    return own.containsKey("INSTANCE") && others.containsKey("INSTANCE")
-        ? own.values().stream()
-            .filter(field -> others.containsKey(field.getName()))
-            .filter(field -> hasGetter(field) && hasGetter(others.get(field.getName())))
-            .map(field -> StoredClasses.read(field, null))
-            .toList()
-        : List.of();
+  private boolean pairValues(Field field, Object was, Field newField, Object now) {
+    Object value = StoredClasses.read(field, was);
+    open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now)));
+    return code.isSameBuild() || kotlin.keepsValueClasses(field, newField);
   }
 
-  private static boolean hasGetter(Field field) {
-    return Arrays.stream(field.getDeclaringClass().getDeclaredMethods())
-        .filter(method -> !Modifier.isStatic(method.getModifiers()))
-        .map(method -> method.getName().replaceFirst("^get", ""))
-        .anyMatch(field.getName()::equalsIgnoreCase);
-  }
-
-  private static Map<String, Field> staticsOf(Object value) {
-    Map<String, Field> statics = new TreeMap<>();
-    Arrays.stream(value.getClass().getDeclaredFields())
-        .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
-        .forEach(field -> statics.put(field.getName(), field));
-    return statics;
+  /**
+   * As with an enum's fields, properties may be added or removed. Both at once may be one property
+   * under another name and with another value.
+   */
+  private boolean pairProperties(Object was, Object now) {
+    List<Field> unmatched = new ArrayList<>(SingletonProperties.of(now, kotlin));
+    boolean isAnyGone = false;
+    for (Field property : SingletonProperties.of(was, kotlin)) {
+      Optional<Field> successor = SingletonProperties.successorOf(property, unmatched);
+      isAnyGone |= successor.isEmpty();
+      successor.ifPresent(unmatched::remove);
+      if (successor.isPresent() && !pairValues(property, was, successor.get(), now)) {
+        return false;
+      }
+    }
+    return !isAnyGone || unmatched.isEmpty();
   }
 
   /** It may be one that is gone, under another name and with another value. */

@@ -48,6 +48,7 @@ public final class DeployChanges {
   private final CodecTable next;
   private final ClassMapping mapping;
   private final CodeChanges codeChanges;
+  private final KotlinClasses nextKotlin;
   private final StoredTypes stored;
   private final AcceptedLosses consent;
   private final Initialisers initialisers;
@@ -64,6 +65,7 @@ public final class DeployChanges {
       Initialisers initialisers) {
     old = oldVersion.codecs();
     next = nextVersion.codecs();
+    nextKotlin = nextVersion.kotlin();
     this.consent = consent;
     this.initialisers = initialisers;
     mapping = new ClassMapping(old, next);
@@ -259,11 +261,21 @@ public final class DeployChanges {
     if (!stored.hasInstances(type)) {
       sentences.add("Adds %s.".formatted(fullName));
       return;
-    } else if (field.isSynthetic() && name.matches("(this|val)\\$.*")) {
+    } else if (field.isSynthetic()
+        && name.matches("(this|val)?\\$.*")
+        && !field.isAnnotationPresent(HasInitialiser.class)) {
       obstacles.add(
           "%s now uses an enclosing object or a variable (%s), which the stored ones do not have. Leave it as it was, and add another class."
               .formatted(nameOf(type), name));
       return;
+    }
+    if (!field.isAnnotationPresent(HasInitialiser.class)
+        && !field.getType().isPrimitive()
+        && nextKotlin.layersOf(field).stream().noneMatch(KotlinType::allowsNull)
+        && !consent.leftEmpty().contains(fullName)) {
+      obstacles.add(
+          "%s is new, and would be null in stored objects, which its type does not allow. Give it a default, or make it nullable. If no code reads it there, deploy with --leave-empty %1$s."
+              .formatted(fullName));
     }
     try {
       if (field.isAnnotationPresent(HasInitialiser.class)

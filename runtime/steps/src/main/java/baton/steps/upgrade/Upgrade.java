@@ -50,6 +50,7 @@ public final class Upgrade {
   private final ClassMapping mapping;
   private final Version nextVersion;
   private final CodeChanges codeChanges;
+  private final KotlinChanges kotlin;
   private final StoredTypes stored;
   private final Map<Class<?>, Class<?>> successors;
   private final SubtypeIndex values;
@@ -71,6 +72,7 @@ public final class Upgrade {
     mapping = new ClassMapping(old.codecs(), next.codecs());
     stored = new StoredTypes(old.codecs(), storedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
+    kotlin = new KotlinChanges(mapping, old.kotlin(), next.kotlin());
     successors = codeChanges.successorsOfValues(stored);
     values = new SubtypeIndex(successors.keySet());
     indexes = new IndexChanges(old, next, mapping, stored);
@@ -92,12 +94,22 @@ public final class Upgrade {
 
   /** Checks the next version against the one that it replaces. */
   public List<String> obstacles() {
+    return obstacles(AcceptedLosses.NONE);
+  }
+
+  /** The same, without those that the deploy's flags accept. */
+  public List<String> obstacles(AcceptedLosses consent) {
     List<Class<?>> classes =
         stored.classes().stream().filter(type -> !WaitChanges.isOfAWait(type)).toList();
     classes.forEach(this::checkClass);
     classes.forEach(this::checkBoxing);
+    if (!codeChanges.isSameBuild()) {
+      classes.stream()
+          .filter(type -> stored.hasInstances(type) && successors.containsKey(type))
+          .forEach(type -> obstacles.addAll(kotlin.obstacles(type, consent)));
+    }
     stored.classNames().forEach(this::checkOldName);
-    obstacles.addAll(new ConstantChanges(mapping, codeChanges, stored).obstacles(dropped));
+    obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
     checkLayouts();
     return List.copyOf(obstacles);
   }
@@ -105,7 +117,7 @@ public final class Upgrade {
   /** A sentence for each change that is no obstacle, but may show in stored objects. */
   public List<String> remarks() {
     return Stream.of(
-            new ConstantChanges(mapping, codeChanges, stored).removedEnumFields().stream(),
+            new ConstantChanges(mapping, codeChanges, kotlin, stored).removedEnumFields().stream(),
             stored.classes().stream()
                 .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
                 .map(this::describeNewOrdinals),
@@ -185,7 +197,7 @@ public final class Upgrade {
 
   private GraphChanges graphChanges() {
     if (graphChanges == null) {
-      ConstantChanges constants = new ConstantChanges(mapping, codeChanges, stored);
+      ConstantChanges constants = new ConstantChanges(mapping, codeChanges, kotlin, stored);
       graphChanges = new GraphChanges(codeChanges, constants, old.graph(), nextVersion.graph());
     }
     return graphChanges;
@@ -446,9 +458,7 @@ public final class Upgrade {
       if (mapping.fits(was, now)) {
         checkArguments(was, now, nameOf(type));
       } else {
-        obstacles.add(
-            "%s was a %s and is now a %s. Add a new class instead."
-                .formatted(describe(type), was, now));
+        obstacles.add(describeNewSuperclass(type, was, now));
       }
     }
   }
@@ -485,10 +495,18 @@ public final class Upgrade {
           "The result of %s was %s and is now %s, but ended runs keep theirs. Keep it, or add a new class."
               .formatted(holder.substring(0, holder.lastIndexOf('.')), was, now));
     } else {
-      obstacles.add(
-          "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
-              .formatted(holder, was, now));
+      obstacles.add(describeMisfit(holder, was, now));
     }
+  }
+
+  static String describeMisfit(String holder, Object was, Object now) {
+    return "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
+        .formatted(holder, was, now);
+  }
+
+  static String describeNewSuperclass(Class<?> type, Object was, Object now) {
+    return "%s was a %s and is now a %s. Add a new class instead."
+        .formatted(describe(type), was, now);
   }
 
   /** Checks that whatever a field of this type may hold still fits there. */

@@ -15,4 +15,5 @@ public record Version(
     DeployHistory history,
     CodeGraph graph,
     Set<String> escapedHashes,
-    List<IndexUse> indexUses) {}
+    List<IndexUse> indexUses,
+    KotlinClasses kotlin) {}

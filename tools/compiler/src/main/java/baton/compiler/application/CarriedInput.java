@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * since a class path may be far larger than the application.
  */
 public final class CarriedInput {
-  public static final String RESOURCE = "META-INF/baton/input.jar";
+  public static final String RESOURCE = Jars.INPUT;
 
   /** Has the digest of the whole class path, and then each class and whether it is the user's. */
   private static final String INDEX = "index";

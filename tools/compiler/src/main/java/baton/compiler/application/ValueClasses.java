@@ -5,8 +5,8 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ATHROW;
 
 import baton.abi.FromJson;
-import baton.compiler.application.KotlinMetadata.Declaration;
-import baton.compiler.application.KotlinMetadata.Parameter;
+import baton.compiler.application.KotlinSignatures.Declaration;
+import baton.compiler.application.KotlinSignatures.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,7 +149,7 @@ public final class ValueClasses {
             .filter(field -> field.desc.equals("L" + owner.name + "$" + field.name + ";"))
             .flatMap(field -> Stream.ofNullable(classes.apply(owner.name + "$" + field.name)));
     return Stream.concat(Stream.of(owner), companions)
-        .flatMap(type -> KotlinMetadata.declarationsOf(type).stream())
+        .flatMap(type -> KotlinSignatures.declarationsOf(type).stream())
         .filter(declaration -> declaration.describes(method))
         .findFirst();
   }

@@ -213,9 +213,18 @@ public final class BodyDigests {
       // An entity may move to another package.
       String known = hierarchy.isEntity(name) ? Application.simpleName(type) : Names.binary(name);
       addUse(known, OldNames.in(type.visibleAnnotations));
-    } else if ((type.access & ACC_SYNTHETIC) == 0 || name.contains("$$Lambda$")) {
-      addCodeOf(name); // The others are javac's tables for all the switches of a class.
+    } else if (!isTableOfSwitches(type)) {
+      addCodeOf(name);
     }
+  }
+
+  /**
+   * javac makes one for all the switches of a class, so an edit elsewhere changes it. Unlike the
+   * class of one of Kotlin's function references, it has no constructor and no method to call.
+   */
+  private static boolean isTableOfSwitches(ClassNode type) {
+    return (type.access & ACC_SYNTHETIC) != 0
+        && type.methods.stream().allMatch(method -> method.name.equals("<clinit>"));
   }
 
   private void addField(FieldInsnNode access) {
@@ -239,11 +248,21 @@ public final class BodyDigests {
     if (callee == null) {
       addUse(call.name, List.of());
     } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC
-        && !StoredCode.isLambdaBody(call.name)) {
+        && !StoredCode.isLambdaBody(call.name)
+        && !hasNumberedNamesake(call)) {
       addUse(call.name, otherNamesOf(call, callee));
     } else if (isNew(callee)) {
       addCodeOf(callee); // The body of a lambda, whose name has a number too.
     }
+  }
+
+  /** Kotlin tells apart local functions of one name only by a number, which an edit may move. */
+  private boolean hasNumberedNamesake(MethodInsnNode call) {
+    String prefix = call.name.replaceFirst("\\$[0-9]+$", "") + "$";
+    return call.name.contains("$")
+        && originals.find(call.owner).methods.stream()
+            .filter(method -> method.name.startsWith(prefix))
+            .anyMatch(method -> method.name.substring(prefix.length()).matches("[0-9]+"));
   }
 
   /** Null if the class that the call names only inherits the method. */

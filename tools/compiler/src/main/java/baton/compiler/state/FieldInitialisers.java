@@ -1,28 +1,23 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
-import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.DUP;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
-import static org.objectweb.asm.Opcodes.ISTORE;
-import static org.objectweb.asm.Opcodes.PUTFIELD;
 
-import baton.Entity;
-import baton.Request;
 import baton.abi.codec.HasInitialiser;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
-import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
-import baton.compiler.code.MethodFlow;
-import java.util.ArrayList;
-import java.util.HashSet;
+import baton.steps.kotlin.KotlinMetadata;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
+import java.util.stream.Stream;
+import kotlin.metadata.Attributes;
+import kotlin.metadata.KmClass;
+import kotlin.metadata.KmValueParameter;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,12 +26,9 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Copies each instance field's initialiser into a static method. A deploy that adds the field calls
@@ -45,36 +37,36 @@ import org.objectweb.asm.tree.VarInsnNode;
  *
  * <p>Class files do not tell an initialiser from an assignment in a constructor. So a field counts
  * as initialised if every constructor always assigns it something that is not made of parameters.
+ * In Kotlin an initialiser may use the parameters, so there only a property that is a parameter
+ * itself, and has no default, counts as having none.
  */
 public final class FieldInitialisers {
   private static final String METHOD_PREFIX = "baton$initial$";
 
-  /** A constructor that calls its superclass's, and so holds the initialisers. */
-  private record Constructor(MethodNode node, MethodFlow flow) {}
+  private final List<ConstructorCode> constructors;
 
-  private final Application application;
-  private final ClassNode type;
-  private final List<Constructor> constructors = new ArrayList<>();
+  /** Those that call the superclass's, and so hold the initialisers. */
+  private final List<ConstructorCode> initialising;
+
+  /** Null for a class of Java's. */
+  private final KmClass kotlin;
 
   private FieldInitialisers(Application application, ClassNode type) {
-    this.application = application;
-    this.type = type;
-    for (MethodNode method : type.methods) {
-      if (method.name.equals("<init>")) {
-        MethodFlow flow = new MethodFlow(new Method(type, method), application.hierarchy());
-        if (Instructions.calls(method).stream().noneMatch(call -> delegates(call, flow))) {
-          constructors.add(new Constructor(method, flow));
-        }
-      }
-    }
+    constructors =
+        type.methods.stream()
+            .filter(method -> method.name.equals("<init>"))
+            .map(method -> new ConstructorCode(new Method(type, method), application.hierarchy()))
+            .toList();
+    initialising = constructors.stream().filter(each -> !each.delegates()).toList();
+    kotlin =
+        Optional.ofNullable(application.originalBytes().get(type.name))
+            .flatMap(KotlinMetadata::classIn)
+            .orElse(null);
   }
 
   public static void extract(Application application) {
     for (ClassNode type : application.classes()) {
-      List<FieldNode> fields =
-          type.fields.stream()
-              .filter(field -> (field.access & (ACC_STATIC | ACC_SYNTHETIC)) == 0)
-              .toList();
+      List<FieldNode> fields = type.fields.stream().filter(FieldInitialisers::mayHaveOne).toList();
       if (!fields.isEmpty() && (type.access & ACC_ENUM) == 0) {
         fields.forEach(new FieldInitialisers(application, type)::extract);
       }
@@ -82,107 +74,80 @@ public final class FieldInitialisers {
     application.hierarchy().forgetAnswers();
   }
 
-  private boolean delegates(MethodInsnNode call, MethodFlow flow) {
-    return call.name.equals("<init>")
-        && call.owner.equals(type.name)
-        && flow.before(call) != null
-        && flow.receiver(call).isThis();
+  /** Kotlin keeps what follows {@code by}, in a list of supertypes, in a synthetic field. */
+  private static boolean mayHaveOne(FieldNode field) {
+    return (field.access & ACC_STATIC) == 0
+        && ((field.access & ACC_SYNTHETIC) == 0 || field.name.startsWith("$$delegate_"));
   }
 
   private void extract(FieldNode field) {
-    List<List<AbstractInsnNode>> values =
-        constructors.stream().map(constructor -> firstValue(constructor, field)).toList();
-    if (values.isEmpty() || values.stream().anyMatch(Objects::isNull)) {
+    Map<ConstructorCode, BitSet> slices = new LinkedHashMap<>();
+    for (ConstructorCode constructor : initialising) {
+      BitSet slice = constructor.firstAssignmentOf(field);
+      if (slice.isEmpty() || (kotlin == null && constructor.statements.readsParameter(slice))) {
+        return;
+      } else if (parameterNamed(field.name) instanceof KmValueParameter parameter
+          && constructor.parameterCopiedBy(slice) instanceof Integer slot) {
+        if (Attributes.getDeclaresDefaultValue(parameter)) {
+          extractDefault(field, constructor, slot);
+        }
+        return;
+      }
+      slices.put(constructor, constructor.statements.withUsersOfItsObjects(slice));
+    }
+    if (slices.isEmpty()) {
       return;
     }
-    AnnotationVisitor annotation =
-        field.visitAnnotation(Type.getDescriptor(HasInitialiser.class), true);
-    List<AbstractInsnNode> value = values.getFirst();
-    if (values.stream().map(FieldInitialisers::textOf).distinct().count() == 1
-        && value.stream().allMatch(this::standsAlone)) {
-      Map<LabelNode, LabelNode> labels = Instructions.newLabels(constructors.getFirst().node);
-      Code code = new Code();
-      value.stream()
-          .filter(instruction -> instruction.getOpcode() >= 0 || instruction instanceof LabelNode)
-          .forEach(instruction -> code.add(instruction.clone(labels)));
-      code.returnValue(Type.getType(field.desc))
-          .define(
-              type,
-              ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC,
-              METHOD_PREFIX + field.name,
-              "()" + field.desc);
-      annotation.visit("method", METHOD_PREFIX + field.name);
+    AnnotationVisitor mark = mark(field);
+    if (initialising.stream()
+            .map(each -> textOf(each.instructionsOf(slices.get(each))))
+            .distinct()
+            .count()
+        == 1) {
+      ConstructorCode first = initialising.getFirst();
+      copyOut(first, slices.get(first), Instructions.freeSlot(first.method.node()), field, mark);
     }
   }
 
-  /** The code of the first value that the field is given, or null if that is no initialiser. */
-  private List<AbstractInsnNode> firstValue(Constructor constructor, FieldNode field) {
-    MethodFlow flow = constructor.flow;
-    for (FieldInsnNode access : Instructions.of(constructor.node, FieldInsnNode.class)) {
-      if (access.getOpcode() == PUTFIELD
-          && access.owner.equals(type.name)
-          && access.name.equals(field.name)
-          && flow.before(access) != null
-          && flow.operand(access, 1).isThis()) {
-        int end = flow.indexOf(access);
-        int start = end;
-        while (start > 0 && !beginsStatement(flow, start)) {
-          start--;
-        }
-        List<AbstractInsnNode> value = flow.instructions().subList(start + 1, end);
-        return isConditional(flow, start, end) || readsLocals(value) ? null : value;
-      }
+  /** Of Kotlin's primary constructor. Null if there is none. */
+  private KmValueParameter parameterNamed(String name) {
+    return Stream.ofNullable(kotlin)
+        .flatMap(declared -> declared.getConstructors().stream())
+        .filter(constructor -> !Attributes.isSecondary(constructor))
+        .flatMap(primary -> primary.getValueParameters().stream())
+        .filter(parameter -> parameter.getName().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void extractDefault(FieldNode field, ConstructorCode primary, int slot) {
+    AnnotationVisitor mark = mark(field);
+    KotlinDefaults.of(primary, constructors)
+        .ifPresent(
+            defaults ->
+                defaults
+                    .sliceFor(slot)
+                    .ifPresent(slice -> copyOut(defaults.code(), slice, slot, field, mark)));
+  }
+
+  /** Unless the mark then gets a method, a deploy that adds the field is refused. */
+  private static AnnotationVisitor mark(FieldNode field) {
+    return field.visitAnnotation(Type.getDescriptor(HasInitialiser.class), true);
+  }
+
+  private static void copyOut(
+      ConstructorCode code, BitSet slice, int result, FieldNode field, AnnotationVisitor mark) {
+    if (code.standsAlone(slice, field)) {
+      code.copyOut(slice, field, result, METHOD_PREFIX + field.name);
+      mark.visit("method", METHOD_PREFIX + field.name);
     }
-    return null;
   }
 
-  private static boolean beginsStatement(MethodFlow flow, int index) {
-    var frame = flow.before(flow.instructions().get(index));
-    return frame != null && frame.getStackSize() == 0;
+  /** Each constructor has its own class for a lambda, and for an object that Kotlin inlines. */
+  private static String withoutNumber(String className) {
+    return className.replaceFirst("(\\$\\$(Lambda\\$new|inlined\\$.*))\\$[0-9]+$", "$1");
   }
 
-  private static boolean isConditional(MethodFlow flow, int start, int end) {
-    return flow.instructions().subList(0, start).stream()
-        .anyMatch(
-            earlier ->
-                Instructions.isReturn(earlier)
-                    || Instructions.jumpTargets(earlier).stream()
-                        .anyMatch(target -> flow.indexOf(target) > end));
-  }
-
-  /**
-   * Whether it reads a parameter, a variable of the constructor, or the field as {@code +=} does.
-   */
-  private static boolean readsLocals(List<AbstractInsnNode> value) {
-    Set<Integer> own = new HashSet<>(Set.of(0));
-    for (AbstractInsnNode instruction : value) {
-      if (instruction instanceof VarInsnNode variable && variable.getOpcode() >= ISTORE) {
-        own.add(variable.var);
-      } else if (instruction instanceof VarInsnNode variable && !own.contains(variable.var)) {
-        return true;
-      }
-    }
-    return value.isEmpty() || value.getFirst().getOpcode() == DUP;
-  }
-
-  /**
-   * Whether the instruction can run without an object, an entity or a request. This does not look
-   * into the methods that it calls. If one of those needs any, the deploy finds out when it runs
-   * the initialiser.
-   */
-  private boolean standsAlone(AbstractInsnNode instruction) {
-    return switch (instruction) {
-      case VarInsnNode variable -> variable.var != 0;
-      case MethodInsnNode call ->
-          !call.owner.equals(Type.getInternalName(Request.class))
-              && !call.owner.equals(Type.getInternalName(Entity.class))
-              && (call.getOpcode() == INVOKESTATIC
-                  || !application.hierarchy().isEntity(call.owner));
-      default -> true;
-    };
-  }
-
-  /** Each constructor has its own class for a lambda, so the numbers of those are left out. */
   private static List<String> textOf(List<AbstractInsnNode> value) {
     return value.stream()
         .filter(instruction -> instruction.getOpcode() >= 0)
@@ -194,10 +159,9 @@ public final class FieldInitialisers {
     return switch (instruction) {
       case IntInsnNode number -> number.operand;
       case LdcInsnNode constant -> constant.cst;
-      case TypeInsnNode named -> named.desc;
-      case FieldInsnNode field -> field.owner + "." + field.name;
-      case MethodInsnNode call ->
-          call.owner.replaceFirst("(\\$\\$Lambda\\$new)\\$[0-9]+$", "$1") + "." + call.name;
+      case TypeInsnNode named -> withoutNumber(named.desc);
+      case FieldInsnNode field -> withoutNumber(field.owner) + "." + field.name;
+      case MethodInsnNode call -> withoutNumber(call.owner) + "." + call.name;
       case InvokeDynamicInsnNode site -> List.of(site.bsmArgs);
       default -> "";
     };

@@ -256,6 +256,26 @@ class DeployTest {
   }
 
   @Test
+  void anInitialiserMayBeSeveralStatements() {
+    start(shop("", "0"));
+    String fields =
+        """
+        int a = switch (Tier.values().length) {
+          case 0 -> 1;
+          default -> { try { yield Integer.parseInt("12"); } catch (RuntimeException e) { yield -1; } }
+        };
+        int b, c, d;
+        final List<Integer> e;
+        { try { b = Integer.parseInt("x"); } catch (RuntimeException bad) { b = -2; } }
+        { if (Tier.values().length == 0) c = 1; else c = 3; d += 4; }
+        { var all = new ArrayList<Integer>(); for (int i = 5; i < 7; i++) all.add(i); e = all; }
+        """;
+    accept(shop(fields, "List.of(a, b, c, d, e)"));
+
+    assertThat(read("ann")).isEqualTo("[12, -2, 3, 4, [5, 6]]");
+  }
+
+  @Test
   void whatAConstructorMakesOfItsParametersIsNoInitialiser() {
     start(shop("", "0"));
     String next =

@@ -1,0 +1,106 @@
+package baton.compiler.application;
+
+import baton.steps.kotlin.KotlinMetadata;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import kotlin.metadata.Attributes;
+import kotlin.metadata.KmClassifier;
+import kotlin.metadata.KmConstructor;
+import kotlin.metadata.KmDeclarationContainer;
+import kotlin.metadata.KmFunction;
+import kotlin.metadata.KmType;
+import kotlin.metadata.KmValueParameter;
+import kotlin.metadata.Visibility;
+import kotlin.metadata.jvm.JvmExtensionsKt;
+import kotlin.metadata.jvm.JvmMetadataUtil;
+import kotlin.metadata.jvm.JvmMethodSignature;
+import kotlin.metadata.jvm.KotlinClassMetadata;
+import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * The constructors and functions in a class's {@link KotlinMetadata}. Nothing else says that a
+ * {@code long} parameter is a value class in Kotlin.
+ */
+final class KotlinSignatures {
+  /** {@code className} is empty if the type is a variable. */
+  record Parameter(String className, boolean isNullable) {}
+
+  /** A constructor or function, which the JVM may know by other types than Kotlin does. */
+  record Declaration(
+      String name, String descriptor, boolean isPrivate, List<Parameter> parameters) {
+    /** A constructor that takes a value class is private, and is called through one with this. */
+    boolean describes(MethodNode method) {
+      return name.equals(method.name)
+          && descriptor.replace(JsonMembers.KOTLIN_MARKER + ")", ")").equals(method.desc);
+    }
+  }
+
+  private KotlinSignatures() {}
+
+  /** None for a class that is not Kotlin's. */
+  static List<Declaration> declarationsOf(ClassNode type) {
+    return switch (metadataOf(type)) {
+      case KotlinClassMetadata.Class declared ->
+          Stream.concat(
+                  declared.getKmClass().getConstructors().stream().flatMap(KotlinSignatures::of),
+                  functionsOf(declared.getKmClass()))
+              .toList();
+      case KotlinClassMetadata.FileFacade file -> functionsOf(file.getKmPackage()).toList();
+      case null, default -> List.of();
+    };
+  }
+
+  private static KotlinClassMetadata metadataOf(ClassNode type) {
+    for (AnnotationNode annotation :
+        Objects.requireNonNullElse(type.visibleAnnotations, List.<AnnotationNode>of())) {
+      if (annotation.desc.equals(KotlinMetadata.DESCRIPTOR) && annotation.values != null) {
+        Map<String, Object> elements = new HashMap<>();
+        for (int i = 0; i < annotation.values.size(); i += 2) {
+          elements.put((String) annotation.values.get(i), annotation.values.get(i + 1));
+        }
+        return KotlinMetadata.read(elements).orElse(null);
+      }
+    }
+    return null;
+  }
+
+  private static Stream<Declaration> functionsOf(KmDeclarationContainer container) {
+    return container.getFunctions().stream().flatMap(KotlinSignatures::of);
+  }
+
+  private static Stream<Declaration> of(KmConstructor constructor) {
+    return declaration(
+        JvmExtensionsKt.getSignature(constructor),
+        Attributes.getVisibility(constructor) == Visibility.PRIVATE,
+        constructor.getValueParameters().stream().map(KmValueParameter::getType));
+  }
+
+  private static Stream<Declaration> of(KmFunction function) {
+    return declaration(
+        JvmExtensionsKt.getSignature(function),
+        false,
+        Stream.concat(
+            Stream.ofNullable(function.getReceiverParameterType()),
+            function.getValueParameters().stream().map(KmValueParameter::getType)));
+  }
+
+  private static Stream<Declaration> declaration(
+      JvmMethodSignature signature, boolean isPrivate, Stream<KmType> types) {
+    List<Parameter> parameters = types.map(KotlinSignatures::parameterOf).toList();
+    return Stream.ofNullable(signature)
+        .map(jvm -> new Declaration(jvm.getName(), jvm.getDescriptor(), isPrivate, parameters));
+  }
+
+  private static Parameter parameterOf(KmType type) {
+    return new Parameter(
+        type.getClassifier() instanceof KmClassifier.Class named
+            ? JvmMetadataUtil.toJvmInternalName(named.getName())
+            : "",
+        Attributes.isNullable(type));
+  }
+}

@@ -1,0 +1,153 @@
+package baton.compiler.state;
+
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ISTORE;
+
+import baton.compiler.code.Code;
+import baton.compiler.code.MethodFlow;
+import baton.compiler.code.Slot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.Frame;
+
+/**
+ * Divides a constructor into its outermost statements, and slices it by what they pass on in local
+ * variables. A statement begins where the stack is empty, and no jump or handler passes over. One
+ * expression may be several, since Kotlin empties the stack around a {@code try} or an inlined
+ * body.
+ *
+ * <p>Instructions are given by their indexes, and a slice is a set of those.
+ */
+final class Statements {
+  /** Stands for the place at which a parameter gets its value. */
+  private static final int ENTRY = -1;
+
+  private final MethodFlow flow;
+  private final int size;
+  private final BitSet starts = new BitSet();
+  private final List<List<Integer>> predecessors = new ArrayList<>();
+  private final Map<Integer, List<Integer>> writesByRead = new HashMap<>();
+
+  Statements(MethodFlow flow) {
+    this.flow = flow;
+    size = flow.instructions().size();
+    for (int index = 0; index < size; index++) {
+      predecessors.add(new ArrayList<>());
+      starts.set(index, before(index) != null && before(index).getStackSize() == 0);
+    }
+    for (int from = 0; from < size; from++) {
+      for (int to : targetsOf(from)) {
+        predecessors.get(to).add(from);
+        starts.clear(Math.min(from, to) + 1, Math.max(from + 1, to));
+      }
+    }
+    starts.set(size);
+  }
+
+  AbstractInsnNode at(int index) {
+    return flow.instructions().get(index);
+  }
+
+  /** Null if the instruction cannot be reached. */
+  Frame<Slot> before(int index) {
+    return flow.before(at(index));
+  }
+
+  /** Where control may go next, whether or not the instruction throws. */
+  List<Integer> targetsOf(int index) {
+    return Stream.concat(flow.successors(index).stream(), flow.handlers(index).stream()).toList();
+  }
+
+  /** The statements of those instructions, and all that write a variable which they read. */
+  BitSet feeding(BitSet instructions) {
+    BitSet slice = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>(instructions.stream().boxed().toList());
+    while (!open.isEmpty()) {
+      int index = open.remove();
+      if (index != ENTRY && !slice.get(index)) {
+        int start = starts.previousSetBit(index);
+        int end = starts.nextSetBit(index + 1);
+        slice.set(start, end);
+        IntStream.range(start, end).forEach(each -> open.addAll(writesSeenBy(each)));
+      }
+    }
+    return slice;
+  }
+
+  /** Adds every statement that uses an object of the slice, since it may change that object. */
+  BitSet withUsersOfItsObjects(BitSet slice) {
+    BitSet users = new BitSet();
+    users.or(slice);
+    for (int index = 0; index < size; index++) {
+      if (at(index) instanceof VarInsnNode load
+          && load.getOpcode() == ALOAD
+          && load.var != 0
+          && storesSeenBy(index).anyMatch(slice::get)
+          && !Code.STRING.equals(before(index).getLocal(load.var).type())) {
+        users.set(index);
+      }
+    }
+    return users.equals(slice) ? slice : withUsersOfItsObjects(feeding(users));
+  }
+
+  /** Whether it reads no parameter, and no variable that other code has written. */
+  boolean isClosed(BitSet slice) {
+    return slice.stream()
+        .allMatch(
+            read ->
+                writesSeenBy(read).stream().allMatch(write -> write != ENTRY && slice.get(write)));
+  }
+
+  boolean readsParameter(BitSet slice) {
+    return slice.stream().anyMatch(read -> writesSeenBy(read).contains(ENTRY));
+  }
+
+  /** The instructions that may have written the variable which this one reads. */
+  IntStream storesSeenBy(int index) {
+    return writesSeenBy(index).stream().mapToInt(write -> write).filter(write -> write != ENTRY);
+  }
+
+  /** Empty unless it reads a variable other than {@code this}. */
+  private List<Integer> writesSeenBy(int index) {
+    int slot = slotOf(index, false);
+    return slot <= 0 ? List.of() : writesByRead.computeIfAbsent(index, _ -> search(index, slot));
+  }
+
+  private List<Integer> search(int read, int slot) {
+    List<Integer> writes = new ArrayList<>();
+    BitSet seen = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>(List.of(read));
+    while (!open.isEmpty()) {
+      int index = open.remove();
+      if (index == 0) {
+        writes.add(ENTRY);
+      }
+      for (int earlier : predecessors.get(index)) {
+        if (!seen.get(earlier)) {
+          seen.set(earlier);
+          (slotOf(earlier, true) == slot ? writes : open).add(earlier);
+        }
+      }
+    }
+    return writes;
+  }
+
+  /** The variable that the instruction writes, or else reads. Negative if there is none. */
+  private int slotOf(int index, boolean isWrite) {
+    return switch (at(index)) {
+      case IincInsnNode increment -> increment.var;
+      case VarInsnNode variable when (variable.getOpcode() >= ISTORE) == isWrite -> variable.var;
+      default -> -1;
+    };
+  }
+}

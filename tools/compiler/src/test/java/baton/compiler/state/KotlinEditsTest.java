@@ -1,0 +1,143 @@
+package baton.compiler.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import baton.steps.upgrade.AcceptedLosses;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A matrix of the things that Kotlin stores against the edits to them. In each cell the old version
+ * stores a thing, and the new one is deployed. That must be refused for the stated reason, or else
+ * the stored thing must behave as a new one does in plain Kotlin.
+ *
+ * <p>Each edit of members is tried in one kind of class, which {@code -Dbaton.matrix.seed} chooses.
+ * With {@code -Dbaton.matrix.all=true} it is tried in all. {@code -Dbaton.matrix.only=TEXT} keeps
+ * the cells with that text in their names.
+ */
+@Tag("campaign")
+class KotlinEditsTest {
+  private static final String FINE = "fine";
+  private static final String LEAVE_EMPTY = "--leave-empty ";
+
+  private static final String APPLICATION =
+      """
+      import kotlin.properties.Delegates
+      import kotlin.time.Duration
+      import kotlin.time.Duration.Companion.milliseconds
+      interface Thing { fun show(): Any?; fun change() {} }
+      @JvmInline value class Cents(val value: Long)
+      val GRANTS = listOf(100, 400)
+      class Box(key: String, val thing: Thing) : Entity(key) {
+        fun show() = "" + thing.show()
+        fun change() = thing.change()
+      }
+      object Main {
+        private fun box(key: String) = Entity.get(Box::class.java, key)
+        @JvmStatic @Workflow fun open() { Box("a", make()); Box("b", make()) }
+        @JvmStatic @Workflow fun show(key: String) = box(key).show()
+        @JvmStatic @Workflow fun change() { box("a").change() }
+        @JvmStatic @Workflow fun abort() { box("a").change(); error("on purpose") }
+        «¦@JvmStatic @Workflow fun added() {}»
+        @JvmStatic fun fresh() = "" + make().show()
+        @JvmStatic fun changed() = "" + make().apply { change() }.show()
+      }
+      """;
+
+  /** The source declares {@code make()}, and marks each edit as {@code «old¦new»}. */
+  private record Cell(String name, String verdict, String source) {}
+
+  @TestFactory
+  Stream<DynamicTest> anEditIsRefusedOrAgreesWithPlainKotlin(@TempDir Path folder)
+      throws IOException {
+    String only = System.getProperty("baton.matrix.only", "");
+    List<Cell> cells = cells().stream().filter(cell -> cell.name.contains(only)).toList();
+    KotlinBuild old = build(cells, "$1", folder.resolve("old"));
+    KotlinBuild next = build(cells, "$2", folder.resolve("next"));
+    return IntStream.range(0, cells.size())
+        .mapToObj(
+            i -> dynamicTest(cells.get(i).name, () -> check(cells.get(i), "cell" + i, old, next)));
+  }
+
+  private static void check(Cell cell, String name, KotlinBuild old, KotlinBuild next)
+      throws Exception {
+    Deploys deploys = new Deploys(old.jarOf(name));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    byte[] jar = next.jarOf(name);
+
+    List<String> obstacles = deploys.deploy(() -> jar);
+
+    if (cell.verdict.equals(FINE)) {
+      assertThat(obstacles).isEmpty();
+      Object fresh = next.runPlainly(name, "fresh");
+      assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(fresh);
+      assertThat(deploys.write("abort", "[]")).contains("on purpose");
+      assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(fresh);
+      assertThat(deploys.write("change", "[]")).isEqualTo("null");
+      assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(next.runPlainly(name, "changed"));
+      assertThat(deploys.read("show", "[\"b\"]")).isEqualTo(fresh);
+      return;
+    }
+    assertThat(obstacles).anyMatch(obstacle -> obstacle.contains(cell.verdict));
+    if (obstacles.getFirst().contains(LEAVE_EMPTY)) {
+      String field = obstacles.getFirst().replaceFirst(".*" + LEAVE_EMPTY + "(.*)\\.$", "$1");
+      assertThat(deploys.deploy(() -> jar, new AcceptedLosses(Set.of(), Set.of(field), false)))
+          .isEmpty();
+    }
+  }
+
+  private static KotlinBuild build(List<Cell> cells, String side, Path folder) throws IOException {
+    Map<String, String> sources = new TreeMap<>();
+    for (Cell cell : cells) {
+      String name = "cell" + sources.size();
+      sources.put(
+          name,
+          (APPLICATION + cell.source.replace("PACKAGE", name))
+              .replaceAll("(?s)«(.*?)¦(.*?)»", side));
+    }
+    return new KotlinBuild(folder, sources);
+  }
+
+  private static List<Cell> cells() throws IOException {
+    List<Cell> cells = new ArrayList<>(read("kotlin-shapes.txt"));
+    List<Cell> kinds = read("kotlin-kinds.txt");
+    Random random = new Random(Long.getLong("baton.matrix.seed", 1));
+    for (Cell edit : read("kotlin-members.txt")) {
+      Cell chosen = kinds.get(random.nextInt(kinds.size()));
+      for (Cell kind : Boolean.getBoolean("baton.matrix.all") ? kinds : List.of(chosen)) {
+        cells.add(
+            new Cell(
+                edit.name + " in " + kind.name,
+                edit.verdict,
+                kind.source.replace("MEMBERS", edit.source)));
+      }
+    }
+    return cells;
+  }
+
+  /** Each cell is a line {@code # name: verdict}, and then its source. */
+  private static List<Cell> read(String resource) throws IOException {
+    try (InputStream in = KotlinEditsTest.class.getResourceAsStream(resource)) {
+      return Stream.of(new String(in.readAllBytes(), UTF_8).split("(?m)^# "))
+          .skip(1)
+          .map(text -> text.split(": |\n", 3))
+          .map(parts -> new Cell(parts[0], parts[1], parts[2]))
+          .toList();
+    }
+  }
+}
