@@ -14,8 +14,9 @@
 - Whatever reading a response throws is a failed delivery.
 - Half of a surrogate pair stays itself in an answer's value, where it became `?`, and the client reads it in a name.
 
-A log of 0.3.0 in which a parse failed *in the first run*, and that abort was logged, replays otherwise now. The log does not say that the parser was at fault.
+A log of 0.3.0 in which a parse failed *in the first run*, and that abort was logged, would replay otherwise now, and the log does not say that the parser was at fault. But such an answer never reached its entity, so its batch's keys lack that.
+It then replays as an abort, its effect stays pending, and that one batch's digest is taken as logged (`UnparsedAnswers`). If another call of the same batch used that entity, nothing tells, and the replay still stops.
 
-**Tests.** `JsonTextTest`, `BatchOffsetsTest`, `ClientJsonTest.aReplyIsReadAlikeWhateverWasReadBefore`.
+**Tests.** `JsonTextTest`, `UnparsedAnswersTest`, `BatchOffsetsTest`, `ClientJsonTest.aReplyIsReadAlikeWhateverWasReadBefore`.
 
 **Cost.** Each name is a new string. An answer takes about twice its bytes in the log and in its request's record.

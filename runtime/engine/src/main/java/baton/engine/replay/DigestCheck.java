@@ -6,6 +6,7 @@ import baton.engine.cluster.port.FatalException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Compares each replayed batch's digest with the logged one, and stops the process if they differ.
@@ -14,6 +15,7 @@ public final class DigestCheck {
   private final List<LoggedBatch> batches;
   private final long snapshotPosition;
   private final ReplayEnvironment environment;
+  private final Predicate<LoggedBatch> isTakenAsLogged;
 
   /** What has been replayed of the batches that are not checked yet, by their first positions. */
   private final Map<Long, ReplayedCalls> unchecked = new HashMap<>();
@@ -24,7 +26,12 @@ public final class DigestCheck {
   /** The last place where a snapshot was cut, or the replay stopped for one. */
   private long cutPosition;
 
-  public DigestCheck(Snapshot snapshot, List<LoggedBatch> batches, ReplayEnvironment environment) {
+  public DigestCheck(
+      Snapshot snapshot,
+      List<LoggedBatch> batches,
+      ReplayEnvironment environment,
+      Predicate<LoggedBatch> isTakenAsLogged) {
+    this.isTakenAsLogged = isTakenAsLogged;
     this.environment = environment;
     this.batches = batches;
     snapshotPosition = snapshot.position();
@@ -33,9 +40,11 @@ public final class DigestCheck {
   }
 
   /**
-   * Takes the calls since the last time, which reach that position. Throws {@link FatalException}.
+   * Takes the calls since the last time, which reach that position, and returns what they add to
+   * the sum of digests. Throws {@link FatalException}.
    */
-  public void check(List<ReplayedCalls> replayed, long endPosition) {
+  public long check(List<ReplayedCalls> replayed, long endPosition) {
+    long added = replayed.stream().mapToLong(ReplayedCalls::digest).sum();
     replayed.forEach(each -> unchecked.merge(each.batchPosition(), each, ReplayedCalls::plus));
     while (checkedCount < batches.size()
         && batches.get(checkedCount).endPosition() <= endPosition) {
@@ -43,9 +52,14 @@ public final class DigestCheck {
       ReplayedCalls calls = unchecked.remove(logged.batch().firstPosition());
       digest += calls == null ? 0 : calls.digest();
       if (logged.digest() != digest && logged.digest() != LoggedBatch.UNKNOWN_DIGEST) {
-        throw difference(logged, calls);
+        if (!isTakenAsLogged.test(logged)) {
+          throw difference(logged, calls);
+        }
+        added += logged.digest() - digest;
+        digest = logged.digest();
       }
     }
+    return added;
   }
 
   public void noteCut(long position) {

@@ -9,6 +9,7 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads the parts of logged batches, a few at a time, since all may not fit. */
 public final class InputReader {
@@ -19,9 +20,17 @@ public final class InputReader {
 
   private InputReader() {}
 
-  /** Blocks. It keeps the earliest calls from the first position on that fit the budget. */
+  /**
+   * Blocks. It keeps the earliest calls from the first position on that fit the budget. The
+   * observer sees each part whole.
+   */
   public static ReplayInput read(
-      Log log, List<Payload> parts, long firstPosition, long endPosition, long budgetBytes) {
+      Log log,
+      List<Payload> parts,
+      long firstPosition,
+      long endPosition,
+      long budgetBytes,
+      Consumer<BatchPart> observer) {
     ReplayInput input = new ReplayInput(firstPosition, endPosition, budgetBytes);
     List<Payload> some = new ArrayList<>();
     long bytes = 0;
@@ -29,7 +38,9 @@ public final class InputReader {
       some.add(parts.get(i));
       bytes += bytesInTheLog(parts.get(i));
       if (bytes >= budgetBytes / READS_IN_A_BUDGET || i + 1 == parts.size()) {
-        Blobs.readPayloads(log, some).forEach(part -> input.add(BatchPart.decode(part)));
+        Blobs.readPayloads(log, some).stream()
+            .map(BatchPart::decode)
+            .forEach(observer.andThen(input::add));
         some.clear();
         bytes = 0;
       }

@@ -66,6 +66,7 @@ public final class ReplayCoordinator {
   private final ReplayEnvironment environment;
   private final ReplayMember.Ports ports;
   private final Listener listener;
+  private final UnparsedAnswers unparsed;
   private final DigestCheck digests;
   private Stage stage = Stage.NEW;
 
@@ -115,7 +116,8 @@ public final class ReplayCoordinator {
     this.environment = environment;
     this.ports = ports;
     fingerprintKey = snapshot.fingerprintKey();
-    digests = new DigestCheck(snapshot, this.batches, environment);
+    unparsed = new UnparsedAnswers(program, this.batches);
+    digests = new DigestCheck(snapshot, this.batches, environment, unparsed::hasAnyIn);
     reached =
         new CutPoint(
             snapshot.position(),
@@ -244,7 +246,7 @@ public final class ReplayCoordinator {
     long first = reached.position();
     long end = stretch.getLast().endPosition();
     ports.read(
-        log -> InputReader.read(log, parts, first, end, budgetBytes),
+        log -> InputReader.read(log, parts, first, end, budgetBytes, unparsed::findIn),
         input -> begin(stretch, input));
   }
 
@@ -261,6 +263,7 @@ public final class ReplayCoordinator {
             stretch.stream().map(LoggedBatch::batch).toList(),
             calls,
             input.undigested(),
+            unparsed,
             stretchEnd,
             fingerprintKey,
             budgetBytes,
@@ -327,7 +330,7 @@ public final class ReplayCoordinator {
   }
 
   private void moveTo(long position, List<ReplayedCalls> replayed) {
-    digests.check(replayed, position);
+    long digest = reached.digest() + digests.check(replayed, position);
     long timeMillis = reached.timeMillis();
     long horizonMillis = reached.horizonMillis();
     for (; nextBatch < batches.size(); nextBatch++) {
@@ -342,7 +345,6 @@ public final class ReplayCoordinator {
         break;
       }
     }
-    long digest = reached.digest() + replayed.stream().mapToLong(ReplayedCalls::digest).sum();
     reached = new CutPoint(position, timeMillis, horizonMillis, digest);
     listener.count("replay_slices", nextBatch < batches.size() ? 1 : 0);
     host = position == stretchEnd ? null : host;

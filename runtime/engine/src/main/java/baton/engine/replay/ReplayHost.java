@@ -64,6 +64,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final ReplayScout scout;
   private final ReplayedOutcomes outcomes;
   private final ReplayedWrites writes;
+  private final UnparsedAnswers unparsed;
   private volatile boolean isCancelled;
   private int nextCall;
   private long countedCalls;
@@ -91,17 +92,19 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private long uncountedBytes;
 
   /** The calls are in order, and all come before the end position. */
-  public ReplayHost(
+  ReplayHost(
       Program program,
       List<Batch> batches,
       List<BatchPart.LoggedCall> calls,
       Set<BatchPart.UndigestedKey> undigested,
+      UnparsedAnswers unparsed,
       long endPosition,
       long fingerprintKey,
       long budgetBytes,
       boolean isSoleHost) {
     this.batches = batches;
     this.calls = calls;
+    this.unparsed = unparsed;
     this.endPosition = endPosition;
     outcomes = new ReplayedOutcomes(fingerprintKey);
     this.budgetBytes = budgetBytes;
@@ -252,7 +255,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     }
     waiting = outcome instanceof Outcome.Call next ? next : null;
     if (waiting == null) {
-      finish(logged, outcome);
+      finish(logged, unparsed.asItFirstRan(logged.position(), outcome));
     }
     return waiting == null;
   }
