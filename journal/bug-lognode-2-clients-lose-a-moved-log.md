@@ -12,6 +12,7 @@ The list of live brokers was kept only by processes that append, through that sa
 
 - `LogAddresses` is the one list of a process, with each broker's last address. `BrokerWatch` asks all brokers once a second on connections of its own, in workers and commands alike.
 - `RenewableClient` makes a producer or the admin client anew after a broker has moved, or when its calls have failed for 3 s. The old one may finish its calls. A reader was already dropped at each failure.
+  That time doubles, up to 24 s, until a call succeeds. At first it did not, so on starved processors a client might never have finished its handshakes.
 - The same mistake was in the replicas' client, in the prober, which could stay with brokers that were gone, and in `LogClock`, which asked only the listed nodes for the time. All take the list now.
 - A `bootstrap.servers` among the operator's client settings used to replace every learned address. It is now only where the list begins.
 - An answer from a listed address is ignored by the watch if it names another cluster, since addresses are given out again.

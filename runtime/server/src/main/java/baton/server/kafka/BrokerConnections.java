@@ -138,7 +138,10 @@ final class BrokerConnections implements AutoCloseable {
     }
     if (latest.isEmpty()) {
       // The brokers that were up last may be gone for good, and others back.
-      nodes = Stream.concat(known().stream(), listedIn(settings).stream()).toList();
+      List<String> tried = known().stream().map(LogAddresses::of).toList();
+      Stream<Node> others =
+          listedIn(settings).stream().filter(node -> !tried.contains(LogAddresses.of(node)));
+      nodes = Stream.concat(known().stream(), others).toList();
     }
     return new ProbeResult(answered, latest.stream().map(BrokerConnections::replicasOf).toList());
   }

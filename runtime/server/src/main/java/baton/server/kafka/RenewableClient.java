@@ -16,6 +16,8 @@ final class RenewableClient<T> implements AutoCloseable {
   /** Longer than Kafka takes to replace a leader, which a client follows by itself. */
   static final long FAILING_MILLIS = 3_000;
 
+  private static final long MAX_FAILING_MILLIS = 8 * FAILING_MILLIS;
+
   /** As long as any call may take, so that a renewal cuts none short. */
   private static final Duration GRACE = Duration.ofSeconds(6);
 
@@ -26,6 +28,7 @@ final class RenewableClient<T> implements AutoCloseable {
   private T client;
   private int moveCount;
   private OptionalLong failingSinceMillis = OptionalLong.empty();
+  private long toleratedMillis = FAILING_MILLIS;
   private boolean closed;
 
   /**
@@ -63,6 +66,7 @@ final class RenewableClient<T> implements AutoCloseable {
   }
 
   synchronized void succeeded() {
+    toleratedMillis = FAILING_MILLIS;
     failingSinceMillis = OptionalLong.empty();
   }
 
@@ -70,7 +74,9 @@ final class RenewableClient<T> implements AutoCloseable {
     long now = monotonicMillis.getAsLong();
     if (failingSinceMillis.isEmpty()) {
       failingSinceMillis = OptionalLong.of(now);
-    } else if (client != null && now - failingSinceMillis.getAsLong() >= FAILING_MILLIS) {
+    } else if (client != null && now - failingSinceMillis.getAsLong() >= toleratedMillis) {
+      // The next gets longer, since on a busy machine it may need that much just to connect.
+      toleratedMillis = Math.min(2 * toleratedMillis, MAX_FAILING_MILLIS);
       retire();
     }
   }

@@ -15,12 +15,18 @@ public final class Founder {
 
   /** Returns false if the log is not empty, and then leaves its cluster as it is. */
   public static boolean foundIfEmpty(Log log, byte[] code) throws InterruptedException {
+    return foundIfEmpty(log, code, PATIENCE);
+  }
+
+  /** Likewise, but tries for that long. */
+  public static boolean foundIfEmpty(Log log, byte[] code, Duration patience)
+      throws InterruptedException {
     long clusterId = new SecureRandom().nextLong();
     for (long startNanos = System.nanoTime(); ; Thread.sleep(RETRY_MILLIS)) {
       try {
         return Founding.attempt(log, code, clusterId);
       } catch (LogUnavailable failure) {
-        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+        if (System.nanoTime() - startNanos > patience.toNanos()) {
           throw failure;
         }
       }

@@ -30,6 +30,20 @@ class RenewableClientTest {
   }
 
   @Test
+  void aClientThatIsSlowToConnectGetsTheTimeInTheEnd() {
+    long neededMillis = 5 * RenewableClient.FAILING_MILLIS;
+    Object current = clients.get();
+    for (long madeMillis = 0; nowMillis - madeMillis < neededMillis; nowMillis += 1_000) {
+      assertThat(nowMillis).isLessThan(10 * neededMillis);
+      clients.failed();
+      if (!clients.isCurrent(current)) {
+        current = clients.get();
+        madeMillis = nowMillis;
+      }
+    }
+  }
+
+  @Test
   void soDoFailuresThatNoSuccessInterrupts() {
     Object first = clients.get();
     clients.failed();

@@ -11,6 +11,8 @@ import baton.server.worker.Founder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.Stream;
 
 /**
@@ -47,12 +49,15 @@ record FirstStart(ClusterFolder folder) {
   }
 
   /** Returns false if the log already had a cluster, which the workers then join. */
-  boolean finish(KafkaSettings kafka, Path jar) throws IOException, InterruptedException {
+  boolean finish(KafkaSettings kafka, Path jar, Instant deadline)
+      throws IOException, InterruptedException {
     boolean hasFounded;
     try {
       Topic.prepare(kafka);
       try (KafkaLog log = new KafkaLog(kafka)) {
-        hasFounded = Founder.foundIfEmpty(log, Files.readAllBytes(jar));
+        hasFounded =
+            Founder.foundIfEmpty(
+                log, Files.readAllBytes(jar), Duration.between(Instant.now(), deadline));
       }
     } catch (LogUnavailable failure) {
       throw new UsageException("Cannot use " + kafka + ": " + failure.getMessage(), failure);

@@ -162,7 +162,8 @@ final class UpCommand implements Callable<Integer> {
     Instant deadline = Instant.now().plusSeconds(timeoutSeconds);
     List<NodeEntry> logNodes = nodes.stream().filter(node -> node.hasRole(NodeEntry.LOG)).toList();
     awaitServing(processes, logNodes, deadline);
-    boolean isResumed = !(firstStart.isUnfinished() && firstStart.finish(kafka, compiled.jar()));
+    boolean isResumed =
+        !(firstStart.isUnfinished() && firstStart.finish(kafka, compiled.jar(), deadline));
     if (!processes.awaitServing(nodes, USUAL_START) && FirstStart.isEmpty(kafka)) {
       throw new UsageException("The workers wait for %s: %s.".formatted(kafka, Log.IS_EMPTY));
     }
