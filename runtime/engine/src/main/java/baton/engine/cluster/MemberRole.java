@@ -143,6 +143,11 @@ final class MemberRole {
     return serving;
   }
 
+  /** Until it has its partitions and the code, every other member waits for it. */
+  boolean isRestoring() {
+    return code == null;
+  }
+
   boolean hasTimersOrEffects() {
     return dispatcher.isPresent();
   }

@@ -57,6 +57,7 @@ final class StatusBuilder {
     gauges.put("expected_workers", (long) expectedWorkers);
     gauges.put("queued_submissions", (long) admission.queuedCount());
     gauges.put("unanswered_submissions", (long) admission.heldCount());
+    gauges.put("disk_stalled_millis", localStore.stalledMillis());
     if (current.isEmpty()) {
       return new WorkerStatus(
           phase,
@@ -112,6 +113,7 @@ final class StatusBuilder {
         "quarantined_requests", (long) generation.memberRole().quarantine().requests().size());
     gauges.put(WorkerStatus.LOG_TIME, Math.max(snapshot.timeMillis(), progress.ranTimeMillis()));
     gauges.put("cluster_version", (long) generation.roster().version());
+    gauges.put("restoring", generation.memberRole().isRestoring() ? 1L : 0L);
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));

@@ -49,7 +49,9 @@ final class LoadPoller {
       List<HotKey> hottest,
       Map<String, Long> deferrals,
       List<EffectBacklog> effectBacklogs,
-      Long standbySnapshotsBehind) {}
+      Long standbySnapshotsBehind,
+      boolean isRestoring,
+      long diskStalledMillis) {}
 
   private record Count(@Tag(1) String name, @Tag(2) long count) {}
 
@@ -58,7 +60,9 @@ final class LoadPoller {
       @Tag(2) Optional<Long> standbySnapshotsBehind,
       @Tag(3) List<Count> deferrals,
       @Tag(4) List<Count> hottest,
-      @Tag(5) List<EffectBacklog> effectBacklogs) {}
+      @Tag(5) List<EffectBacklog> effectBacklogs,
+      @Tag(6) boolean isRestoring,
+      @Tag(7) long diskStalledMillis) {}
 
   private record ReceivedReport(long nanos, long visits, Report report) {}
 
@@ -127,7 +131,9 @@ final class LoadPoller {
             now.hottestKeys().stream()
                 .map(key -> new Count(key.name(), key.transactionCount()))
                 .toList(),
-            now.effectBacklogs());
+            now.effectBacklogs(),
+            now.gauges().getOrDefault("restoring", 0L) > 0,
+            now.gauges().getOrDefault("disk_stalled_millis", 0L));
     return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
@@ -150,7 +156,9 @@ final class LoadPoller {
               current,
               deferrals,
               answer.effectBacklogs(),
-              behind);
+              behind,
+              answer.isRestoring(),
+              answer.diskStalledMillis());
     }
     receivedByAddress.put(address, new ReceivedReport(now, visits, report));
   }

@@ -24,7 +24,7 @@ class LoadPollerTest {
             List.of(),
             "",
             Map.of(),
-            Map.of("standby_snapshots_behind", 51L),
+            Map.of("standby_snapshots_behind", 51L, "restoring", 1L, "disk_stalled_millis", 900L),
             List.of(),
             List.of(),
             deferrals,
@@ -40,5 +40,7 @@ class LoadPollerTest {
 
     assertThat(asking.reportOf(other).deferrals()).isEqualTo(deferrals);
     assertThat(asking.reportOf(other).standbySnapshotsBehind()).isEqualTo(51);
+    assertThat(asking.reportOf(other).isRestoring()).isTrue();
+    assertThat(asking.reportOf(other).diskStalledMillis()).isEqualTo(900);
   }
 }

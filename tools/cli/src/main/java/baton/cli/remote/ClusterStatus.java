@@ -12,6 +12,7 @@ final class ClusterStatus {
   /** A worker asks no more members than this for a report. */
   private static final int MAX_REPORTS = 256;
 
+  private static final long MIN_STALL_MILLIS = 2_000;
   private static final String ROW = "%-14s %-22s %-11s %s";
 
   private final JsonNode json;
@@ -63,6 +64,18 @@ final class ClusterStatus {
     }
     silentMembers().forEach(name -> problems.add("No report came from " + name + "."));
     for (JsonNode member : json.path("members")) {
+      if (member.at("/report/isRestoring").asBoolean()) {
+        problems.add(
+            "The cluster is waiting for "
+                + member.path("name").asText()
+                + " to fetch its partitions and the code.");
+      }
+      long stalledMillis = member.at("/report/diskStalledMillis").asLong();
+      if (stalledMillis >= MIN_STALL_MILLIS) {
+        problems.add(
+            "The disk of %s has made no progress for %d s."
+                .formatted(member.path("name").asText(), stalledMillis / 1_000));
+      }
       if (member.at("/report/standbySnapshotsBehind").asLong() > WorkerStatus.MAX_STANDBY_LAG) {
         problems.add(member.path("name").asText() + " has not caught up as a standby.");
       }

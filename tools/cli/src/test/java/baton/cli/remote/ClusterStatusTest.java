@@ -34,6 +34,17 @@ class ClusterStatusTest {
   }
 
   @Test
+  void namesAWorkerThatTheClusterIsWaitingFor() throws IOException {
+    String stalled =
+        WORKER.replace(": 2}", ": 2, \"isRestoring\": true, \"diskStalledMillis\": 7100}");
+
+    assertThat(status("recovering", stalled, true, logNode(true, 12)).problems())
+        .contains(
+            "The cluster is waiting for w0 to fetch its partitions and the code.",
+            "The disk of w0 has made no progress for 7 s.");
+  }
+
+  @Test
   void doesNotShowASilentWorkerAsCaughtUp() throws IOException {
     ClusterStatus status = status("serving", WORKER + "," + SILENT_WORKER, true, logNode(true, 12));
 
