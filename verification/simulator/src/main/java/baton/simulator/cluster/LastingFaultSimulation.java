@@ -76,8 +76,11 @@ public final class LastingFaultSimulation {
       Consumer<String> trace) {
     this.fault = fault;
     eventLoop = new EventLoop(seed, trace);
+    double gridChance = fault == LastingFault.CUT_PAIR ? 0.7 : 0.2; // Only a grid has unused paths.
     int drawnCount =
-        eventLoop.chance(0.2) ? eventLoop.random.nextInt(25, 32) : eventLoop.random.nextInt(3, 7);
+        eventLoop.chance(gridChance)
+            ? eventLoop.random.nextInt(25, 32)
+            : eventLoop.random.nextInt(3, 7);
     int count = workerCount > 0 ? workerCount : drawnCount;
     trigger = anyOf(List.of(Trigger.values()));
     Settings settings =
@@ -102,6 +105,8 @@ public final class LastingFaultSimulation {
     begin();
     await("served on its healthy workers", this::hasRecovered, timeToRecover());
     watch();
+    cluster.addMachine().start();
+    await("let a latecomer join", this::hasRecovered, TIME_TO_RECOVER);
 
     eventLoop.trace("fault", "no more");
     isCured = true;
@@ -296,6 +301,7 @@ public final class LastingFaultSimulation {
 
   private void keepBusy(SimulatedMachine machine) {
     machine.diskLagMicros = isCured ? 0 : 100 * MILLI;
+    machine.disk.isAlwaysBusy = !isCured;
     if (!isCured) {
       if (members().contains(machine) && cluster.isWhole()) {
         machine.process().orElseThrow().occupy(eventLoop.span(SECOND, 5 * SECOND));
@@ -354,6 +360,11 @@ public final class LastingFaultSimulation {
     require(
         2L * probesAnswered >= probeCount,
         "only " + probesAnswered + " of " + probeCount + " look-ups were answered");
+    if (fault == LastingFault.NARROW_TO || fault == LastingFault.NARROW_FROM) {
+      require(
+          members().size() == 1 || members().stream().noneMatch(faulty::contains),
+          "a narrow path has gone unnoticed");
+    }
     long leadMillis = oracle.timeMillis() - eventLoop.wallMillis();
     long gainMillis = fault == LastingFault.EVERY_CLOCK ? eventLoop.now() / MILLI / 10 : 0;
     require(

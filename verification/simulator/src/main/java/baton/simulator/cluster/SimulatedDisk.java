@@ -43,6 +43,10 @@ final class SimulatedDisk implements Disk {
   /** Whether it claims that every third read would wait. */
   boolean isPagedOut;
 
+  /** Whether it claims to have one step after another to do. */
+  boolean isAlwaysBusy;
+
+  private long busyStep;
   private int askedCount;
 
   @Override
@@ -52,7 +56,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public long unfinishedStep() {
-    return stall.holdsAny() ? 1 : 0;
+    return isAlwaysBusy ? ++busyStep : stall.holdsAny() ? 1 : 0;
   }
 
   @Override
