@@ -43,6 +43,7 @@ A cut of the first port alone is made plain likewise: no pings or pongs go to a 
 - The padded ping first went on both connections. Where only the first port dropped large packets, it stopped a cluster that had been serving.
 - Breaks were first counted by generation. A leader that could send no roster then tied with each of its children, and expelled them all. They are now counted by link.
 - That leader stepped down and won the next claim, since the others were still waiting for it. It now holds back for ten seconds.
+- One that held back could already have a claim in the log, and the others then waited for it to lead. It now tells them that it will not.
 - A joiner's padded probe kept it out for as long as an idle member's bad path went unnoticed. So watched links also get such a ping every ten seconds.
 
 **What is left.** A leader on a bad path that finds itself alone serves alone, and keeps the healthy workers out, as one that is wholly cut off does.

@@ -246,7 +246,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       if (join.eager()) {
         generation.applied(join.candidate());
       }
-    } else if (!membership.isNew(join.generation())) {
+    } else if (!membership.isNew(join.generation())
+        || (joiner != null && joiner.declinesToLead())) {
       services
           .frameSender()
           .send(join.candidate().member(), new WireFrame.NotLeading(join.generation()));

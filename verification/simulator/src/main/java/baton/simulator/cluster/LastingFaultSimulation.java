@@ -169,6 +169,9 @@ public final class LastingFaultSimulation {
       case CUT_PAIR -> {
         faulty.addAll(List.of(victim, peer));
         cut(victim, peer);
+        if (eventLoop.chance(0.7)) {
+          cut(peer, victim);
+        }
       }
       case HOST_CLOCK -> {
         int count = 1 + eventLoop.random.nextInt(members.size());
@@ -279,11 +282,16 @@ public final class LastingFaultSimulation {
   private void narrow(
       BiPredicate<SimulatedMachine, SimulatedMachine> isNarrow, SimulatedMachine... ends) {
     faulty.addAll(List.of(ends));
-    boolean isFirstPortOnly =
-        fault == LastingFault.NARROW_TO_FIRST_PORT || fault == LastingFault.NARROW_FROM_FIRST_PORT;
+
     cluster.network.narrowPaths =
-        new NarrowPaths(isNarrow, anyOf(List.of(576, 1_400)), isFirstPortOnly);
+        new NarrowPaths(isNarrow, anyOf(List.of(576, 1_400)), isOfFirstPort());
     cures.add(() -> cluster.network.narrowPaths = NarrowPaths.NONE);
+  }
+
+  /** Only messages show such a fault, so it may show on one link alone, and either end may go. */
+  private boolean isOfFirstPort() {
+    return fault == LastingFault.NARROW_TO_FIRST_PORT
+        || fault == LastingFault.NARROW_FROM_FIRST_PORT;
   }
 
   private void cut(SimulatedMachine from, SimulatedMachine to) {
@@ -346,7 +354,7 @@ public final class LastingFaultSimulation {
     return clients.openCount() == 0
         && oracle.isAllInSnapshot()
         && hasChanged.getAsBoolean()
-        && (faulty.containsAll(absent) || mayLeadAlone)
+        && (faulty.containsAll(absent) || mayLeadAlone || (isOfFirstPort() && absent.size() == 1))
         && (!isOfAPair || absent.size() < 2);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -118,6 +119,19 @@ class EvictionTest extends ClusterFixture {
     serveFor(30 * SECOND);
 
     assertThat(memberNames()).hasSize(28).doesNotContain(narrow.name());
+  }
+
+  @Test
+  void nobodyWaitsForAStalledWorkerWhoseClaimLandsLate() {
+    form(3);
+    SimulatedMachine stalled = machineOf(2);
+    stalled.disk.stall.begin();
+    serveFor(15 * SECOND);
+    new ControlRecord.Claim(oracle.generation(), stalled.process().orElseThrow().member)
+        .appendTo(cluster.log.connect(() -> false, () -> {}));
+    clients.repeatAll();
+
+    assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 20 * SECOND)).isTrue();
   }
 
   /** In docs/known-issues.md. It can use the log, so the others take it for a healthy leader. */

@@ -65,6 +65,7 @@ public final class Joiner {
   /** Those of that roster. */
   private AgreedSettings leadersSettings;
 
+  private boolean hasOthers;
   private boolean isEager;
   private long readAt;
   private boolean busy;
@@ -164,6 +165,11 @@ public final class Joiner {
     }
   }
 
+  /** Whether it makes no claim for now, and does not repeat one that has landed late. */
+  public boolean declinesToLead() {
+    return isDiskStalled() || clock.now() - startedAt < claimDelayMillis();
+  }
+
   public void close() {
     jobs.close();
   }
@@ -248,7 +254,7 @@ public final class Joiner {
       return;
     }
     learn(logState);
-    if (isDiskStalled() || clock.now() - startedAt < claimDelayMillis(logState)) {
+    if (declinesToLead()) {
       return;
     }
     if (leader == null
@@ -269,8 +275,7 @@ public final class Joiner {
    * come first, and fail again. So it waits until the others have given up on it, and have probed
    * it through the log.
    */
-  private long claimDelayMillis(ControlLogState logState) {
-    boolean hasOthers = logState.roster().filter(roster -> roster.size() > 1).isPresent();
+  private long claimDelayMillis() {
     if (membership.hasFailedAsLeader() && hasOthers) {
       return TIMEOUTS_AFTER_FAILING_AS_LEADER * timeouts.timeoutMillis();
     }
@@ -298,6 +303,7 @@ public final class Joiner {
 
   private void joinProbe(Roster roster, AgreedSettings itsSettings) {
     timeouts = Timeouts.of(settings, roster.size());
+    hasOthers = roster.size() > 1;
     if (joinProbe == null && roster.generation() == generation) {
       leadersSettings = itsSettings;
       probedSince = clock.now();
