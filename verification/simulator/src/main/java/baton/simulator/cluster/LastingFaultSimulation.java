@@ -82,7 +82,11 @@ public final class LastingFaultSimulation {
             ? eventLoop.random.nextInt(25, 32)
             : eventLoop.random.nextInt(3, 7);
     int count = workerCount > 0 ? workerCount : drawnCount;
-    trigger = anyOf(List.of(Trigger.values()));
+    trigger =
+        anyOf(
+            fault == LastingFault.CUT_PAIR && eventLoop.chance(0.5)
+                ? List.of(Trigger.LEAVE, Trigger.DEPLOY)
+                : List.of(Trigger.values()));
     Settings settings =
         Settings.DEFAULT
             .with("expectedWorkers", count)
