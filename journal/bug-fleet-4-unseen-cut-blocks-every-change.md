@@ -8,6 +8,6 @@
 
 **Fix.** The leader pings each member that a plan has waited for, and a member pings the leader while it keeps asking it for something. One of the two then goes, as after any cut. To ping all pairs always would undo what the grid saves.
 
-**Test.** `CUT_PAIR` of `bin/baton simulate faults --lasting`, with its two planted bugs.
+**Test.** `CUT_PAIR` of `bin/baton simulate faults --lasting`, with its planted bug, and `EvictionTest.aMemberLeavesThoughItIsCutOffFromALeaderThatIsNoNeighbour`.
 
 **Cost.** The leader connects to the second port of each member that takes over 0.8 s to warm up. No format changes.

@@ -62,7 +62,7 @@ class AsyncPlantedBugsTest {
   private static final String LASTING = "LASTING_";
 
   /** Some bugs need a certain pair of workers in a large cluster. */
-  private static final int MAX_LASTING_SEEDS = 3_000;
+  private static final int MAX_LASTING_SEEDS = 1_000;
 
   private static final Path SOURCES =
       Path.of(System.getProperty("baton.home"), "runtime/engine/src/main/java/baton/engine/async");

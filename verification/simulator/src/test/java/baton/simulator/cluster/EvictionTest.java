@@ -134,6 +134,31 @@ class EvictionTest extends ClusterFixture {
     assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 20 * SECOND)).isTrue();
   }
 
+  @Test
+  void aMemberLeavesThoughItIsCutOffFromALeaderThatIsNoNeighbour() {
+    form(30);
+    cut(List.of(0), List.of(15));
+    SimulatedMachine leaver = machineOf(15);
+    leaver
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.leave(() -> eventLoop.after(0, leaver::stop)));
+
+    assertThat(eventLoop.runUntil(() -> leaver.process().isEmpty(), 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aLeaderWhoseRostersReachNobodyLetsTheOthersLead() {
+    form(6);
+    SimulatedMachine leader = machineOf(0);
+    cluster.network.narrowPaths = new NarrowPaths((from, _) -> from == leader, 576, true);
+    machineOf(5).stop();
+    eventLoop.runFor(25 * SECOND);
+
+    assertThat(machineOf(0)).isNotSameAs(leader);
+    assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
+  }
+
   /** In docs/known-issues.md. It can use the log, so the others take it for a healthy leader. */
   @Test
   void knownIssueALoneLeaderOnABadPathKeepsHealthyWorkersOut() {
