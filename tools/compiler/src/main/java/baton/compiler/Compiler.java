@@ -49,6 +49,7 @@ import baton.compiler.lower.LowerFieldAccess;
 import baton.compiler.lower.LowerLambdas;
 import baton.compiler.meter.DepthMeter;
 import baton.compiler.meter.Meters;
+import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.NoteChanges;
 import baton.compiler.split.SplitMethod;
 import baton.compiler.split.SplitProgram;
@@ -67,6 +68,7 @@ import baton.compiler.values.SureCompareAndSets;
 import baton.compiler.values.TrackCloneSources;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.IndexUse;
+import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.StoredCode;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -203,7 +205,8 @@ public final class Compiler {
   }
 
   private Result runStages() {
-    Reachability reach = check();
+    LowerRuns.Lowered runs = LowerRuns.run(application, diagnostics);
+    Reachability reach = check(runs);
     Set<String> checkedClasses = checkedClasses(reach);
     Set<String> unmade = reach.unmadeClasses();
     Set<IndexUse> indexUses = FindIndexUses.of(application);
@@ -245,6 +248,7 @@ public final class Compiler {
     resources.put(CodeGraph.RESOURCE, graph.graph().toBytes());
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
     resources.put(IndexUse.RESOURCE, IndexUse.toBytes(indexUses));
+    resources.put(InferredType.RESOURCE, InferredType.toBytes(runs.types()));
     resources.put(CompilerVersion.RESOURCE, CompilerVersion.toBytes());
     resources.put(CarriedInput.RESOURCE, CarriedInput.of(application));
     byte[] jar = emit(program, resources);
@@ -255,8 +259,8 @@ public final class Compiler {
     return new Result(jar, explanation, diagnostics.warnings());
   }
 
-  private Reachability check() {
-    Reachability reach = Checks.run(application, diagnostics, feedback);
+  private Reachability check(LowerRuns.Lowered runs) {
+    Reachability reach = Checks.run(application, runs, diagnostics, feedback);
     diagnostics.throwIfAny();
     return reach;
   }

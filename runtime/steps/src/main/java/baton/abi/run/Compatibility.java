@@ -17,6 +17,7 @@ import baton.steps.upgrade.FieldRetirement;
 import baton.steps.upgrade.HashChanges;
 import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
+import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.KotlinClasses;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
@@ -190,6 +191,7 @@ public final class Compatibility {
         CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
         HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
-        new KotlinClasses(program.resource(Jars.INPUT)));
+        new KotlinClasses(program.resource(Jars.INPUT)),
+        InferredType.fromBytes(program.resource(InferredType.RESOURCE)));
   }
 }

@@ -88,6 +88,14 @@ final class ClassMapping {
     return isOld(type) ? successors.computeIfAbsent(type, this::search).orElse(null) : type;
   }
 
+  /** The name that the class has in the new version. It stays if either version lacks the class. */
+  String successorName(String oldName) {
+    return oldNamed(oldName) instanceof Class<?> type
+            && successor(type) instanceof Class<?> successor
+        ? successor.getName()
+        : oldName;
+  }
+
   private Optional<Class<?>> search(Class<?> type) {
     boolean isEntity = Entity.class.isAssignableFrom(type);
     String name = isDroppedWait(type.getName()) ? HiddenRun.WAIT_CLASS : type.getName();

@@ -94,9 +94,6 @@ record KotlinChanges(ClassMapping mapping, KotlinClasses old, KotlinClasses next
   }
 
   private boolean isSameClass(String oldName, String newName) {
-    return mapping.oldNamed(oldName) instanceof Class<?> type
-            && mapping.successor(type) instanceof Class<?> successor
-        ? successor.getName().equals(newName)
-        : oldName.equals(newName);
+    return mapping.successorName(oldName).equals(newName);
   }
 }

@@ -108,6 +108,12 @@ public final class Upgrade {
           .filter(type -> stored.hasInstances(type) && successors.containsKey(type))
           .forEach(type -> obstacles.addAll(kotlin.obstacles(type, consent)));
     }
+    stored.classes().stream()
+        .filter(WaitChanges::isWait)
+        .forEach(
+            wait ->
+                obstacles.addAll(
+                    waits.obstacles(wait, old.inferredTypes(), nextVersion.inferredTypes())));
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
     checkLayouts();

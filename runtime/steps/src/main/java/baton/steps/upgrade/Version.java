@@ -2,6 +2,7 @@ package baton.steps.upgrade;
 
 import baton.abi.codec.CodecTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,4 +17,5 @@ public record Version(
     CodeGraph graph,
     Set<String> escapedHashes,
     List<IndexUse> indexUses,
-    KotlinClasses kotlin) {}
+    KotlinClasses kotlin,
+    Map<String, InferredType> inferredTypes) {}

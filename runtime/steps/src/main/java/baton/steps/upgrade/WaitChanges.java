@@ -145,6 +145,26 @@ public final class WaitChanges {
     return obstacles;
   }
 
+  /** The further obstacles that only the types which the compiler has inferred can show. */
+  List<String> obstacles(
+      Class<?> wait, Map<String, InferredType> old, Map<String, InferredType> next) {
+    if (!obstacles(wait).isEmpty()) {
+      return List.of();
+    }
+    String successor = mapping.successor(wait).getName();
+    List<String> obstacles = new ArrayList<>();
+    for (String field : StoredClasses.fieldsOf(wait).keySet()) {
+      if (old.get(InferredType.keyOf(wait.getName(), field)) instanceof InferredType was
+          && next.get(InferredType.keyOf(successor, field)) instanceof InferredType now
+          && !was.mayFit(now, mapping::successorName)) {
+        obstacles.add(
+            "The code gave %s the type %s and now gives it %s, which does not fit what is stored. Keep its type, or make it a field with an initialiser. If its type holds both, take its value from a method that declares that type.%s"
+                .formatted(describe(wait, field), was, now, orDrop(nameOf(wait))));
+      }
+    }
+    return obstacles;
+  }
+
   /** {@code field} is null if the wait did not store it. */
   private Optional<String> obstacleToVariable(
       Class<?> wait, Field field, DeclaredType now, String fieldName) {

@@ -5,16 +5,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import kotlin.metadata.Attributes;
 import kotlin.metadata.KmClassifier;
 import kotlin.metadata.KmConstructor;
 import kotlin.metadata.KmDeclarationContainer;
 import kotlin.metadata.KmFunction;
+import kotlin.metadata.KmPackage;
+import kotlin.metadata.KmProperty;
 import kotlin.metadata.KmType;
 import kotlin.metadata.KmValueParameter;
 import kotlin.metadata.Visibility;
 import kotlin.metadata.jvm.JvmExtensionsKt;
+import kotlin.metadata.jvm.JvmFieldSignature;
 import kotlin.metadata.jvm.JvmMetadataUtil;
 import kotlin.metadata.jvm.JvmMethodSignature;
 import kotlin.metadata.jvm.KotlinClassMetadata;
@@ -55,7 +59,35 @@ final class KotlinSignatures {
     };
   }
 
-  private static KotlinClassMetadata metadataOf(ClassNode type) {
+  /** The type of the function's result, or of the property with that getter or field. */
+  static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
+    KmDeclarationContainer container =
+        switch (metadataOf(type)) {
+          case KotlinClassMetadata.Class declared -> declared.getKmClass();
+          case KotlinClassMetadata.FileFacade file -> file.getKmPackage();
+          case null, default -> new KmPackage();
+        };
+    JvmMethodSignature method = new JvmMethodSignature(name, descriptor);
+    JvmFieldSignature field = new JvmFieldSignature(name, descriptor);
+    return Stream.concat(
+            container.getFunctions().stream()
+                .filter(
+                    each ->
+                        JvmExtensionsKt.getSignature(each) instanceof JvmMethodSignature jvm
+                            && (jvm.equals(method) || name.equals(jvm.getName() + "$default")))
+                .map(KmFunction::getReturnType),
+            container.getProperties().stream()
+                .filter(
+                    each ->
+                        method.equals(JvmExtensionsKt.getGetterSignature(each))
+                            || field.equals(JvmExtensionsKt.getFieldSignature(each)))
+                .map(KmProperty::getReturnType))
+        .findFirst()
+        .map(KotlinSignatures::parameterOf);
+  }
+
+  /** Null for a class that is not Kotlin's. */
+  static KotlinClassMetadata metadataOf(ClassNode type) {
     for (AnnotationNode annotation :
         Objects.requireNonNullElse(type.visibleAnnotations, List.<AnnotationNode>of())) {
       if (annotation.desc.equals(KotlinMetadata.DESCRIPTOR) && annotation.values != null) {

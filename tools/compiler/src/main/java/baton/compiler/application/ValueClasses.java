@@ -10,12 +10,15 @@ import baton.compiler.application.KotlinSignatures.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -57,6 +60,44 @@ public final class ValueClasses {
   /** The function gives null for a class that is not the application's. */
   public ValueClasses(Function<String, ClassNode> classes) {
     this.classes = classes;
+  }
+
+  public static boolean isKotlin(ClassNode type) {
+    return KotlinSignatures.metadataOf(type) != null;
+  }
+
+  /** The value class that the instruction's call or field is declared to give, or null. */
+  public String unboxedBy(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call when call.name.matches("(constructor|unbox)-impl") -> call.owner;
+      case MethodInsnNode call -> resultOf(call.owner, call.name, call.desc);
+      case FieldInsnNode read -> resultOf(read.owner, read.name, read.desc);
+      default -> null;
+    };
+  }
+
+  /** The same for the parameter in that slot of an instance method. */
+  public String unboxedIn(Method method, int slot) {
+    Type[] types = Type.getArgumentTypes(method.node().desc);
+    return checksOf(method.owner(), method.node()).reversed().stream()
+        .filter(
+            check ->
+                Arrays.stream(types, 0, check.parameter).mapToInt(Type::getSize).sum() == slot - 1)
+        .map(check -> check.constructor.owner().name)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String resultOf(String owner, String name, String descriptor) {
+    return Stream.iterate(
+            classes.apply(owner), Objects::nonNull, type -> classes.apply(type.superName))
+        .flatMap(type -> KotlinSignatures.resultOf(type, name, descriptor).stream())
+        .findFirst()
+        .map(Parameter::className)
+        .filter(
+            result ->
+                classes.apply(result) instanceof ClassNode type && constructorOf(type) != null)
+        .orElse(null);
   }
 
   /** Marks a workflow whose own parameter has checks, which nothing would run. */

@@ -24,12 +24,19 @@ public final class Checks {
    * Reports every error, drops what cannot run, and turns what dependencies may not do into aborts.
    */
   public static void run(Application application, Diagnostics diagnostics) {
-    run(application, diagnostics, new InitialiserFeedback());
+    run(
+        application,
+        LowerRuns.run(application, diagnostics),
+        diagnostics,
+        new InitialiserFeedback());
   }
 
   public static Reachability run(
-      Application application, Diagnostics diagnostics, InitialiserFeedback feedback) {
-    RunCheck.run(application, LowerRuns.run(application, diagnostics), diagnostics);
+      Application application,
+      LowerRuns.Lowered runs,
+      Diagnostics diagnostics,
+      InitialiserFeedback feedback) {
+    RunCheck.run(application, runs.conditions(), diagnostics);
     OptInCheck.run(application, diagnostics);
     RenamedCheck.run(application, diagnostics);
     if (diagnostics.errors().isEmpty()) {

@@ -8,11 +8,13 @@ import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CodeLocation;
+import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Diagnostic;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
 import baton.compiler.runs.WaitingMethod.Wait;
+import baton.steps.upgrade.InferredType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +27,12 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Finds, checks and rewrites every wait of an application. */
 public final class LowerRuns {
+  /**
+   * @param conditions the calls that test them
+   * @param types of the stored variables, for a deploy to compare
+   */
+  public record Lowered(List<CodeLocation> conditions, Map<String, InferredType> types) {}
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final Locations locations;
@@ -35,6 +43,7 @@ public final class LowerRuns {
   private final Map<ClassNode, List<WaitLayout>> layouts = new HashMap<>();
 
   private final List<CodeLocation> conditions = new ArrayList<>();
+  private final Map<String, InferredType> types = new HashMap<>();
 
   private LowerRuns(Application application, Diagnostics diagnostics) {
     this.application = application;
@@ -44,14 +53,14 @@ public final class LowerRuns {
     waitClasses = new WaitClasses(application);
   }
 
-  /** Returns the calls that test conditions. It rewrites no wait unless all are in order. */
-  public static List<CodeLocation> run(Application application, Diagnostics diagnostics) {
+  /** It rewrites no wait unless all are in order. */
+  public static Lowered run(Application application, Diagnostics diagnostics) {
     List<ClassNode> runClasses = new OptIns(application).implementing(OptIns.RUN);
     LowerRuns pass = new LowerRuns(application, diagnostics);
     if (!runClasses.isEmpty()) {
       pass.lower(runClasses);
     }
-    return pass.conditions;
+    return new Lowered(pass.conditions, pass.types);
   }
 
   private void lower(List<ClassNode> runClasses) {
@@ -65,15 +74,29 @@ public final class LowerRuns {
     if (!diagnostics.errors().isEmpty()) {
       return;
     }
+    List<ClassNode> concrete =
+        hierarchy.concreteSubtypes(OptIns.RUN).stream().filter(runClasses::contains).toList();
     for (WaitingMethod root : roots) {
+      Map<ClassNode, VariableTypes> inferred = new HashMap<>();
+      concrete.stream()
+          .filter(type -> upToItsRun(type).getLast() == root.method().owner())
+          .forEach(type -> inferred.put(type, new VariableTypes(application, root, type.name)));
       RunWriter.Written written = RunWriter.write(root, hierarchy);
       layouts.put(root.method().owner(), written.layouts());
       conditions.addAll(written.conditions());
       written.layouts().forEach(waitClasses::declareVariables);
+      inferred.forEach((type, variables) -> note(type, variables, written.layouts()));
     }
-    hierarchy.concreteSubtypes(OptIns.RUN).stream()
-        .filter(runClasses::contains)
-        .forEach(this::addWaitClasses);
+    concrete.forEach(this::addWaitClasses);
+  }
+
+  private void note(ClassNode concrete, VariableTypes variables, List<WaitLayout> waits) {
+    for (WaitLayout wait : waits) {
+      String className = Names.binary(WaitClasses.nameOf(concrete, wait.point().name()));
+      variables
+          .at(wait)
+          .forEach((field, type) -> types.put(InferredType.keyOf(className, field), type));
+    }
   }
 
   /** javac copies a {@code finally} block for each way out of it, so its waits come twice. */
@@ -91,7 +114,8 @@ public final class LowerRuns {
     }
   }
 
-  private void addWaitClasses(ClassNode concrete) {
+  /** The class and its superclasses, as far as the one whose {@code run()} it has. */
+  private List<ClassNode> upToItsRun(ClassNode concrete) {
     List<ClassNode> upToItsRun = new ArrayList<>();
     for (ClassNode type : hierarchy.superclasses(concrete.name)) {
       upToItsRun.add(type);
@@ -101,6 +125,11 @@ public final class LowerRuns {
         break;
       }
     }
+    return upToItsRun;
+  }
+
+  private void addWaitClasses(ClassNode concrete) {
+    List<ClassNode> upToItsRun = upToItsRun(concrete);
     List<WaitLayout> waits = layouts.getOrDefault(upToItsRun.getLast(), List.of());
     Map<String, List<String>> oldNames =
         RenamedWaits.oldNames(

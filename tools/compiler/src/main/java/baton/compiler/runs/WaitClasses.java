@@ -104,7 +104,7 @@ final class WaitClasses {
     return type;
   }
 
-  private static String nameOf(ClassNode run, String waitName) {
+  static String nameOf(ClassNode run, String waitName) {
     return new WaitName(Application.simpleName(run), waitName).className().replace('.', '/');
   }
 

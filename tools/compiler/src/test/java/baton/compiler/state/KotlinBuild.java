@@ -38,7 +38,10 @@ final class KotlinBuild {
     for (Map.Entry<String, String> source : sourcesByPackage.entrySet()) {
       Files.writeString(
           sources.resolve(source.getKey() + ".kt"),
-          "package " + source.getKey() + "\nimport baton.*\n" + source.getValue());
+          "@file:JvmName(\"SourceKt\")\npackage "
+              + source.getKey()
+              + "\nimport baton.*\n"
+              + source.getValue());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
     ExitCode exit =
@@ -77,12 +80,12 @@ final class KotlinBuild {
     return classFiles.subMap(packageName + "/", packageName + "/" + Character.MAX_VALUE);
   }
 
-  /** Calls a static method of the package's {@code Main}, as Kotlin compiled it. */
-  Object runPlainly(String packageName, String method)
+  /** Calls a static method of that class, as Kotlin compiled it. */
+  Object runPlainly(String className, String method)
       throws IOException, ReflectiveOperationException {
     try (URLClassLoader loader =
         new URLClassLoader(new URL[] {classes.toUri().toURL()}, getClass().getClassLoader())) {
-      return loader.loadClass(packageName + ".Main").getMethod(method).invoke(null);
+      return loader.loadClass(className).getMethod(method).invoke(null);
     }
   }
 }

@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import baton.steps.upgrade.AcceptedLosses;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,32 @@ class KotlinEditsTest {
       }
       """;
 
+  private static final String RUN =
+      """
+      sealed interface Item
+      data class Part(val cents: Long) : Item
+      data object Gift : Item
+      fun parts() = listOf(Part(1))
+      fun things(): List<Any> = listOf(1)
+      fun price() = Cents(5)
+      fun priced(cents: Long = 5) = Cents(cents)
+      class Job(key: String) : Run<String>(key) {
+        var isSignalled = false
+        @Workflow fun signal() { isSignalled = parts().isNotEmpty() }
+        override fun run(): String = kotlin.run { STATEMENTS }.toString()
+      }
+      class T(val job: Job) : Thing {
+        override fun show() = job.result().orElse("waiting")
+        override fun change() = job.signal()
+      }
+      fun make(): Thing = T(Job(if (Entity.find(Job::class.java, "a").isPresent) "b" else "a").apply { start() })
+      fun withoutWaiting(): String {
+        val isSignalled = true
+        fun await(name: String, condition: () -> Boolean) = check(condition())
+        return run { STATEMENTS }.toString()
+      }
+      """;
+
   /** The source declares {@code make()}, and marks each edit as {@code «old¦new»}. */
   private record Cell(String name, String verdict, String source) {}
 
@@ -74,6 +102,22 @@ class KotlinEditsTest {
             i -> dynamicTest(cells.get(i).name, () -> check(cells.get(i), "cell" + i, old, next)));
   }
 
+  @Test
+  void knownIssueAVariableThatOnlyAHelperFillsMayChangeItsTypeArgument(@TempDir Path folder)
+      throws IOException {
+    String statements =
+        "val x = mutableListOf<«Int¦Part»>(); fill(x); await(\"go\") { isSignalled }; x";
+    String helper = "fun fill(all: MutableList<«Int¦Part»>) { all += «1¦Part(1)» }";
+    List<Cell> cells = List.of(new Cell("", "", RUN.replace("STATEMENTS", statements) + helper));
+    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    byte[] next = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+
+    List<String> obstacles = deploys.deploy(() -> next);
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   private static void check(Cell cell, String name, KotlinBuild old, KotlinBuild next)
       throws Exception {
     Deploys deploys = new Deploys(old.jarOf(name));
@@ -84,12 +128,20 @@ class KotlinEditsTest {
 
     if (cell.verdict.equals(FINE)) {
       assertThat(obstacles).isEmpty();
-      Object fresh = next.runPlainly(name, "fresh");
+      if (cell.source.contains("class Job")) {
+        deploys.write("change", "[]");
+        deploys.wake("Job", "a");
+        assertThat(deploys.read("show", "[\"a\"]"))
+            .isEqualTo(next.runPlainly(name + ".SourceKt", "withoutWaiting"));
+        return;
+      }
+      Object fresh = next.runPlainly(name + ".Main", "fresh");
       assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(fresh);
       assertThat(deploys.write("abort", "[]")).contains("on purpose");
       assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(fresh);
       assertThat(deploys.write("change", "[]")).isEqualTo("null");
-      assertThat(deploys.read("show", "[\"a\"]")).isEqualTo(next.runPlainly(name, "changed"));
+      assertThat(deploys.read("show", "[\"a\"]"))
+          .isEqualTo(next.runPlainly(name + ".Main", "changed"));
       assertThat(deploys.read("show", "[\"b\"]")).isEqualTo(fresh);
       return;
     }
@@ -115,6 +167,10 @@ class KotlinEditsTest {
 
   private static List<Cell> cells() throws IOException {
     List<Cell> cells = new ArrayList<>(read("kotlin-shapes.txt"));
+    for (Cell edit : read("kotlin-runs.txt")) {
+      cells.add(
+          new Cell(edit.name + " in a run", edit.verdict, RUN.replace("STATEMENTS", edit.source)));
+    }
     List<Cell> kinds = read("kotlin-kinds.txt");
     Random random = new Random(Long.getLong("baton.matrix.seed", 1));
     for (Cell edit : read("kotlin-members.txt")) {

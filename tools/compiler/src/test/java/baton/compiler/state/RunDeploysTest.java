@@ -31,6 +31,45 @@ class RunDeploysTest {
 
   private Deploys deploys;
 
+  @Test
+  void anAnswerCannotChangeItsTypeBehindAHelpersVariable() {
+    String source =
+        source(
+            "return \"\" + call(new Text()); } private <A> A call(Effect<A> effect) { return await(\"go\", ask(effect));");
+    deploys = new Deploys(source);
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(deploys.deploy(source.replace("new Text()", "new Number()")))
+        .singleElement()
+        .asString()
+        .contains("the answer at Job.go", "Answer<String>", "Answer<Integer>");
+    assertThat(deploys.deploy(source.replace("return \"\" +", "return \"!\" +"))).isEmpty();
+  }
+
+  @Test
+  void aVariableCannotChangeItsTypeBehindASuperclassesVariable() {
+    String source =
+        """
+        public class Main { @Workflow public static void begin() { new Job("a").start(); } }
+        abstract class Saga<T> extends Run<String> {
+          Saga(String key) { super(key); }
+          abstract T first();
+          protected String run() { T one = first(); List<T> all = List.of(one); await("go", () -> false); return "" + one + all; }
+        }
+        class Job extends Saga<%1$s> { Job(String key) { super(key); } %1$s first() { return %2$s; } }
+        """;
+    deploys = new Deploys(source.formatted("String", "key()"));
+    deploys.write("begin", "[]");
+
+    assertThat(deploys.deploy(source.formatted("Long", "1L")))
+        .satisfiesExactly(
+            all -> assertThat(all).contains("the variable all at Job.go", "List<Long>"),
+            one -> assertThat(one).contains("the variable one at Job.go"));
+    assertThat(deploys.deploy(source.formatted("CharSequence", "key()"))).isEmpty();
+    assertThat(deploys.deploy(source.formatted("Object", "key()"))).isEmpty();
+    assertThat(deploys.deploy(source.formatted("String", "key()"))).hasSize(2);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '¦',

@@ -1,0 +1,202 @@
+package baton.compiler.runs;
+
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.ReachingDefinitions;
+import java.lang.classfile.MethodSignature;
+import java.lang.classfile.Signature;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/**
+ * Infers the generic types of one method's values, from the signatures of what makes them. Where
+ * those leave an argument open, as for a new list, it goes by what the method puts in.
+ */
+final class TypeInference {
+  final ReachingDefinitions origins;
+  private final Hierarchy hierarchy;
+  private final Method method;
+  private final Map<AppliedType, AppliedType> variables;
+  private final Map<AbstractInsnNode, AppliedType> types = new HashMap<>();
+
+  private TypeInference(
+      Hierarchy hierarchy, Method method, Map<AppliedType, AppliedType> variables) {
+    this.hierarchy = hierarchy;
+    this.method = method;
+    this.variables = variables;
+    origins = new ReachingDefinitions(method, true);
+  }
+
+  /** For a {@code run()}, as that concrete class has it. */
+  static TypeInference of(Method run, String concrete, Hierarchy hierarchy) {
+    AppliedType self = AppliedType.inside(concrete, hierarchy).with(Map.of());
+    TypeInference inference =
+        new TypeInference(hierarchy, run, self.bindingsOf(run.owner().name, hierarchy));
+    inference.types.put(inference.origins.parameters().get(0), self);
+    return inference;
+  }
+
+  /** For the instance method that this one calls there. */
+  TypeInference into(MethodInsnNode call, Method callee) {
+    TypeInference inner = new TypeInference(hierarchy, callee, bindingsAt(call, callee));
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    inner.types.put(inner.origins.parameters().get(0), operand(call, parameters.length));
+    for (int i = 0; i < parameters.length; i++) {
+      inner.types.put(
+          inner.origins.parameters().get(1 + Code.slotOf(parameters, i)),
+          operand(call, parameters.length - 1 - i));
+    }
+    return inner;
+  }
+
+  boolean hasVariables() {
+    return !variables.isEmpty();
+  }
+
+  /** A type that is written in this method. */
+  AppliedType resolve(AppliedType written) {
+    return written.with(variables);
+  }
+
+  AppliedType operand(AbstractInsnNode instruction, int depth) {
+    return madeBy(origins.ofOperand(instruction, depth));
+  }
+
+  AppliedType madeBy(Set<AbstractInsnNode> makers) {
+    return inOrder(makers).stream().map(this::madeBy).reduce(AppliedType.OPEN, AppliedType::or);
+  }
+
+  /** A cycle is cut where it is entered, so the order must be the same in every compilation. */
+  List<AbstractInsnNode> inOrder(Set<AbstractInsnNode> makers) {
+    List<AbstractInsnNode> code = List.of(method.node().instructions.toArray());
+    return makers.stream().sorted(Comparator.comparingInt(code::indexOf)).toList();
+  }
+
+  AppliedType madeBy(AbstractInsnNode maker) {
+    if (types.putIfAbsent(maker, AppliedType.OPEN) == null) {
+      AppliedType type = declaredBy(maker);
+      types.put(maker, type);
+      if (maker.getOpcode() == ANEWARRAY || type.arguments().contains(AppliedType.OPEN)) {
+        types.put(maker, withContents(type, maker));
+      }
+    }
+    return types.get(maker);
+  }
+
+  private AppliedType declaredBy(AbstractInsnNode maker) {
+    return switch (maker) {
+      case MethodInsnNode call when hierarchy.resolve(call) instanceof Method callee ->
+          AppliedType.of(signatureOf(callee).result()).with(bindingsAt(call, callee));
+      case FieldInsnNode read when hierarchy.resolve(read) instanceof Field field ->
+          typeOf(field)
+              .with(
+                  read.getOpcode() == GETSTATIC
+                      ? Map.of()
+                      : operand(read, 0).bindingsOf(field.owner().name, hierarchy));
+      case TypeInsnNode made when made.getOpcode() == NEW -> bare(made.desc);
+      case TypeInsnNode made when made.getOpcode() == ANEWARRAY -> bare(made.desc).array();
+      case LdcInsnNode text when text.cst instanceof String -> bare(Code.STRING.getInternalName());
+      case InvokeDynamicInsnNode site -> bare(Type.getReturnType(site.desc).getInternalName());
+      default ->
+          maker.getOpcode() == AALOAD
+              ? operand(maker, 1).arguments().stream().findFirst().orElse(AppliedType.OPEN)
+              : AppliedType.OPEN;
+    };
+  }
+
+  private AppliedType bare(String className) {
+    return AppliedType.inside(className, hierarchy).with(Map.of()).ofAValue();
+  }
+
+  /** Fills in the open arguments from what the method stores in the value, or passes to it. */
+  private AppliedType withContents(AppliedType type, AbstractInsnNode maker) {
+    AppliedType element = AppliedType.variable("element");
+    AppliedType generic =
+        maker.getOpcode() == ANEWARRAY
+            ? element.array()
+            : AppliedType.inside(type.name(), hierarchy);
+    Map<AppliedType, AppliedType> found = new HashMap<>();
+    for (AbstractInsnNode use : method.node().instructions) {
+      if (use instanceof MethodInsnNode call
+          && call.getOpcode() != INVOKESTATIC
+          && origins.ofOperand(call, Type.getArgumentCount(call.desc)).contains(maker)
+          && hierarchy.resolve(call) instanceof Method callee) {
+        Map<AppliedType, AppliedType> own = generic.bindingsOf(callee.owner().name, hierarchy);
+        bindArguments(
+            call, parametersOf(callee).stream().map(each -> each.with(own)).toList(), found);
+      } else if (use.getOpcode() == AASTORE && origins.ofOperand(use, 2).contains(maker)) {
+        bindArguments(use, List.of(element), found);
+      } else if (use.getOpcode() == PUTFIELD
+          && origins.ofOperand(use, 1).contains(maker)
+          && hierarchy.resolve((FieldInsnNode) use) instanceof Field field) {
+        bindArguments(
+            use,
+            List.of(typeOf(field).with(generic.bindingsOf(field.owner().name, hierarchy))),
+            found);
+      }
+    }
+    return type.completedBy(generic.with(found));
+  }
+
+  /** Of the callee's own variables, and of its class's. */
+  private Map<AppliedType, AppliedType> bindingsAt(MethodInsnNode call, Method callee) {
+    Map<AppliedType, AppliedType> bindings =
+        call.getOpcode() == INVOKESTATIC
+            ? new HashMap<>()
+            : operand(call, Type.getArgumentCount(call.desc))
+                .bindingsOf(callee.owner().name, hierarchy);
+    Map<AppliedType, AppliedType> passed = new HashMap<>();
+    bindArguments(call, parametersOf(callee), passed);
+    for (Signature.TypeParam own : signatureOf(callee).typeParameters()) {
+      AppliedType variable = AppliedType.variable(own.identifier());
+      bindings.put(variable, variable.with(passed));
+    }
+    return bindings;
+  }
+
+  private void bindArguments(
+      AbstractInsnNode use, List<AppliedType> parameters, Map<AppliedType, AppliedType> bindings) {
+    for (int i = 0; i < parameters.size(); i++) {
+      if (parameters.get(i).hasVariables()) {
+        parameters
+            .get(i)
+            .bind(operand(use, parameters.size() - 1 - i).ofAValue(), bindings, hierarchy);
+      }
+    }
+  }
+
+  private static List<AppliedType> parametersOf(Method method) {
+    return signatureOf(method).arguments().stream().map(AppliedType::of).toList();
+  }
+
+  private static MethodSignature signatureOf(Method method) {
+    return MethodSignature.parseFrom(
+        Objects.requireNonNullElse(method.node().signature, method.node().desc));
+  }
+
+  private static AppliedType typeOf(Field field) {
+    return AppliedType.of(
+        Signature.parseFrom(Objects.requireNonNullElse(field.node().signature, field.node().desc)));
+  }
+}
