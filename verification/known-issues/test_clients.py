@@ -1,0 +1,127 @@
+"""Request IDs, the forms of results, and the Java and TypeScript clients."""
+import json
+import subprocess
+import time
+
+from marks import downloads, known_issue, not_in_ci, promise
+from rig import Site, app, entry, settings, write
+from toolchains import CLASS_PATH, KOTLIN, jdk, kotlin, typescript_client
+
+PAY = "@Workflow public static long pay(long cents) { return cents; }"
+
+
+@known_issue("clients-16")
+def test_an_id_that_ends_in_a_space_takes_effect_once(control):
+    site = Site(app("""
+      static class Till extends Entity { long cents; Till(String key) { super(key); } long add(long more) { return cents += more; } }
+      @Workflow public static long add(long more) { return Entity.find(Till.class, "t").orElseGet(() -> new Till("t")).add(more); }
+    """)).up()
+    id = "order 17" if control else "order-17 "
+    assert site.batch([entry("add", 500, id=id)]) and site.reply("Shop/add", 500, id=id)
+    total = site.call("Shop/add", 0)
+    promise(total <= 500, f"a call of 500 in a batch, and its retry alone, added {total}")
+
+
+@known_issue("callers-7")
+def test_a_retry_may_spell_a_decimal_otherwise(control):
+    site = Site(app("@Workflow public static void pay(%s amount) {}" % ("double" if control else "BigDecimal"))).up()
+    first, again = (site.exchange("/v1/call/Shop/pay", body, "a") for body in (b"[12.50]", b"[12.5]"))
+    assert first[0] == 200 and again[0] in (200, 409), (first, again)
+    promise(again == first, f"the retry of 12.50 as 12.5 got {again}")
+
+
+def types_of(schema, document):
+    if "$ref" in schema:
+        return types_of(document["components"]["schemas"][schema["$ref"].split("/")[-1]], document)
+    if choices := schema.get("anyOf") or schema.get("oneOf"):
+        return set().union(*(types_of(choice, document) for choice in choices))
+    return {schema["type"]} if isinstance(schema["type"], str) else set(schema["type"])
+
+
+@known_issue("user-6")
+def test_a_map_with_records_as_keys_has_the_type_that_openapi_declares(control):
+    site = Site(app("""
+      public record Seat(String row, int number) {}
+      @Workflow public static Map<%s, Long> report(boolean isEmpty) { return isEmpty ? Map.of() : Map.of(%s, 4500L); }
+    """ % (("String", '"A7"') if control else ("Seat", 'new Seat("A", 7)')))).up()
+    document = site.get("/v1/openapi.json")
+    reply = document["paths"]["/v1/call/Shop/report"]["post"]["responses"]["200"]["content"]["application/json"]
+    declared = types_of(reply["schema"]["allOf"][1]["properties"]["result"], document)
+    sent = {{dict: "object", list: "array"}[type(site.call("Shop/report", is_empty))] for is_empty in (True, False)}
+    promise(sent <= declared, f"OpenAPI declares {sorted(declared)}, and the results are {sorted(sent)}")
+
+
+@known_issue("reports-10")
+def test_no_result_has_one_name_twice(control):
+    site = Site(app("""@Workflow public static Map<Object, Integer> report(String text) {
+        Map<Object, Integer> counts = new LinkedHashMap<>();
+        counts.put(7, 1);
+        counts.put(text, 2);
+        return counts;
+      }""")).up()
+    status, text = site.exchange("/v1/call/Shop/report", ["8" if control else "7"], "a")
+    assert status in (200, 422), text
+    json.loads(text, object_pairs_hook=lambda members: promise(len(dict(members)) == len(members), text))
+
+
+@known_issue("reports-14")
+@downloads(KOTLIN, typescript_client)
+def test_the_types_of_a_kotlin_workflow_with_a_value_class_compile(control):
+    site = Site(kotlin("""
+      @JvmInline value class Cents(val n: Long)
+      class Wallet(key: String) : Entity(key) { @Workflow fun pay(amount: %s): Long = 1 }
+      @Workflow fun open(key: String) { Wallet(key) }""" % ("Long" if control else "Cents"))).up()
+    subprocess.run(["node", "dist/generator/main.js", site.url, "app.ts"], cwd="sdk", check=True)
+    checked = subprocess.run("node node_modules/typescript/bin/tsc --noEmit --strict --skipLibCheck --target es2022 --module nodenext"
+                             " app.ts".split(), cwd="sdk", capture_output=True, text=True)
+    assert checked.returncode == 0 or "app.ts(" in checked.stdout, checked
+    promise(checked.returncode == 0, checked.stdout)
+
+
+@known_issue("clients-5")
+@downloads(typescript_client)
+def test_one_callers_argument_does_not_get_the_calls_of_others_rejected(control):
+    site = Site(app(PAY + "@Workflow public static int tag(Map<String, String> tags) { return tags.size(); }")).up()
+    program = write("sdk/main.mjs", """
+      import { BatonClient, Call } from "baton-client";
+      const client = new BatonClient({ urls: [process.argv[2]] });
+      const call = (method, argument) => client.call(new Call({ className: "Shop", method }, [argument]));
+      const outcomes = await Promise.allSettled([...Array.from({ length: 9 }, (_, i) => call("pay", i)), call("tag", %s)]);
+      console.log(JSON.stringify(outcomes.slice(0, 9).filter((each) => each.reason).map((each) => String(each.reason))));
+    """ % ("5" if control else r'{ "half an emoji \ud83c": "x" }'))
+    errors = json.loads(subprocess.check_output(["node", program, site.url]))
+    assert all(error.startswith("Rejected") for error in errors), errors
+    promise(not errors, f"{len(errors)} of 9 plain calls failed: {errors[:1]}")
+
+
+@known_issue("clients-22")
+@not_in_ci("it needs a read of a certain duration")
+def test_a_slow_read_returns_in_a_busy_java_client(control):
+    sources = app(PAY + """@Workflow(readOnly = true) public static long report(long turns) {
+        long hash = 1;
+        for (long i = 0; i < turns; i++) hash = hash * 31 % 1000000007L + i;
+        return hash;
+      }""")
+    site = Site(sources, *settings(loopTurns=100_000_000_000)).up()
+
+    def seconds_for(turns):
+        began = time.monotonic()
+        site.call("Shop/report", turns)
+        return time.monotonic() - began
+    turns = int((2 if control else 8) * 2e8 / min(seconds_for(200_000_000) for _ in range(3)))
+    seconds = seconds_for(turns)
+    assert seconds < 4.5 if control else 6 < seconds < 20, f"the read took {seconds} s"
+    jdk("javac", "-parameters", "-proc:none", "-cp", CLASS_PATH, "-d", "out", sources + "/shop/Shop.java", write("Main.java", """
+      import baton.client.*;
+      public class Main {
+        public static void main(String[] words) throws Exception {
+          try (BatonClient client = BatonClient.connect(words[0])) {
+            client.call(Call.of(shop.Shop::pay, 1L));
+            var report = client.submit(Call.of(shop.Shop::report, Long.parseLong(words[1])));
+            for (Thread.sleep(200); !report.isDone(); Thread.sleep(100)) client.call(Call.of(shop.Shop::pay, 1L));
+            System.out.print(report.handle((result, error) -> error == null ? "" : "" + error.getCause()).join());
+          }
+        }
+      }"""))
+    error = jdk("java", "-cp", "out:" + CLASS_PATH, "Main", site.url, turns)
+    promise(not error, f"a read of {seconds:.0f} s gave {error}")

@@ -1,0 +1,73 @@
+"""How often a provider is called."""
+import time
+
+from harness.network import connections, dropping
+from marks import known_issue, not_in_ci, promise
+from rig import Site, app, jar, receiver, response, settings, wait
+
+MAILER = """
+  public record Mail(Mailer of, int number) implements Effect<Void> { public void onAnswer(Void nothing) { of.count(); } }
+  @Workflow public static void mail(String key, int count) { new Mailer(key, count); }
+  public static class Mailer extends Entity implements Sender {
+    private int answers;
+    Mailer(String key, int count) { super(key); for (int i = 0; i < count; i++) send(new Mail(this, i)); }
+    void count() { answers++; }
+    @Workflow(readOnly = true) public int answers() { return answers; }
+  }"""
+
+
+@known_issue("outside-8")
+@not_in_ci("a delivery that times out would look the same")
+def test_any_2xx_answers_a_void_effect(control):
+    responses = {"204-with-a-body": response(204, "{}"),
+                 "204-chunked": b"HTTP/1.1 204 No Content\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n",
+                 "200-of-300-KB": response(200, "<p>Thank you.</p>\n" * 17_000)}
+    deliveries = []
+
+    def respond(event):
+        deliveries.append(event["data"]["of"])
+        return response(200, "OK") if control else responses[event["data"]["of"]]
+    site = Site(app(MAILER), "--effect", "Mail=" + receiver(respond)).up()
+    for key in responses:
+        site.call("Shop/mail", key, 1)
+    assert wait(lambda: all(site.call(f"Mailer/{key}/answers") or deliveries.count(key) > 3 for key in responses))
+    repeated = [key for key in responses if not site.call(f"Mailer/{key}/answers")]
+    promise(not repeated, f"these are still pending after four deliveries: {repeated}")
+
+
+@known_issue("check-5")
+@not_in_ci("the deploy must come within the wait")
+def test_retry_after_outlasts_a_deploy(control):
+    times = []
+    url = receiver(lambda _: times.append(time.monotonic()) or response(429, "", "Retry-After: 50"))
+    edited = jar(MAILER + "@Workflow public static void ping() {}")
+    site = Site(app(MAILER), "--effect", "Mail=" + url).up()
+    site.call("Shop/mail", "m", 1)
+    assert wait(lambda: times)
+    assert control or site.deploy(edited)
+    assert wait(lambda: len(times) > 1)
+    seconds = times[1] - times[0]
+    promise(seconds > 49, f"told to wait 50 s, it came again after {seconds:.0f} s")
+
+
+@known_issue("fleet-6")
+@not_in_ci("it counts calls by the second")
+def test_a_deposed_generation_does_not_add_to_the_rate(control):
+    times = []
+    url = receiver(lambda _: times.append(time.monotonic()) or response(200))
+    site = Site(app(MAILER), "--effect", "Mail=" + url, "--effect-rate", "Mail=40", *settings(logTimeoutMillis=20_000), workers=3).up()
+    site.await_standbys()
+    *two, one = site.leader_first()
+    apart = connections([one], two) + connections(two, [one])
+    with dropping(apart):
+        assert wait(lambda: not site.serves(one) and all(map(site.serves, two)))
+        site.urls.remove(one.url)
+        for number in range(60):
+            site.call("Shop/mail", f"m{number}", 60)
+        assert wait(lambda: len(times) > 120)
+    with dropping(apart + ([] if control else connections(two, site.logs))):
+        times.clear()
+        time.sleep(22)
+        most = max(sum(start <= each < start + 1 for each in times) for start in list(times))
+        promise(most <= 50, f"the provider got {most} calls in a second, at a rate of 40")
+        assert control or site.serves(one), "the lone worker did not take over"

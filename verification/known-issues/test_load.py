@@ -1,0 +1,275 @@
+"""Requests within their limits that fill heaps, hold workers, or cannot be replayed."""
+import random
+import resource
+import secrets
+import time
+from contextlib import closing, suppress
+from http.client import HTTPException
+from pathlib import Path
+
+from marks import known_issue, not_in_ci, promise
+from rig import Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
+from toolchains import slow_syncs
+
+CELLS = """
+  static final class Cell extends Entity {
+    long uses;
+    final byte[] body;
+    int next;
+    Cell(String key, int n, int bytes) { super(key); body = new byte[bytes]; next = n - 1; }
+    long use() { return ++uses; }
+    int size() { return body.length; }
+    long spin(long turns) { long x = ++uses; for (long i = 0; i < turns; i++) x = x * 6364136223846793005L + i; return x & 0xffff; }
+    long hand(String text) { return next < 0 ? 0 : cell(next).hand(text) + text.length(); }
+  }
+  static Cell cell(int n) { return Entity.get(Cell.class, "c" + n); }
+  @Workflow public static void lay(int from, int to, int bytes) { for (int n = from; n < to; n++) new Cell("c" + n, n, bytes); }
+  @Workflow public static void use(List<Integer> ns) { for (int n : ns) cell(n).use(); }
+  @Workflow public static long measure(int count) {
+    long sum = 0;
+    for (int n = 0; n < count; n++) sum += cell(n).size();
+    cell(0).use();
+    return sum;
+  }
+  @Workflow public static long price(int n, long turns, String order) { return cell(n).spin(turns); }
+  @Workflow public static long handDown(int n, String text) { return cell(n).hand(text); }
+"""
+FILLS_HEAPS = "it fills heaps"
+NO_EVICTIONS = settings(silenceMillis=10_000, slownessMillis=600_000)  # The workers share few cores, and their collectors pause.
+
+
+def laid(site, cells, cell_bytes=0):
+    site.up()
+    step = max(1, min(1000, 1_000_000 // (cell_bytes or 1)))
+    for first in range(0, cells, step):
+        site.call("Shop/lay", first, min(cells, first + step), cell_bytes)
+    site.await_standbys()
+    return site
+
+
+def deaths(site):
+    return site.lines("OutOfMemoryError")
+
+
+def promise_enough_memory(site):
+    promise(not deaths(site), deaths(site))
+
+
+@known_issue("stress-1")
+@not_in_ci(FILLS_HEAPS)
+def test_large_calls_that_pile_up_at_a_hot_object_fill_no_heap(control):
+    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=12, heap_megabytes=307), 5000)
+    end = time.monotonic() + 45
+
+    def client(number):
+        time.sleep(number / 24)
+        while time.monotonic() < end:
+            call = entry("price", random.randrange(5000) if control else 0, 100_000, "o" * 900_000)
+            if "committed" not in send(site.urls[number % 12], "/v1/batch", [call])[1]:
+                time.sleep(1)
+    together(240, client)
+    promise_enough_memory(site)
+
+
+@known_issue("stress-3")
+@not_in_ci("it waits a fixed time for an answer")
+def test_a_job_with_long_replies_can_be_resumed(control):
+    site = Site(app('@Workflow public static String statement(int size) { return "x".repeat(size); }'), workers=3, heap_megabytes=614).up()
+    lines = write("lines", f"[{100 if control else 8000}]\n" * 13_000)
+    command = ["each", "Shop.statement", "--from", lines, "--job", "statements", "--url", ",".join(site.urls)]
+    baton(*command)
+    promise(*attempt(*command, "--timeout", 60))
+
+
+@known_issue("stress-4")
+@not_in_ci(FILLS_HEAPS)
+def test_many_readers_of_one_large_result_fill_no_heap(control):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    site = Site(app('@Workflow(readOnly = true) public static String text() { return "x".repeat(4_000_000); }'),
+                workers=3, heap_megabytes=614).up()
+    site.call("Shop/text")
+
+    def read(connection):
+        with closing(connection), suppress(OSError, HTTPException):
+            body = connection.getresponse()
+            while body.read(1 << 20):
+                pass
+    for _ in range(4):
+        readers = [connect(site.url, 40) for _ in range(5 if control else 1000)]
+        for reader in readers:
+            reader.connect()
+        for reader in readers:
+            with suppress(OSError):
+                reader.request("POST", "/v1/call/Shop/text", "[]")
+        together(len(readers), lambda number: read(readers[number]))
+        time.sleep(2)
+        promise_enough_memory(site)
+
+
+@known_issue("stress-5")
+@not_in_ci(FILLS_HEAPS)
+def test_a_text_that_is_handed_down_a_long_chain_fills_no_heap(control):
+    site = laid(Site(app(CELLS), workers=3, heap_megabytes=614), 1000)
+    assert wait(lambda: deaths(site) or site.reply("Shop/handDown", 10 if control else 900, "x" * 1_000_000, id="a", seconds=40))
+    promise_enough_memory(site)
+
+
+@known_issue("stress-6")
+@not_in_ci("it waits a fixed time for an answer")
+def test_a_call_that_compares_long_texts_ends(control):
+    site = Site(app("""@Workflow public static int compare(String upper, String lower, int times) {
+        int same = 0;
+        for (int i = 0; i < times; i++) same += String.CASE_INSENSITIVE_ORDER.compare(upper, lower) == 0 ? 1 : 0;
+        return same;
+      }""")).up()
+    texts = "\u0416" * 250_000, "\u0436" * 250_000
+    assert site.call("Shop/compare", *texts, 1) == 1
+    promise(site.reply("Shop/compare", *texts, 10 if control else 150_000, seconds=80), "it neither committed nor aborted in 80 s")
+
+
+@known_issue("stress-7")
+@not_in_ci(FILLS_HEAPS)
+def test_changes_to_entities_of_megabytes_fill_no_small_heap(control):
+    site = laid(Site(app(CELLS), workers=4, heap_megabytes=108), 100, 20_000 if control else 2_000_000)
+    answered, chance = [], random.Random(1)
+    for url in site.urls:
+        background(lambda url, calls: answered.append(Client(url).batch(calls)),
+                   url, [entry("use", chance.sample(range(100), 2)) for _ in range(100)])
+    assert wait(lambda: deaths(site) or answered == [True] * 4)
+    promise_enough_memory(site)
+
+
+@known_issue("core-3")
+@not_in_ci("it waits a fixed time for an answer")
+def test_a_call_that_follows_a_long_chain_is_answered(control):
+    links = 2000 if control else 30_000
+    site = Site(app("""
+      public static final class Page extends Entity {
+        private record Line(long cents, Page earlier) {}
+        private Line line;
+        Page(String key, Page earlier) { super(key); line = new Line(1, earlier); }
+        @Workflow public void correct() { line = new Line(line.cents(), line.earlier()); }
+      }
+      @Workflow public static void append(Page last, List<String> keys) { for (String key : keys) last = new Page(key, last); }
+      @Workflow public static long total(Page page) {
+        long sum = 0;
+        while (page != null) { Page.Line line = page.line; sum += line.cents(); page = line.earlier(); }
+        return sum;
+      }"""), workers=3, heap_megabytes=614).up()
+    keys = [secrets.token_hex(8) for _ in range(links)]
+    for first in range(0, links, 1000):
+        site.call("Shop/append", keys[first - 1] if first else None, keys[first:first + 1000])
+    time.sleep(5)  # The hosts give the pages back.
+    reply = Client(site.url).reply("Shop/total", keys[-1], seconds=120)
+    promise(reply, f"a call over {links} links had no answer in 120 s")
+    assert reply["result"] == links
+
+
+@known_issue("core-5")
+@not_in_ci("the call must come while a worker is away")
+def test_a_call_that_needs_the_large_worker_does_not_abort_while_that_restarts(control):
+    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=614).with_large_worker(4096), 1200, 40_000)
+    small, large = Client(*site.urls[:2]), site.workers[2]
+    expected = small.call("Shop/measure", 1200)
+    if not control:
+        large.kill()
+    small.reply("Shop/measure", 1200, id="a", seconds=50)
+    large.start()
+    site.await_standbys()
+    outcome = small.outcome("Shop/measure", 1200, id="a")
+    promise(outcome == expected, f"a call that commits with no fault has the final reply {outcome}")
+
+
+@known_issue("state-1")
+@not_in_ci("the kill must come before the next snapshot")
+def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
+    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=512).with_large_worker(4096), 220, 1_000_000)
+    small, large = Client(*site.urls[:2]), site.workers[2]
+    for _ in range(4):
+        Client(large.url).call("Shop/measure", 220)
+        time.sleep(5 if control else 0)
+        large.kill()
+        wait(lambda: deaths(site) or small.reply("Shop/use", [0], seconds=2), 60)
+        promise_enough_memory(site)
+        large.start()
+        site.await_standbys()
+
+
+@known_issue("state-6")
+@not_in_ci(FILLS_HEAPS)
+def test_a_large_workers_request_may_change_many_entities_of_small_ones(control):
+    site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 256)
+    laid(site.with_large_worker(4096), 220, 1_000_000)
+    trouble = "was lost|OutOfMemoryError"
+    assert not site.lines(trouble)
+    for id in "abc":
+        assert wait(lambda: site.lines(trouble) or Client(site.urls[2]).reply("Shop/use", list(range(220)), id=id, seconds=40))
+        promise(not site.lines(trouble), site.lines(trouble))
+
+
+@known_issue("state-4")
+@not_in_ci(FILLS_HEAPS)
+def test_the_input_since_the_last_snapshot_fills_no_heap(control):
+    site, stalled = Site(app(CELLS), workers=2, heap_megabytes=384), Path("stalled")
+    site.start(site.logs)  # Their disks do not stall.
+    with slow_syncs(stall_file=str(stalled)):
+        laid(site, 4)
+    if not control:
+        stalled.touch()
+
+    def client(number):
+        for _ in range(5500):
+            if not site.reply("Shop/price", number, 0, secrets.token_urlsafe(18_000), seconds=90):
+                return  # Holding calls back is right.
+    together(4, client)
+    stalled.unlink(missing_ok=True)
+    for worker in site.workers:
+        worker.kill()
+    site.start(site.workers)
+    assert wait(lambda: deaths(site) or site.reply("Shop/use", [0], seconds=2))
+    promise_enough_memory(site)
+
+
+@known_issue("scheduler-2")
+@not_in_ci("it times a failover, on eight quiet cores")
+def test_a_failover_takes_seconds_beside_large_entities_that_are_only_read(control):
+    site = Site(app("""
+      public static class Prices extends Entity {
+        private final Map<Integer, Integer> cents = new HashMap<>();
+        Prices(String key) { super(key); for (int item = 0; item < 50_000; item++) cents.put(item, 1000 + item); }
+        int of(int item) { return cents.get(item); }
+      }
+      static class Order extends Entity { final int cents; Order(String key, int cents) { super(key); this.cents = cents; } }
+      @Workflow public static void publish(String key) { new Prices(key); }
+      @Workflow public static void order(Prices prices, int item) { new Order(Request.id(), prices.of(item)); }
+    """), workers=5, heap_megabytes=614).up()
+    for number in range(160):
+        Client(site.urls[number % 5]).call("Shop/publish", f"list-{number}")
+    site.await_standbys()
+    for item in range(60):
+        assert Client(site.urls[item % 5]).batch([entry("order", f"list-{number}", item) for number in range(160)])
+    time.sleep(5 if control else 0)  # A snapshot then leaves nothing to replay.
+    entered = len(site.lines("entered generation"))
+    site.workers[-1].kill()
+    killed_at = time.monotonic()
+    assert wait(lambda: len(site.lines("entered generation")) > entered)
+    site.call("Shop/order", "list-0", 0)
+    seconds = time.monotonic() - killed_at
+    promise(seconds < 5, f"nobody was served for {seconds:.0f} s")
+
+
+@known_issue("record-1")
+@not_in_ci("it needs a heap of gigabytes")
+def test_an_entity_within_a_raised_limit_can_be_stored(control):
+    site = Site(app("""public static class Diary extends Entity {
+        private final List<String> pages = new ArrayList<>();
+        Diary(String key) { super(key); }
+        @Workflow public static void open() { new Diary("d"); }
+        @Workflow public int write(String letter) { pages.add(letter.repeat(6_000_000 + pages.size())); return pages.size(); }
+      }"""), *settings(valueBytes=48 << 20), workers=1, heap_megabytes=3686).up()
+    site.call("Diary/open")
+    stop = "too large for a file"
+    for page in range(6):
+        assert wait(lambda: site.lines(stop) or site.reply("Diary/d/write", "x" if control else "\u0436", id=f"p{page}", seconds=10))
+    assert wait(lambda: site.lines(stop) or send(site.url, "/v1/admin/entities/Diary")[0] == 200)  # That returns after a snapshot.
+    promise(not wait(lambda: site.lines(stop), 5), site.lines(stop))

@@ -1,0 +1,146 @@
+"""Log nodes that lose power, disks or their peers."""
+import random
+import re
+import signal
+import time
+
+from harness.network import connections, dropping
+from harness.node import Node
+from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from rig import COUNTER, Client, Site, app, attempt, wait, write
+from toolchains import slow_syncs
+
+REFUSAL = r"^baton:|(WARN|ERROR) (LogNode|Worker|Witness)\S* - (?!Fenced|This node's)|gone back"
+
+
+def counted_once(site):
+    site.up().call("Shop/next")
+    time.sleep(4)  # A snapshot is taken.
+    return site
+
+
+def kill_together(nodes):
+    for node in nodes:
+        node.send(signal.SIGKILL)
+    for node in nodes:
+        node.kill()
+
+
+def save_log_disks(site):
+    """They agree, since the cluster is idle."""
+    for log in site.logs:
+        log.save()
+
+
+def lose_power(site, log_goes_back):
+    kill_together(site.nodes)
+    for log in site.logs if log_goes_back else []:
+        log.restore()
+
+
+def next_count(site, nodes, seconds):
+    """Starts those nodes, again whenever one ends, until a call commits. None if none does in that time."""
+    def count():
+        site.start(nodes)
+        reply = Client(*(node.url for node in nodes if node.url)).reply("Shop/next", id="probe", seconds=3)
+        return reply and reply["result"]
+    return wait(count, seconds)
+
+
+@known_issue("lognode-5")
+@not_in_ci("the power must fail before the next snapshot")
+def test_a_worker_does_not_serve_a_log_that_lacks_its_last_reply(control):
+    site = counted_once(Site(app(COUNTER), workers=1))
+    save_log_disks(site)
+    time.sleep(2)
+    site.call("Shop/next")
+    lose_power(site, log_goes_back=not control)
+    count = next_count(site, site.nodes, 120)
+    assert count or (not control and site.lines(REFUSAL, site.nodes))
+    promise(count in (None, 3), f"after two acknowledged counts, the next is {count}")
+
+
+@known_issue("lognode-6")
+@not_in_ci(NEEDS_KAFKA)
+def test_an_empty_worker_does_not_serve_a_log_that_has_gone_back(control):
+    site = counted_once(Site(app(COUNTER), workers=2))
+    empty, witness = site.workers
+    save_log_disks(site)
+    site.call("Shop/next")
+    time.sleep(4)
+    lose_power(site, log_goes_back=True)
+    empty.wipe()
+    count = next_count(site, [*site.logs, witness if control else empty], 90) or next_count(site, site.nodes, 30)
+    assert count or site.lines(REFUSAL)
+    promise(count in (None, 3), f"after two acknowledged counts, the next is {count}")
+
+
+@known_issue("lognode-9")
+@not_in_ci("it waits a fixed time for an answer")
+def test_the_log_starts_after_a_power_loss_that_leaves_garbage_on_two_disks(control):
+    site = counted_once(Site(app(COUNTER), workers=1))
+    lose_power(site, log_goes_back=False)
+    for seed, log in enumerate(site.logs[:1 if control else 2]):
+        with max(log.data.glob("baton-0/*.log")).open("ab") as file:
+            file.write(random.Random(seed).randbytes(700))
+    count = next_count(site, site.nodes, 120)
+    assert count == 2 or (count is None and site.lines(REFUSAL, site.logs))
+    promise(count, f"nothing is served: {site.lines(REFUSAL, site.logs)[-1:]}")
+
+
+@known_issue("check-6")
+@not_in_ci("it waits a fixed time for an answer")
+def test_two_log_nodes_serve_if_one_crashes_soon_after_the_third_fell_silent(control):
+    site = counted_once(Site(app(COUNTER), workers=1))
+    silent, restarted, _ = site.logs
+    with dropping(connections([silent], site.others([silent])) + connections(site.others([silent]), [silent])):
+        time.sleep(5)
+        site.call("Shop/next")
+        restarted.kill(signal.SIGTERM if control else signal.SIGKILL)
+        count, waits = next_count(site, site.nodes, 90), re.findall("Waiting for the log node.*", restarted.since_start())
+    assert count == 3 or (count is None and waits)
+    promise(count, f"nothing is served: {waits[-1:]}")
+
+
+@known_issue("lognode-10")
+@not_in_ci("it is a race")
+def test_an_empty_log_node_joins_a_cluster_whose_controller_has_trimmed_its_log(control):
+    site = Site(app(COUNTER), workers=1)
+    aged = write("aged.properties", "metadata.log.max.snapshot.interval.ms=4000\nmetadata.log.segment.ms=3000\n"
+                 "metadata.max.retention.ms=3000\n")  # By default the first trim takes days.
+    for log in [] if control else site.logs:
+        log.flags += ["--kafka-config", aged]
+    counted_once(site).workers[0].kill()
+    assert control or wait(lambda: not any((log.data / f"__cluster_metadata-0/{0:020}.log").exists() for log in site.logs))
+    for _ in range(25):
+        log = site.controller_first()[-1]
+        log.kill()
+        log.wipe()
+        with slow_syncs(delay_millis=20):
+            log.start()
+        assert wait(lambda: not log.is_alive() or site.serves(log))
+        promise(log.is_alive(), f"it ended by itself: {site.lines('^baton:|ERROR', [log])[-1:]}")
+
+
+@known_issue("lognode-12")
+@not_in_ci("it waits a fixed time for an answer")
+def test_four_log_nodes_have_a_way_back_from_two_lost_disks(control):
+    site = Site(app(COUNTER), workers=1)
+    if not control:
+        home = site.folder / "log-3"
+        site.logs.append(Node(home.name, "127.0.0.1:9092", "", home, home / "disk", java_options=site.logs[0].java_options))
+        site.nodes, site.log = site.logs + site.workers, ",".join(log.address for log in site.logs)
+        for node in site.nodes:
+            node.logs = site.log
+    lost, left = counted_once(site).logs[:2], site.logs[2:]
+    kill_together(lost)
+    for log in lost:
+        log.wipe()
+    for trusted in left[:1], left[-1:], left:
+        for log in trusted:
+            print(attempt("trust-disk", "--dir", log.data)[1])
+        kill_together(trusted)
+        if count := next_count(site, site.nodes, 60):
+            break
+    assert count in (None, 2)
+    promise(count, "every stream has a whole copy, but `baton trust-disk` on either disk or both does not bring the log back")

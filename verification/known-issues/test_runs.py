@@ -1,0 +1,101 @@
+"""Runs, and what a deploy does to those that wait."""
+import signal
+import time
+
+from marks import known_issue, not_in_ci, promise
+from rig import Site, app, attempt, background, send, wait
+
+
+def order(body, interfaces=""):
+    """An application with the run `Order`, which `Shop.place` starts."""
+    return app("""
+      @Workflow public static void place(String key) { new Order(key).start(); }
+      public static class Order extends Run<String> %s {
+        private boolean isApproved;
+        Order(String key) { super(key); }
+        @Workflow public void approve() { isApproved = true; }
+        %s
+      }""" % (interfaces, body))
+
+
+def site_with_a_waiting_order(application, workers=0):
+    site = Site(application, workers=workers).up()
+    site.call("Shop/place", "o")
+    site.await_run_at("Order/o", "approval")
+    return site
+
+
+@known_issue("user-2")
+def test_a_final_local_keeps_its_value_across_a_deploy(control):
+    source = """protected String run() {
+        %s long deposit = %d;
+        List<Long> amounts = new ArrayList<>(List.of(deposit));
+        await("approval", () -> isApproved);
+        amounts.add(deposit);
+        return amounts.toString();
+      }"""
+    modifier = "" if control else "final"
+    site = site_with_a_waiting_order(order(source % (modifier, 5000)))
+    site.deploy(order(source % (modifier, 8000)))
+    site.call("Order/o/approve")
+    amounts = wait(lambda: site.get("/v1/runs/Order/o").get("result"))
+    assert amounts
+    promise(amounts == "[5000, 5000]", f"before and after its wait, the run's deposit was {amounts}")
+
+
+@known_issue("user-5")
+def test_drop_wait_with_unchanged_code_cancels_the_runs_or_fails(control):
+    source = 'protected String run() { await("approval", () -> isApproved); return "%s"; }'
+    site = site_with_a_waiting_order(order(source % "a"))
+    succeeded, output = attempt("deploy", order(source % ("b" if control else "a")), "--url", site.url, "--drop-wait", "Order.approval")
+    assert succeeded or "--drop-wait" in output, output
+    state = site.get("/v1/runs/Order/o?wait=10")["state"]
+    promise(state == ("cancelled" if succeeded else "waiting"), f"the run is {state} after: {output}")
+
+
+@known_issue("user-7")
+def test_a_run_that_is_kept_for_ever_ends(control):
+    kept = "Duration.ofDays(365_000_000)" if control else "java.time.temporal.ChronoUnit.FOREVER.getDuration()"
+    site = site_with_a_waiting_order(order("""
+      protected String run() { await("approval", () -> isApproved); return "paid"; }
+      protected Duration keepFor() { return result().isPresent() ? %s : Duration.ofDays(1); }""" % kept, "implements Deletable"))
+    site.call("Order/o/approve")
+    end = site.end_of_run("Order/o", "ArithmeticException")
+    promise(end == "paid", f"each wake aborts: {end}")
+
+
+@known_issue("user-8")
+def test_an_answer_can_be_added_to_a_boxed_local(control):
+    compiled, output = attempt("compile", "-o", "app.jar", order("""
+      record Fee() implements Effect<Long> {}
+      protected String run() { %s total = 1L; total += await("fee", ask(new Fee())); return "" + total; }
+    """ % ("long" if control else "Long")))
+    assert compiled or "error[B" in output, output
+    promise(compiled, output)
+
+
+@known_issue("callers-11")
+@not_in_ci("it is a race")
+def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
+    site = Site(order("""
+      protected String run() { sleep("work", Duration.ofSeconds(2)); return "paid"; }
+      protected Duration keepFor() { return Duration.ofSeconds(%d); }""" % (60 if control else 0), "implements Deletable")).up()
+    for key in "abcde":
+        site.call("Shop/place", key)
+        site.await_run_at("Order/" + key, "work")
+        status, text = site.exchange(f"/v1/runs/Order/{key}?wait=20")
+        promise(status != 404, f"a wait that began before the run's end got {text}")
+        assert "paid" in text
+
+
+@known_issue("clients-21")
+@not_in_ci("the signal must come during the wait")
+def test_a_wait_for_a_run_outlasts_a_drain(control):
+    site = site_with_a_waiting_order(order('protected String run() { await("approval", () -> isApproved); return "paid"; }'), workers=2)
+    leaver, answers = site.workers[1], []
+    waiter = background(lambda: answers.append(send(leaver.url, f"/v1/runs/Order/o?wait={5 if control else 25}")))
+    time.sleep(1)
+    assert site.serves(leaver) and not answers
+    leaver.send(signal.SIGTERM)
+    waiter.join()
+    promise(answers[0][0] == 200, f"a wait that began before the drain got {answers[0]}")
