@@ -78,7 +78,7 @@ public final class Backup {
       throws IOException {
     try (Closeable _ = store.lock()) {
       BackupFolder folder = new BackupFolder(store);
-      Optional<BackupListing> found = folder.find(!store.isRemote());
+      Optional<BackupListing> found = folder.find(true);
       for (int tries = 1; ; tries++) {
         try {
           Backup run = begin(log, folder, found, bytesPerSecond);

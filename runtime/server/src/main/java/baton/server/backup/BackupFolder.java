@@ -87,19 +87,31 @@ final class BackupFolder {
     }
     Map<String, Long> sizes = store.sizes();
     for (BackupListing.Stored file : current.files()) {
-      Long size = sizes.get(file.name());
-      if (size == null) {
-        throw damaged(file.name(), "is missing");
-      } else if (size != file.bytes()) {
-        throw damaged(file.name(), "has " + size + " bytes instead of " + file.bytes());
-      } else if (readsFiles) {
-        try (var in = new CheckedInputStream(store.open(file.name()), new CRC32C())) {
-          in.transferTo(OutputStream.nullOutputStream());
-          check(file, in);
-        }
+      checkSize(file, sizes);
+      if (readsFiles) {
+        checkContents(file);
       }
     }
     return Optional.of(current);
+  }
+
+  void checkSize(BackupListing.Stored file, Map<String, Long> sizes) throws BackupRefused {
+    Long size = sizes.get(file.name());
+    if (size == null) {
+      throw damaged(file.name(), "is missing");
+    } else if (size != file.bytes()) {
+      throw damaged(file.name(), "has " + size + " bytes instead of " + file.bytes());
+    }
+  }
+
+  /** Call it for a file of the right size. A read that ends early then shows no damage. */
+  void checkContents(BackupListing.Stored file) throws IOException {
+    try (var in = new CheckedInputStream(store.open(file.name()), new CRC32C())) {
+      if (in.transferTo(OutputStream.nullOutputStream()) != file.bytes()) {
+        throw new IOException("A read of " + store + "/" + file.name() + " was cut short.");
+      }
+      check(file, in);
+    }
   }
 
   /** Makes the listed files the backup. Returns whether that changed it. */

@@ -25,6 +25,8 @@ public final class BackupFollower implements Closeable {
   /** A file outlasts its listing by this much, since a restore may be reading by that listing. */
   private static final Duration GARBAGE_TERM = Duration.ofHours(1);
 
+  private static final Duration SCRUB_PERIOD = Duration.ofSeconds(20);
+
   /** A service that is starting may deny a few runs, so only this many in a row are final. */
   static final int MAX_DENIED_RUNS = 15;
 
@@ -34,6 +36,7 @@ public final class BackupFollower implements Closeable {
   private final long bytesPerSecond;
   private final Duration garbageTerm;
   private final Closeable lock;
+  private final BackupScrubber scrubber;
   private final ExecutorService background =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("backup upkeep").daemon().factory());
@@ -49,10 +52,15 @@ public final class BackupFollower implements Closeable {
   private long sweptNanos = System.nanoTime();
 
   public BackupFollower(LogReader log, BackupStore store, long bytesPerSecond) throws IOException {
-    this(log, store, bytesPerSecond, GARBAGE_TERM);
+    this(log, store, bytesPerSecond, GARBAGE_TERM, SCRUB_PERIOD);
   }
 
-  BackupFollower(LogReader log, BackupStore store, long bytesPerSecond, Duration garbageTerm)
+  BackupFollower(
+      LogReader log,
+      BackupStore store,
+      long bytesPerSecond,
+      Duration garbageTerm,
+      Duration scrubPeriod)
       throws IOException {
     this.log = log;
     this.store = store;
@@ -60,6 +68,7 @@ public final class BackupFollower implements Closeable {
     this.garbageTerm = garbageTerm;
     folder = new BackupFolder(store, true);
     lock = store.lock();
+    scrubber = new BackupScrubber(store, scrubPeriod);
   }
 
   /**
@@ -70,7 +79,9 @@ public final class BackupFollower implements Closeable {
    */
   public Backup.Result catchUp() throws IOException {
     try {
+      requireNoDamage();
       Backup.Result result = runOnce();
+      scrubber.scrub(published);
       deniedRunCount = 0;
       return result;
     } catch (BackupStore.Denied denied) {
@@ -82,6 +93,17 @@ public final class BackupFollower implements Closeable {
               + " That has lasted; check the bucket and its keys, and start again.");
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
+    }
+  }
+
+  /** A restore would refuse all of a damaged backup, so no further position may be reported. */
+  private void requireNoDamage() throws IOException {
+    Optional<BackupListing.Stored> suspect = scrubber.takeSuspect();
+    if (suspect.isPresent()) {
+      published = null;
+      if (folder.find(false).filter(now -> now.files().contains(suspect.get())).isPresent()) {
+        folder.checkContents(suspect.get());
+      }
     }
   }
 
@@ -119,6 +141,7 @@ public final class BackupFollower implements Closeable {
 
   @Override
   public void close() throws IOException {
+    scrubber.close();
     background.close();
     lock.close();
   }
@@ -142,13 +165,7 @@ public final class BackupFollower implements Closeable {
     }
     Future<UnaryOperator<BackupListing>> done = upkeep;
     upkeep = null;
-    if (done.state() == Future.State.FAILED) {
-      Throwable cause = done.exceptionNow();
-      throw cause instanceof IOException failure
-          ? failure
-          : new IOException(cause.getMessage(), cause);
-    }
-    return done.resultNow().apply(listing);
+    return BackgroundWork.resultOf(done).apply(listing);
   }
 
   /** Deletes what was garbage at the last sweep. If that fails, a later sweep finds it again. */

@@ -42,7 +42,7 @@ public interface BackupStore {
    */
   Closeable lock() throws IOException;
 
-  /** A remote store has no lock, so writers may race, and reading from it is costly. */
+  /** A remote store has no lock, so writers may race. */
   boolean isRemote();
 
   Optional<byte[]> readListing() throws IOException;

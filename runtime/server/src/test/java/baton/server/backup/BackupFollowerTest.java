@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFollowerTest {
@@ -128,6 +129,40 @@ class BackupFollowerTest {
   }
 
   @Test
+  @Timeout(120)
+  void damageEndsItWhetherItCameBeforeItsStartOrAfter() throws IOException {
+    Path code;
+    byte[] whole;
+    try (BackupFollower follower = followerOf(store, Duration.ZERO)) {
+      follower.catchUp();
+      follower.catchUp(); // No run after the second reads the code.
+      String name = new BackupFolder(store).verify().releases().getFirst().file().name();
+      code = folder.resolve("backup").resolve(name);
+      whole = Files.readAllBytes(code);
+      Files.delete(code);
+      assertEndsWith(follower, name + " is missing");
+    }
+    Files.write(code, whole);
+
+    BackupListing.Stored deltas = new BackupFolder(store).verify().segments().getFirst().file();
+    Files.write(code.resolveSibling(deltas.name()), new byte[(int) deltas.bytes()]);
+    try (BackupFollower follower = followerOf(store)) {
+      assertEndsWith(follower, deltas.name() + " fails its checksum");
+    }
+  }
+
+  private static void assertEndsWith(BackupFollower follower, String damage) {
+    assertThatThrownBy(
+            () -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                follower.catchUp();
+              }
+            })
+        .isInstanceOf(BackupRefused.class)
+        .hasMessageContaining(damage);
+  }
+
+  @Test
   void onlyADenialThatLastsEndsIt() throws IOException {
     AtomicBoolean denies = new AtomicBoolean();
     BackupStore guarded =
@@ -177,8 +212,12 @@ class BackupFollowerTest {
   }
 
   private BackupFollower followerOf(BackupStore target) throws IOException {
+    return followerOf(target, Duration.ofDays(1));
+  }
+
+  private BackupFollower followerOf(BackupStore target, Duration scrubPeriod) throws IOException {
     return new BackupFollower(
-        new LogReader(log, Duration.ZERO), target, Long.MAX_VALUE, Duration.ZERO);
+        new LogReader(log, Duration.ZERO), target, Long.MAX_VALUE, Duration.ZERO, scrubPeriod);
   }
 
   /** Garbage goes at the second sweep that finds it. */
