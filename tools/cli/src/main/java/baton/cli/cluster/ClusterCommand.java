@@ -40,6 +40,9 @@ public final class ClusterCommand {
         if (folder.isFreshCopy()) {
           nodes.forEach(NodeEntry::requireFreePorts); // Or it would join the original's nodes.
         }
+        if (folder.wasLastStartedElsewhere()) {
+          KeptSettings.of(folder).requireNoEffectsInACopy();
+        }
         if (nodes.get(index).hasRole(NodeEntry.WORKER)) {
           KeptSettings settings = KeptSettings.of(folder);
           settings.requireWhole();

@@ -1,6 +1,7 @@
 package baton.cli.cluster;
 
 import baton.command.UsageException;
+import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.Closeable;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 
 /** A cluster's folder: {@code cluster.json}, and each node's data and output. */
 public record ClusterFolder(Path path) {
+  /** Names the folder in which nodes were last started. */
+  private static final String ORIGIN = "cluster-origin";
+
   record Listing(List<NodeEntry> nodes) {
     Listing {
       nodes = List.copyOf(nodes);
@@ -45,6 +49,15 @@ public record ClusterFolder(Path path) {
     }
   }
 
+  /** For {@code baton dev}, which would found an empty cluster among the files of that log. */
+  public static void requireNoInnerLog(Path path) throws IOException {
+    if (isInnerLog(path)) {
+      throw new UsageException(
+          "%s is the log within a data folder. Give --dir %s."
+              .formatted(path, path.toAbsolutePath().normalize().getParent()));
+    }
+  }
+
   /** Whether the folder is a cluster's, and has no log of {@code baton dev}. */
   public static boolean holdsOnlyACluster(Path path) throws IOException {
     return hasCluster(path) && !hasDevLog(path);
@@ -56,10 +69,19 @@ public record ClusterFolder(Path path) {
   }
 
   private static boolean hasDevLog(Path path) throws IOException {
-    if (!Files.isDirectory(path.resolve("log"))) {
+    return isDevLog(path.resolve("log"));
+  }
+
+  /** Whether it has the files of a log of {@code baton dev}, and is no data folder itself. */
+  public static boolean isInnerLog(Path path) throws IOException {
+    return isDevLog(path) && !hasDevLog(path);
+  }
+
+  private static boolean isDevLog(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
       return false;
     }
-    try (Stream<Path> files = Files.list(path.resolve("log"))) {
+    try (Stream<Path> files = Files.list(path)) {
       return files.anyMatch(file -> file.getFileName().toString().matches("\\d{12}\\.log"));
     }
   }
@@ -123,6 +145,17 @@ public record ClusterFolder(Path path) {
     return !nodes().equals(listed());
   }
 
+  /** The same, but it also knows a copy that has no listing, or has the original's path. */
+  boolean wasLastStartedElsewhere() throws IOException {
+    Path file = path.resolve(ORIGIN);
+    return isFreshCopy() || (Files.exists(file) && !Files.readString(file).equals(identity()));
+  }
+
+  /** A host's name and a device's number are left out, since a restart may change them. */
+  private String identity() throws IOException {
+    return Files.getAttribute(path, "unix:ino") + " " + path + "\n";
+  }
+
   /** A folder that was renamed while its nodes ran can still stop them. */
   private boolean isOwn(NodeEntry node) throws IOException {
     return Files.exists(node.home())
@@ -140,5 +173,6 @@ public record ClusterFolder(Path path) {
 
   void list(List<NodeEntry> nodes) throws IOException {
     FolderJson.write(path.resolve("cluster.json"), new Listing(nodes));
+    DurableFiles.replace(path.resolve(ORIGIN), identity());
   }
 }

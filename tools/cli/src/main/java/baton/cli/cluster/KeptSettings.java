@@ -231,7 +231,7 @@ final class KeptSettings {
               .formatted(
                   folder.path(), topic(), values.containsKey(LOG) ? " at " + values.get(LOG) : ""));
     }
-    if (isOtherHistory || folder.isFreshCopy()) {
+    if (isOtherHistory || folder.wasLastStartedElsewhere()) {
       requireEffectsAgain(given.keySet());
     }
     for (String flag : VARIABLES.keySet()) {
@@ -264,13 +264,36 @@ final class KeptSettings {
   /** A copy or a restore may be for staging, and must not charge real cards unasked. */
   private void requireEffectsAgain(Set<String> given) {
     for (String key : values.keySet()) {
-      if (key.startsWith(KeptFlags.EFFECT + " ") && !given.contains(key)) {
+      if (isDestination(key) && !given.contains(key)) {
         throw new UsageException(
             ("This is a copy of the cluster that had %s, or has another log. Give that flag again,"
                     + " or delete its line in %s so that those effects wait.")
                 .formatted(key, folder.path().resolve(FILE)));
       }
     }
+  }
+
+  /**
+   * For {@code cluster start}, which takes no {@code --effect}. It applies to log nodes too, since
+   * a folder no longer counts as a copy once any node has been started in it.
+   */
+  void requireNoEffectsInACopy() throws IOException {
+    Set<String> keys = keys();
+    for (NodeEntry node : folder.nodes()) {
+      if (!node.isStartedElsewhere()) {
+        keys.addAll(keptAmong(node.arguments(), _ -> {}).keySet());
+      }
+    }
+    if (keys.stream().anyMatch(KeptSettings::isDestination)) {
+      throw new UsageException(
+          ("This is a copy of a cluster that sent effects. Start it once with"
+                  + " `baton cluster up APP --dir %s`, which asks for each --effect again.")
+              .formatted(folder.path()));
+    }
+  }
+
+  private static boolean isDestination(String key) {
+    return key.startsWith(KeptFlags.EFFECT + " ");
   }
 
   /**

@@ -101,11 +101,12 @@ final class LogOptions {
     return where.matches("[^/]*:\\d+");
   }
 
-  private Path logFolder() {
+  /**
+   * The folder means what it does to {@code baton dev}, unless it already is the log within one.
+   */
+  private Path logFolder() throws IOException {
     Path given = Flags.path(where).toAbsolutePath();
-    return given.endsWith("log") && !Files.exists(given.resolve("log"))
-        ? given
-        : given.resolve("log");
+    return given.endsWith("log") && ClusterFolder.isInnerLog(given) ? given : given.resolve("log");
   }
 
   private KafkaSettings kafka() throws IOException {

@@ -78,6 +78,7 @@ public final class DevCommand implements Callable<Integer> {
     Flags.requireFreePorts(address, 1);
     CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
     ClusterFolder.requireNoCluster(folder);
+    ClusterFolder.requireNoInnerLog(folder);
     try (Closeable _ = WorkerFolder.take(folder)) {
       WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).keepIn(folder);

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,26 @@ class KeptSettingsTest {
     assertThatThrownBy(() -> up(null, Map.of())).hasMessageContaining("--effect Charge");
     assertThat(up(null, Map.of(), "--effect=Charge=http://b/").workerFlags())
         .containsExactly("--effect", "Charge=http://b/");
+  }
+
+  @Test
+  void aCopySendsNoEffectHoweverItIsStarted() throws IOException {
+    up(null, Map.of(), "--effect=Charge=http://a/");
+    folder.list(List.of(worker("worker", "--effect", "Charge=http://a/")));
+    up(null, Map.of());
+    Path original = Files.move(folder.path(), path.resolve("original"));
+    folder = ClusterFolder.create(folder.path());
+    try (Stream<Path> files = Files.list(original)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(file, folder.path().resolve(file.getFileName()));
+      }
+    }
+
+    assertThatThrownBy(() -> up(null, Map.of())).hasMessageContaining("--effect Charge");
+    assertThat(errorsOf("cluster", "start", "worker-0", "--dir", folder.path().toString()))
+        .contains("copy of a cluster that sent effects");
+    Files.delete(folder.path().resolve("cluster.json"));
+    assertThatThrownBy(() -> up(null, Map.of())).hasMessageContaining("--effect Charge");
   }
 
   @Test
