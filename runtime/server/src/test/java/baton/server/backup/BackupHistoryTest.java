@@ -19,6 +19,7 @@ import baton.server.files.SyncedFiles;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -390,6 +391,18 @@ class BackupHistoryTest {
     backUp(old.finish(10, 2).cut().cut().trim());
 
     assertThat(backup).isDirectoryNotContaining("glob:**/unsettled*");
+  }
+
+  /** The restore should succeed, from the files that have replaced the one that it chose. */
+  @Test
+  void knownIssueARestoreFailsIfABackupDeletesAFileUnderIt() throws IOException {
+    backUp(old.lead(1).place(2).finish(20, 30));
+    BackupRestorer restorer = new BackupRestorer(new FolderStore(backup), OptionalLong.empty());
+
+    backUp(old.finish(10, 2));
+
+    FileLog log = newLog();
+    assertThatThrownBy(() -> restorer.fill(log)).isInstanceOf(NoSuchFileException.class);
   }
 
   @Test
