@@ -147,12 +147,20 @@ class EvictionTest extends ClusterFixture {
     assertThat(eventLoop.runUntil(() -> leaver.process().isEmpty(), 20 * SECOND)).isTrue();
   }
 
-  @Test
-  void aLeaderWhoseRostersReachNobodyLetsTheOthersLead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWhoseRostersReachNobodyLetsTheOthersLead(boolean isColdStart) {
     form(6);
     SimulatedMachine leader = machineOf(0);
     cluster.network.narrowPaths = new NarrowPaths((from, _) -> from == leader, 576, true);
-    machineOf(5).stop();
+    if (isColdStart) {
+      cluster.machines.forEach(SimulatedMachine::stop);
+      leader.start();
+      eventLoop.runFor(200 * MILLI);
+      cluster.machines.forEach(SimulatedMachine::start);
+    } else {
+      machineOf(5).stop();
+    }
     eventLoop.runFor(25 * SECOND);
 
     assertThat(machineOf(0)).isNotSameAs(leader);
