@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class SimulatedClients {
   private static final long TIMEOUT = 3 * SECOND;
+  private static final long TIME_TO_ANSWER = 200 * MILLI;
 
   /** {@code wasAnswered}: whether its ID had a reply when it was first sent. */
   private static final class SentRequest {
@@ -95,6 +96,18 @@ final class SimulatedClients {
   /** The open questions whose time to be sent has not come. */
   int unsentCount() {
     return unsentCount;
+  }
+
+  /** The open questions that repeat an answered one, and were sent too lately to have an answer. */
+  int justRepeatedCount() {
+    return (int)
+        sent.stream()
+            .filter(
+                request ->
+                    request.wasAnswered
+                        && !request.isAnswered
+                        && eventLoop.now() - request.sentAt < TIME_TO_ANSWER)
+            .count();
   }
 
   /** Of the questions that have been sent, whether or not they have an answer yet. */

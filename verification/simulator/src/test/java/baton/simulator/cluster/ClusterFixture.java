@@ -56,11 +56,11 @@ abstract class ClusterFixture {
   void serveFor(long micros) {
     clients.sendOver(micros / 2);
     eventLoop.runFor(micros);
-    // A client may ask again up to two seconds after an answer, and so after this time.
+    // A client may ask again up to two seconds after an answer, and so at or after this time.
     assertThat(clients.openCount())
         .as("every question that was sent")
-        .isEqualTo(clients.unsentCount());
-    if (clients.unsentCount() > 0) {
+        .isEqualTo(clients.unsentCount() + clients.justRepeatedCount());
+    if (clients.openCount() > 0) {
       assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 2 * SECOND + micros / 2))
           .isTrue();
     }
