@@ -11,7 +11,7 @@
 - **Open types.** A reply's details name the classes (`ClassDetails`, which the plain testkit shares), from compiler version 2 on. The names have prefixes, since a client of 0.3.0 would take a class at a bare pointer for an order. Refusing every open result was rejected, since `Map<String, Object>` is ordinary.
 - **Enums** are read by name. A declared `HashMap` or `HashSet` keeps its order. A hidden field and an `AtomicReference` are refused.
 - **Constructors.** No record can be made without its constructor, so `Remaking` runs it on copies and compares. Plain classes had the same fault, where a parameter is named after a field.
-- **Collections with no order** are sent sorted where the worker logs a list.
+- **Collections.** Under compiler version 2, the order of a declared `Collection` or `Iterable` is no part of a call's identity. Sorting in the client came first, and [was wrong](bug-edges-1-what-the-first-fixes-broke.md).
 - **Caches.** Only the compiler knows which transient fields are caches. So a worker ignores those in an argument, and the client leaves alone a transient field that a result lacks.
 
 **Tests.** `ClientValuesTest`, with seeded values through both testkits, and `ResultDetailsTest`.

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- OpenAPI names each class's supertypes, and the job lists every class that derives from the named one. Their IDs include the class, so those of earlier jobs stay the same. A file's keys stay those of one class, since two classes may share a key.
+- OpenAPI names each class's supertypes, and the job lists every class that derives from the named one. An ID goes by the key alone, as before, unless another class of the job has taken it. A file's keys stay those of one class, since two classes may share a key.
 - A key from a file that has no entity is named, and fails the job. That covers rounding, lost zeros and other Unicode forms with one rule.
 - A listed entity is gone only if an inspection does not find it.
 - A line with two readings is refused if a spreadsheet may have written it. `baton list` escapes the separators of a quoted key, so its output has one reading.

@@ -6,7 +6,7 @@
 
 **Cause.** Every body was decoded as UTF-8, leniently.
 
-**Fix.** `ResponseText` decodes strictly by the declared charset. Malformed bytes, an unknown charset and a compressed body fail the delivery and name the cause, unless the effect expects nothing, or the body is an error page that no answer reads. Requests say `Accept-Encoding: identity`.
+**Fix.** `ResponseText` decodes strictly by the declared charset. An unknown name counts as none, which means UTF-8. Malformed bytes and a compressed body fail the delivery and name the cause, unless the effect expects nothing, or the body is an error page that no answer reads. Requests say `Accept-Encoding: identity`.
 
 **Tests.** `WebhookExchangesTest`, `ProvidersTest.anIllegibleBodyFailsOnlyAnEffectThatNeedsIt`.
 

@@ -113,8 +113,7 @@ final class ClientJson {
       return new TextNode("-0.0"); // As a number it would be read as a decimal, which has one zero.
     } else if (value instanceof Collection<?> || value.getClass().isArray()) {
       ArrayNode array = MAPPER.createArrayNode();
-      StableOrder.of(elements(value), type)
-          .forEach(element -> array.add(toJson(element, content(type))));
+      elements(value).forEach(element -> array.add(toJson(element, content(type))));
       return array;
     } else if (value instanceof Map<?, ?> map) {
       return mapToJson(map, type);

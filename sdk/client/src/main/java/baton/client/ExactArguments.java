@@ -4,10 +4,10 @@ import baton.Entity;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.reflect.InvocationTargetException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -37,18 +37,23 @@ final class ExactArguments {
 
   /** Makes it as a worker would, from copies of its fields. */
   static void requireRemadeAlike(Object value, JsonNode json, JavaType type) {
+    String change = null;
     try {
-      Optional<Remaking> remaking =
-          type.isRecordType()
-              ? Optional.of(Remaking.ofRecord(value.getClass()))
-              : Remaking.ofPlainClass(value.getClass());
-      if (remaking.isPresent()) {
-        remaking.get().make(ResultReader.fieldsOfArgument(json, type));
+      for (Remaking way : Remaking.waysFor(value.getClass())) {
+        try {
+          way.make(ResultReader.fieldsOfArgument(json, type));
+          return;
+        } catch (Remaking.Changed e) {
+          change = change == null ? e.getMessage() : change;
+        } catch (InvocationTargetException e) {
+          // Either this is not the worker's way, or the call aborts there.
+        }
       }
-    } catch (Remaking.Changed e) {
-      throw refusal(value, type, e.getMessage() + ", so move that work to a method of its own");
     } catch (ReflectiveOperationException | JsonProcessingException | IllegalArgumentException e) {
-      // Only a worker can tell whether it can be made, and it aborts the call if not.
+      return; // Only a worker can tell whether it can be made.
+    }
+    if (change != null) {
+      throw refusal(value, type, change + ", so move that work to a method of its own");
     }
   }
 

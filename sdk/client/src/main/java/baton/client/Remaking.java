@@ -10,7 +10,6 @@ import java.lang.reflect.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,20 @@ record Remaking(Executable maker, List<Field> fields) {
 
   private static final Set<String> FACTORIES = Set.of("of", "valueOf", "create", "from");
 
+  private static final int MAX_ASSIGNMENTS = 5_040;
+
+  private static final ClassValue<List<Remaking>> OF_PLAIN_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected List<Remaking> computeValue(Class<?> type) {
+          return ofPlainClass(type).toList();
+        }
+      };
+
+  static List<Remaking> waysFor(Class<?> type) throws NoSuchMethodException {
+    return type.isRecord() ? List.of(ofRecord(type)) : OF_PLAIN_CLASSES.get(type);
+  }
+
   static Remaking ofRecord(Class<?> type) throws NoSuchMethodException {
     List<Field> fields = ClientJson.fields(type);
     Class<?>[] types = fields.stream().map(Field::getType).toArray(Class<?>[]::new);
@@ -45,40 +58,53 @@ record Remaking(Executable maker, List<Field> fields) {
   }
 
   /**
-   * The most visible constructor or factory that takes the most fields. A worker checks the outcome
-   * of every other way to make a plain class itself.
+   * The ways in which a worker may make a plain class without checking the outcome: by the
+   * constructors and factories that take the most fields. A parameter that is named after no field
+   * may stand for any of its type.
    */
-  static Optional<Remaking> ofPlainClass(Class<?> type) {
+  private static Stream<Remaking> ofPlainClass(Class<?> type) {
     Stream<Method> factories =
         Stream.of(type.getDeclaredMethods())
             .filter(each -> Modifier.isStatic(each.getModifiers()) && each.getReturnType() == type)
             .filter(each -> FACTORIES.contains(each.getName()));
-    return Stream.<Executable>concat(Stream.of(type.getDeclaredConstructors()), factories)
-        .filter(maker -> !Modifier.isPrivate(maker.getModifiers()))
-        .map(maker -> new Remaking(maker, fieldsTakenBy(maker, ClientJson.fields(type))))
-        .filter(each -> each.fields.size() == each.maker.getParameterCount())
-        .max(
-            Comparator.comparing((Remaking each) -> Modifier.isPublic(each.maker.getModifiers()))
-                .thenComparing(each -> each.fields.size())
-                .thenComparing(each -> each.maker instanceof Constructor));
+    List<Executable> makers =
+        Stream.<Executable>concat(Stream.of(type.getDeclaredConstructors()), factories)
+            .filter(maker -> !Modifier.isPrivate(maker.getModifiers()))
+            .toList();
+    // With a maker that takes nothing, a worker may use setters, so only names are evidence.
+    boolean mayGuess = makers.stream().noneMatch(maker -> maker.getParameterCount() == 0);
+    List<Remaking> ways = new ArrayList<>();
+    for (Executable maker : makers) {
+      assignments(maker, ClientJson.fields(type), mayGuess)
+          .forEach(fields -> ways.add(new Remaking(maker, fields)));
+    }
+    int most = ways.stream().mapToInt(way -> way.fields.size()).max().orElse(0);
+    return ways.stream().filter(way -> way.fields.size() == most);
   }
 
-  /** Leaves out a parameter that could stand for several fields, or for none. */
-  private static List<Field> fieldsTakenBy(Executable maker, List<Field> all) {
-    List<Field> taken = new ArrayList<>();
+  /** Each way to give every parameter a field of its own. Empty if there are too many to try. */
+  private static List<List<Field>> assignments(
+      Executable maker, List<Field> all, boolean mayGuess) {
+    List<List<Field>> ways = List.of(List.of());
     for (Parameter parameter : maker.getParameters()) {
-      List<Field> fitting =
-          all.stream()
-              .filter(field -> field.getType() == parameter.getType())
-              .filter(
-                  field ->
-                      !parameter.isNamePresent() || field.getName().equals(parameter.getName()))
+      List<Field> typed =
+          all.stream().filter(field -> field.getType() == parameter.getType()).toList();
+      List<Field> named =
+          typed.stream().filter(field -> field.getName().equals(parameter.getName())).toList();
+      List<Field> choices = named.isEmpty() && mayGuess ? typed : named;
+      ways =
+          ways.stream()
+              .flatMap(
+                  way ->
+                      choices.stream()
+                          .filter(field -> !way.contains(field))
+                          .map(field -> Stream.concat(way.stream(), Stream.of(field)).toList()))
               .toList();
-      if (fitting.size() == 1 && !taken.containsAll(fitting)) {
-        taken.addAll(fitting);
+      if (ways.size() > MAX_ASSIGNMENTS) {
+        return List.of();
       }
     }
-    return taken;
+    return ways;
   }
 
   /** Throws {@link Changed} unless each of the fields ends with the given value. */
@@ -115,7 +141,7 @@ record Remaking(Executable maker, List<Field> fields) {
         field.setAccessible(true);
         Object constant = field.get(null);
         if (constant != found && contentsOf(made).equals(contentsOf(constant))) {
-          if (found != made) {
+          if (found != made && !found.equals(constant)) {
             throw new IllegalArgumentException("several constants of " + type + " have its fields");
           }
           found = constant;

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
@@ -272,6 +273,45 @@ class ClientJsonTest {
                 ResultReader.fromJson(
                     json, none, typeOf(Seats.class), new OpenParts(none, null, true)))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  static final class Price {
+    static final Price ZERO = new Price();
+    static final Price FREE = new Price();
+
+    private Price() {}
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Price;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+
+  @Test
+  void equalConstantsLeaveNoDoubt() throws Exception {
+    assertThat(resultOf("{}", Price.class)).isEqualTo(Price.ZERO).isEqualTo(Price.FREE);
+  }
+
+  static final class Post {
+    final String html;
+    final String author;
+
+    Post(String by, String text) {
+      author = by.toUpperCase(Locale.ROOT);
+      html = text.replace("&", "&amp;");
+    }
+  }
+
+  @Test
+  void aConstructorIsCheckedAlthoughItsParametersAreNotNamedAfterFields() {
+    assertRefused(new Post("ann", "R&D"), Post.class);
+    assertThat(ClientJson.toJson(new Post("ann", "b"), typeOf(Post.class)))
+        .hasToString("{\"html\":\"b\",\"author\":\"ANN\"}");
   }
 
   static final class SoldOut {

@@ -9,10 +9,9 @@ import baton.client.UnreadableResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,14 +94,9 @@ class ClientValuesTest {
   }
 
   @Test
-  void aCollectionWithNoOrderIsSentInOneThatEveryJvmAgreesOn() {
-    assertThat(
-            client.call(
-                Call.of(ClientSamples::book, Set.of("zx", "b", "qa", "ak", "m", "cc", "x"))))
-        .isEqualTo("akbccmqaxzx");
-    assertThat(client.call(Call.of(ClientSamples::book, Map.of(1, "c", 2, "a", 3, "b").values())))
-        .isEqualTo("abc");
-    assertThat(client.call(Call.of(ClientSamples::book, new LinkedHashSet<>(List.of("b", "a")))))
-        .isEqualTo("ba");
+  void aCollectionKeepsItsOrder() {
+    Collection<String> descending = new TreeMap<>(Map.of(1, "a", 2, "b")).descendingMap().values();
+
+    assertThat(client.call(Call.of(ClientSamples::book, descending))).isEqualTo("ba");
   }
 }

@@ -155,9 +155,18 @@ class EachCommandTest {
     String subclass =
         """
         public static class Patron extends Member { Patron(String key) { super(key, 1); } }
-        @Workflow public static void endow(String key) { new Patron(key); }
+        @Workflow public static void endow(String key) { new Patron(key); new Guest(key); }
+        public static class Guest extends Entity implements Club.Member {
+          Guest(String key) { super(key); }
+          @Workflow public void grow(int years) {}
+        }
         """;
-    Path app = write("app/Member.java", List.of(SOURCE.replace("// more", subclass))).getParent();
+    Path app =
+        write(
+                "app/Member.java",
+                List.of(
+                    SOURCE.replace("// more", subclass), "interface Club { interface Member {} }"))
+            .getParent();
     // Without traces, aborts are as on a cluster.
     try (var _ =
         new DevProcess(port, List.of("-Dbaton.trace=false"), app, folder.resolve("data"))) {
@@ -170,10 +179,15 @@ class EachCommandTest {
       write("in", List.of("[\"p\"]", "[\"q\"]", "[\"p\"]"));
       assertThat(run(endowing).lines()).endsWith(summary("e", 2, 1, 0));
 
+      run("call", "Member.join", "p", 1);
+      run("each", "Patron.grow", 1, "--job", "g");
       assertThat(run("each", "Member.grow", 1, "--job", "g").lines())
-          .containsExactly(summary("g", 3, 0, 0));
+          .containsExactly(summary("g", 4, 0, 0));
+      for (String each : List.of("Member/m", "Member/p", "Patron/p", "Patron/q")) {
+        assertThat(String.join("", run("inspect", each).lines())).containsPattern("\"age\" *: *2");
+      }
       assertThat(run("each", "Member.leaveAndLook", "--job", "l").lines())
-          .endsWith(summary("l", 0, 3, 0));
+          .endsWith(summary("l", 1, 3, 0));
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 @Tag("processes")
 @Timeout(300)
@@ -49,7 +50,9 @@ class OperatorRequestsTest {
 
   @AfterEach
   void stop() {
-    dev.close();
+    if (dev != null) {
+      dev.close();
+    }
     http.shutdownNow();
   }
 
@@ -86,6 +89,12 @@ class OperatorRequestsTest {
     assertThat(
             Commands.run("call", "Loan.refuse", "\"\\u001B[2K\\r\\u009B\"", "--url", url).errors())
         .contains("\\u001B[2K\\u000D\\u009B");
+  }
+
+  @Test
+  void theHelpHasNoColoursToBeEscaped() {
+    assertThat(Main.commandLine().getSubcommands().get("call").getColorScheme().ansi())
+        .isEqualTo(CommandLine.Help.Ansi.OFF);
   }
 
   private void start(String... flags) throws Exception {

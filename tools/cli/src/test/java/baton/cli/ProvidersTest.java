@@ -165,7 +165,7 @@ class ProvidersTest {
 
     Await.until(
         () ->
-            command("pending").contains("not us-ascii") && !command("pending").contains("Refund"));
+            command("pending").contains("not US-ASCII") && !command("pending").contains("Refund"));
     assertThat(command("call", "Order.payment", "a")).doesNotContain("pay");
   }
 

@@ -7,6 +7,7 @@ import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.command.WatchedTokenFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,6 +103,15 @@ class WatchedTokenFileTest {
 
     assertThat(settled(watched)).isEmpty();
     assertThat(watched.inForce()).map(TokenFiles.Line::token).containsExactly(NEW);
+  }
+
+  @Test
+  void aCommentInAnotherCharsetRevokesNothing() throws IOException {
+    WatchedTokenFile watched = watch(OLD);
+    Files.writeString(write(""), "# Zoë\n" + OLD + "\n", StandardCharsets.ISO_8859_1);
+
+    assertThat(settled(watched)).isEmpty();
+    assertThat(watched.inForce()).map(TokenFiles.Line::token).containsExactly(OLD);
   }
 
   @Test

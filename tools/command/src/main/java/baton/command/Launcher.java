@@ -127,6 +127,7 @@ public final class Launcher {
     Stream.of(subcommands).forEach(line::addSubcommand);
     return line.registerConverter(Address.class, Flags::address)
         .registerConverter(Path.class, Flags::convertPath)
+        .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Launcher::execute)

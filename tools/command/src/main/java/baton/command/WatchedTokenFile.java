@@ -1,5 +1,8 @@
 package baton.command;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +93,17 @@ public final class WatchedTokenFile {
       // A worker that is short of file descriptors cannot read a file that nobody has touched.
       boolean isUntouched =
           previous != null && modifiedMillis != 0 && previous.modifiedMillis == modifiedMillis;
-      return isUntouched ? previous : new Look("", e.getMessage(), modifiedMillis);
+      return isUntouched ? previous : new Look(legibleText(), e.getMessage(), modifiedMillis);
+    }
+  }
+
+  /** Only to see which tokens still have their lines in a file that is refused. */
+  private String legibleText() {
+    try {
+      return TextFiles.withoutByteOrderMarks(
+          new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    } catch (IOException _) {
+      return "";
     }
   }
 

@@ -23,19 +23,17 @@ record ResponseText(String text, String fault) {
     if (encoding.matches("(?i).*(gzip|deflate|compress|br|zstd).*")) {
       return faulty(body, "it has Content-Encoding " + encoding + ", which Baton did not ask for");
     }
-    String charset =
+    // A name that is unknown, such as utf8mb4, says no more than none.
+    Charset charset =
         header
             .apply("Content-Type")
             .map(HttpUtil::getCharsetAsSequence)
-            .map(name -> name.toString().replace("\"", "").strip())
-            .orElse("UTF-8");
+            .map(name -> Charset.forName(name.toString().replaceAll("[\"'\\s]|,.*", ""), null))
+            .orElse(StandardCharsets.UTF_8);
     try {
-      return new ResponseText(
-          Charset.forName(charset).newDecoder().decode(ByteBuffer.wrap(body)).toString(), null);
+      return new ResponseText(charset.newDecoder().decode(ByteBuffer.wrap(body)).toString(), null);
     } catch (CharacterCodingException _) {
       return faulty(body, "it is not " + charset + "; its Content-Type must name its charset");
-    } catch (IllegalArgumentException _) {
-      return faulty(body, "its Content-Type names the unknown charset " + charset);
     }
   }
 

@@ -62,6 +62,7 @@ class WebhookExchangesTest {
   @ParameterizedTest
   @CsvSource({
     "application/json, UTF-8",
+    "application/json; charset=utf8mb4, UTF-8",
     "application/json; charset=ISO-8859-1, ISO-8859-1",
     "text/json;Charset=\"windows-1252\"; v=2, windows-1252",
     "application/json; charset=utf-16, x-UTF-16LE-BOM"
@@ -75,8 +76,8 @@ class WebhookExchangesTest {
   @ParameterizedTest
   @CsvSource({
     "200, Content-Type, application/json, not UTF-8",
-    "402, Content-Type, application/json; charset=us-ascii, not us-ascii",
-    "200, Content-Type, application/json; charset=runes, unknown charset",
+    "402, Content-Type, application/json; charset=us-ascii, not US-ASCII",
+    "200, Content-Type, application/json; charset=runes, not UTF-8",
     "402, Content-Encoding, gzip, Content-Encoding"
   })
   void aBodyThatCannotBeDecodedSaysWhy(int status, String header, String value, String cause)

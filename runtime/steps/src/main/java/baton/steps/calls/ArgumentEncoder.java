@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.World;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.release.CompilerRelease;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -260,9 +261,8 @@ final class ArgumentEncoder {
 
   private void elements(Shape shape) throws IOException {
     var kind = Containers.collectionFor(shape.raw);
-    boolean isSet = Set.class.isAssignableFrom(shape.raw);
     tag(
-        isSet ? CallBytes.SET : CallBytes.LIST,
+        mayBeASet(shape) ? CallBytes.SET : CallBytes.LIST,
         kind != null || shape.form == JsonKind.ARRAY,
         shape);
     for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
@@ -279,6 +279,14 @@ final class ArgumentEncoder {
       }
     }
     out.writeByte(CallBytes.END);
+  }
+
+  /** A caller's set may list its elements in another order at a retry, as from another JVM. */
+  private static boolean mayBeASet(Shape shape) {
+    return Set.class.isAssignableFrom(shape.raw)
+        || (shape.form == JsonKind.COLLECTION
+            && shape.raw.isAssignableFrom(Set.class)
+            && shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1));
   }
 
   private void variant(Shape sealed) throws IOException {

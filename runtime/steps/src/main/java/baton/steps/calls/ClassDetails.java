@@ -31,6 +31,7 @@ public final class ClassDetails {
           Collection.class,
           SortedMap.class,
           Map.class,
+          Charset.class,
           Map.Entry.class);
 
   private final Supplier<String> pointer;

@@ -32,10 +32,13 @@ public final class ResultDetails {
 
   private final int maxBytes;
 
-  final ClassDetails classes = new ClassDetails(this::pointer, this::add);
+  final ClassDetails classes = new ClassDetails(this::pointerForAClass, this::addClass);
 
   /** Null until a part is met whose JSON alone leaves a doubt. */
   private JsonWriter out;
+
+  /** These can be many times the size of the result, so they are the first to be left out. */
+  private JsonWriter classMembers;
 
   ResultDetails(int maxBytes) {
     this.maxBytes = maxBytes;
@@ -154,25 +157,39 @@ public final class ResultDetails {
   }
 
   private void add(String detail) {
-    add(pointer(), detail);
+    add(pointerFor(out), detail);
   }
 
   private void add(String name, String detail) {
     begin();
-    if (!isFull()) {
+    if (!isFull(out)) {
       out.ascii(out.size() > START.length() ? "," : "");
       out.string(name).mark(':').string(detail);
     }
   }
 
-  private boolean isFull() {
-    return out != null && out.size() >= maxBytes;
+  private String pointerForAClass() {
+    return pointerFor(classMembers);
   }
 
-  /** Empty once nothing more is kept, since a path of long names takes long to spell. */
-  private String pointer() {
+  private void addClass(String name, String detail) {
+    begin();
+    if (classMembers == null) {
+      classMembers = new JsonWriter(64, Integer.MAX_VALUE - 64);
+    }
+    if (!isFull(classMembers)) {
+      classMembers.ascii(classMembers.size() > 0 ? "," : "").string(name).mark(':').string(detail);
+    }
+  }
+
+  private boolean isFull(JsonWriter members) {
+    return members != null && members.size() >= maxBytes;
+  }
+
+  /** Empty once nothing more is kept there, since a path of long names takes long to spell. */
+  private String pointerFor(JsonWriter members) {
     StringBuilder pointer = new StringBuilder();
-    for (Object step : isFull() ? List.of() : path) {
+    for (Object step : isFull(members) ? List.of() : path) {
       pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1"));
     }
     return pointer.toString();
@@ -182,6 +199,9 @@ public final class ResultDetails {
   byte[] after(byte[] result) {
     if (out == null || out.size() >= maxBytes - result.length) {
       return result;
+    }
+    if (classMembers != null && classMembers.size() + 1 < maxBytes - result.length - out.size()) {
+      out.ascii(out.size() > START.length() ? "," : "").raw(classMembers.toByteArray());
     }
     byte[] body = Arrays.copyOf(result, result.length + out.size() + 1);
     System.arraycopy(out.array(), 0, body, result.length, out.size());

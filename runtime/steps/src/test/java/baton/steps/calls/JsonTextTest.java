@@ -3,6 +3,12 @@ package baton.steps.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.Workflow;
+import baton.abi.FromJson;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -10,11 +16,41 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JsonTextTest {
+  @FromJson
   public interface Depot {
+    @Workflow
+    static void book(Collection<String> seats) {}
+
     @Workflow
     static int count(Map<String, Integer> bins) {
       return bins.size();
     }
+
+    @Workflow
+    static List<Object> report() {
+      return List.of();
+    }
+  }
+
+  @Test
+  void classesThatDoNotFitCrowdOutNoOtherDetail() {
+    List<Object> result = new ArrayList<>(Collections.nCopies(100, 1L));
+    result.add(Date.from(Instant.ofEpochMilli(5)));
+    Endpoint report = Catalogue.of(List.of(Depot.class), List.of()).workflows().getLast();
+
+    assertThat(report.resultJson(result, 1_000))
+        .asString()
+        .endsWith("\"details\":{\"/100\":\"5\"}");
+  }
+
+  @Test
+  void theRetryOfACollectionMayHaveAnotherOrder() {
+    Catalogue catalogue = Catalogue.of(List.of(Depot.class), List.of());
+    byte[] first = catalogue.encode("Depot", null, "book", "[[\"a\",\"b\"]]");
+    byte[] retry = catalogue.encode("Depot", null, "book", "[[\"b\",\"a\"]]");
+
+    assertThat(retry).isNotEqualTo(first);
+    assertThat(CallBytes.identity(retry)).isEqualTo(CallBytes.identity(first));
   }
 
   @Test

@@ -7,10 +7,14 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** The calls that one {@code baton each} makes, with request IDs that are the same every time. */
 record BulkJob(String name, String className, String method, List<Item> items) {
@@ -72,12 +76,21 @@ record BulkJob(String name, String className, String method, List<Item> items) {
    * has IDs beyond its end too. Blank lines have none, since editors add and remove those.
    */
   String idAt(int index) {
-    if (isNumbered()) {
-      return idOf("line " + (index + 1));
+    return idOf(isNumbered() ? "line " + (index + 1) : "key " + items.get(index).key());
+  }
+
+  /** For an entity whose usual ID has gone to one of another class with the same key. */
+  String secondIdAt(int index) {
+    return idOf("entity " + classOf(items.get(index)) + "/" + items.get(index).key());
+  }
+
+  /** The keys that several of its entities have. */
+  Set<String> sharedKeys() {
+    if (items.stream().allMatch(item -> item.subclass() == null)) {
+      return Collections.emptySet();
     }
-    Item item = items.get(index);
-    return idOf(
-        (item.subclass() == null ? "key " : "entity " + item.subclass() + "/") + item.key());
+    Set<String> seen = new HashSet<>();
+    return items.stream().map(Item::key).filter(key -> !seen.add(key)).collect(Collectors.toSet());
   }
 
   String idOf(String subject) {

@@ -37,7 +37,7 @@ final class ClusterStatus {
     return json.path("hasLogNodes").asBoolean();
   }
 
-  int memberCount() {
+  private int memberCount() {
     return json.path("members").size();
   }
 

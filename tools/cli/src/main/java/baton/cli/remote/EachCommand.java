@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -131,22 +133,31 @@ public final class EachCommand implements Callable<Integer> {
 
   /** The concrete classes that have the workflow, and are the named one or derive from it. */
   private static List<String> classesWith(JsonNode paths, String className, String method) {
-    List<String> classes = new ArrayList<>();
+    Map<String, List<String>> classesByType = new TreeMap<>();
+    String concrete = null;
     for (Map.Entry<String, JsonNode> path : paths.properties()) {
-      if (path.getKey().endsWith("/{key}/" + method)) {
-        String owner = path.getValue().at("/post/tags/0").asText();
-        JsonNode supertypes = path.getValue().at("/post/x-supertypes");
-        if (owner.equals(className)
-            || supertypes.valueStream().anyMatch(each -> each.asText().equals(className))) {
-          classes.add(owner);
-        } else if (supertypes.isMissingNode()) {
-          throw new UsageException(
-              "Nothing was run. The worker does not say whether %s extends %s; upgrade it."
-                  .formatted(owner, className));
+      if (!path.getKey().endsWith("/{key}/" + method)) {
+        continue;
+      }
+      String owner = path.getValue().at("/post/tags/0").asText();
+      JsonNode types = path.getValue().at("/post/x-types"); // Its own binary name comes first.
+      if (types.isMissingNode()) {
+        throw new UsageException("Nothing was run. Upgrade the workers to this release first.");
+      }
+      concrete = owner.equals(className) ? types.path(0).asText() : concrete;
+      for (JsonNode type : types) {
+        if (type.asText().matches("(.*[.$]\\d*)?" + Pattern.quote(className))) {
+          classesByType.computeIfAbsent(type.asText(), _ -> new ArrayList<>()).add(owner);
         }
       }
     }
-    return classes;
+    if (concrete != null) {
+      return classesByType.get(concrete);
+    } else if (classesByType.size() > 1) {
+      throw new UsageException(
+          "%s could be any of %s; name a subclass.".formatted(className, classesByType.keySet()));
+    }
+    return classesByType.values().stream().findAny().orElse(List.of());
   }
 
   /** The list is whole before any call is made, so it has nothing that the calls create. */

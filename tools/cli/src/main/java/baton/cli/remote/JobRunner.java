@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -39,6 +40,7 @@ final class JobRunner {
   private record Sent(int index, Future<Reply> reply) {}
 
   private final BulkJob job;
+  private final Set<String> sharedKeys;
   private final BatonClient client;
   private final Existence existence;
   private final BitSet earlier;
@@ -71,6 +73,7 @@ final class JobRunner {
       PrintWriter out,
       PrintWriter err) {
     this.job = job;
+    sharedKeys = job.sharedKeys();
     this.client = client;
     this.existence = existence;
     this.earlier = earlier;
@@ -120,14 +123,25 @@ final class JobRunner {
       window.noteSent();
       long sentNanos = System.nanoTime();
       Future<Reply> reply =
-          send(job.callAt(index))
-              .whenComplete((_, _) -> window.noteEnded(System.nanoTime() - sentNanos));
+          sendAt(index).whenComplete((_, _) -> window.noteEnded(System.nanoTime() - sentNanos));
       unanswered.add(new Sent(index, reply));
       unansweredCharacters += job.items().get(index).characters();
     }
     while (!unanswered.isEmpty()) {
       settleOldest(TICK_NANOS);
     }
+  }
+
+  private CompletableFuture<Reply> sendAt(int index) {
+    Call<?> call = job.callAt(index);
+    return send(call)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof Rejected rejected
+                        && rejected.reason().equals("conflict")
+                        && sharedKeys.contains(job.items().get(index).key())
+                    ? send(call.withId(job.secondIdAt(index)))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**

@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
       Thread.sleep(PAUSE);
       status = read(admin);
     }
-    if (admin.workers().size() > status.memberCount()) {
+    if (admin.workers().size() > 1) {
       status = status.withAbsent(absentWorkers(admin));
     }
     PrintWriter out = spec.commandLine().getOut();

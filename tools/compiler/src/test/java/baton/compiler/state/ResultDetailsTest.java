@@ -59,7 +59,9 @@ class ResultDetailsTest {
                 + "{'/tariffs/1':'shop.Main$HalfPrice','/owners/a~1b':'shop.Main$Savings'}");
     assertThat(replyOf(JAR, "base")).isEqualTo("'bob', 'details':{}");
     assertThat(replyOf(JAR, "sums")).isEqualTo("{'cy':1}, 'details':{'':null}");
-    assertThat(replyOf(JAR, "best")).contains("'details':{", ",'/value':'shop.Main$HalfPrice'");
+    assertThat(replyOf(JAR, "best"))
+        .endsWith(
+            "'details':{'/value':'shop.Main$HalfPrice','class:*':'java.lang.String','class:/value':'shop.Main$HalfPrice'}");
     assertThat(replyOf(JAR, "dates")).endsWith("'details':{'/0':'1234'}");
     assertThat(replyOf(JAR, "plain")).isEqualTo("{'cents':5}");
   }

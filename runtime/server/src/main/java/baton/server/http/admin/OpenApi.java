@@ -100,10 +100,10 @@ final class OpenApi {
     parameters.addObject().put("$ref", "#/components/parameters/id");
     if (!first.isStatic()) {
       parameters.addObject().put("$ref", "#/components/parameters/key");
-      supertypesOf(first.owner())
-          .map(Class::getSimpleName)
+      Stream.concat(Stream.of(first.owner()), supertypesOf(first.owner()))
+          .map(Class::getName)
           .distinct()
-          .forEach(operation.putArray("x-supertypes")::add);
+          .forEach(operation.putArray("x-types")::add);
     }
     setSchema(
         operation.putObject("requestBody").put("required", true),
