@@ -93,6 +93,10 @@ public final class FailoverHandler implements Links.Trouble {
   private long probedLeaderAt = NEVER;
   private boolean isProbingLeader;
   private long unopposedSince = NEVER;
+
+  /** When the log showed the roster of a generation that beat this worker's claim. */
+  private long rosterSeenAt = NEVER;
+
   private boolean claimed;
   private boolean claiming;
 
@@ -233,7 +237,9 @@ public final class FailoverHandler implements Links.Trouble {
       return;
     }
     long timeoutMillis = isClaimAwaited() ? claimTimeoutMillis() : timeouts.timeoutMillis();
-    if (clock.now() - troubledSince >= timeoutMillis) {
+    // A roster that is committed waits for the log no longer, so one that has not come is lost.
+    if (clock.now() - troubledSince >= timeoutMillis
+        || clock.now() - rosterSeenAt >= timeouts.timeoutMillis()) {
       outcomes.gaveUp(
           canvassedAt == NEVER || claimed
               ? "no next generation came"
@@ -465,6 +471,9 @@ public final class FailoverHandler implements Links.Trouble {
     claiming = false;
     telemetry.pause().ended(PauseStage.READ);
     if (!membership.mayLead(logState)) {
+      if (logState.roster().filter(next -> next.generation() > roster.generation()).isPresent()) {
+        rosterSeenAt = clock.now();
+      }
       telemetry.notice(
           LifecycleEvent.CLAIM_LOST, "generation " + logState.generation() + " came first");
     } else if (plan != null && accused.isEmpty()) {
