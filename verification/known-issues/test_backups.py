@@ -4,7 +4,7 @@ import re
 import signal
 
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
-from rig import COUNTER, Site, app, baton, begin, wait
+from rig import COUNTER, Site, app, attempt, baton, begin, wait
 
 
 def back_up_one_count():
@@ -13,6 +13,15 @@ def back_up_one_count():
     baton("backup", "--log", site.log, "-o", "backup")
     site.workers[0].kill()
     return site
+
+
+def test_dev_serves_what_was_restored_into_a_folder_named_log(control):
+    site = back_up_one_count()
+    dev = site.workers[0]
+    dev.data = dev.disk / ("logs" if control else "log")
+    restored, output = attempt("restore", "backup", "--log", dev.data)
+    assert restored or (not control and str(dev.data) in output), output
+    promise(not restored or site.up().call("Shop/next") == 2, "dev serves an empty cluster from the restored folder")
 
 
 @not_in_ci("it is a race")

@@ -82,6 +82,20 @@ def cluster_up_with_effects(names, *flags):
           "--timeout", PATIENCE_SECONDS, "--", *flags)
 
 
+@not_in_ci("`cluster start` has deadlines")
+def test_a_copy_of_a_clusters_folder_sends_no_effects(control):
+    orders = []
+    cluster_up_with_effects(["Charge"], "--effect", "Charge=" + receiver(lambda event: orders.append(event["data"]) or response(200)))
+    Client(CLUSTER_URL).call("Shop/order", "real")
+    assert wait(lambda: orders)
+    baton("cluster", "down", "--dir", "cluster")
+    subprocess.run(["cp", "-a", "cluster", "copy"], check=True)
+    commands = [["up", *Path().glob("*.jar")]] if control else [["start", name] for name in ("log-0", "log-1", "log-2", "worker-0")]
+    if [attempt("cluster", *words, "--dir", "copy")[0] for words in commands][-1]:
+        Client(CLUSTER_URL).call("Shop/order", "test")
+    promise(not wait(lambda: {"order": "test"} in orders, 15), "the copy sent a test order's charge to the real provider")
+
+
 @known_issue("operator-3")
 @not_in_ci("`cluster up` and `cluster down` have deadlines")
 def test_cluster_down_stops_a_worker_with_a_long_command_line(control):

@@ -154,9 +154,10 @@ def enrol_megabytes(site, card_of):
 @not_in_ci("the purge must meet a periodic base")
 def test_a_purge_during_a_base_erases_the_values(control):
     site = Site(app(PEOPLE), *settings(purgeSeconds=120, baseBytesPerSecond=500_000), workers=1).up()
-    keys, log = enrol_megabytes(site, new_card), site.logs[0].data
+    site.call("Shop/enrol", "first", new_card(), 0, 0)
+    assert wait(lambda: stored(site.folder, CARD))
+    keys, log = ["first", *enrol_megabytes(site, new_card)], site.logs[0].data
     site.get("/v1/admin/entities/Person")  # Returns after a snapshot.
-    assert stored(log, CARD)
 
     def log_bytes():
         return sum(file.stat().st_size for file in log.rglob("*.log"))

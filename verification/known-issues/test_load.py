@@ -14,13 +14,17 @@ from toolchains import slow_syncs
 CELLS = """
   static final class Cell extends Entity {
     long uses;
-    final byte[] body;
-    int next;
-    Cell(String key, int n, int bytes) { super(key); body = new byte[bytes]; next = n - 1; }
+    final long[] body;
+    Cell(String key, int n, int bytes) {
+      super(key);
+      body = new long[bytes / 8];
+      long noise = n;
+      for (int i = 0; i < body.length; i++) body[i] = noise = noise * 6364136223846793005L + 1442695040888963407L;
+    }
     long use() { return ++uses; }
     int size() { return body.length; }
     long spin(long turns) { long x = ++uses; for (long i = 0; i < turns; i++) x = x * 6364136223846793005L + i; return x & 0xffff; }
-    long hand(String text) { return next < 0 ? 0 : cell(next).hand(text) + text.length(); }
+    long hand(String text, int n) { return n == 0 ? 0 : cell(n - 1).hand(text, n - 1) + text.length(); }
   }
   static Cell cell(int n) { return Entity.get(Cell.class, "c" + n); }
   @Workflow public static void lay(int from, int to, int bytes) { for (int n = from; n < to; n++) new Cell("c" + n, n, bytes); }
@@ -32,7 +36,7 @@ CELLS = """
     return sum;
   }
   @Workflow public static long price(int n, long turns, String order) { return cell(n).spin(turns); }
-  @Workflow public static long handDown(int n, String text) { return cell(n).hand(text); }
+  @Workflow public static long handDown(int n, String text) { return cell(n).hand(text, n); }
 """
 FILLS_HEAPS = "it fills heaps"
 NO_EVICTIONS = settings(silenceMillis=10_000, slownessMillis=600_000)  # The workers share few cores, and their collectors pause.
@@ -58,13 +62,13 @@ def promise_enough_memory(site):
 @known_issue("stress-1")
 @not_in_ci(FILLS_HEAPS)
 def test_large_calls_that_pile_up_at_a_hot_object_fill_no_heap(control):
-    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=12, heap_megabytes=307), 5000)
+    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=12, heap_megabytes=256), 5000)
     end = time.monotonic() + 45
 
     def client(number):
         time.sleep(number / 24)
         while time.monotonic() < end:
-            call = entry("price", random.randrange(5000) if control else 0, 100_000, "o" * 900_000)
+            call = entry("price", random.randrange(5000) if control else 0, 20_000_000, "o" * 900_000)
             if "committed" not in send(site.urls[number % 12], "/v1/batch", [call])[1]:
                 time.sleep(1)
     together(240, client)
@@ -183,28 +187,31 @@ def test_a_call_that_needs_the_large_worker_does_not_abort_while_that_restarts(c
 @known_issue("state-1")
 @not_in_ci("the kill must come before the next snapshot")
 def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
-    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=512).with_large_worker(4096), 220, 1_000_000)
+    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=400).with_large_worker(4096), 190, 1_000_000)
     small, large = Client(*site.urls[:2]), site.workers[2]
     for _ in range(4):
-        Client(large.url).call("Shop/measure", 220)
+        time.sleep(2)  # A snapshot is taken, so the next is not near.
+        Client(large.url).call("Shop/measure", 190)
         time.sleep(5 if control else 0)
         large.kill()
         wait(lambda: deaths(site) or small.reply("Shop/use", [0], seconds=2), 60)
         promise_enough_memory(site)
         large.start()
         site.await_standbys()
+    assert control or site.lines("replaying"), "a snapshot always came before the kill"
 
 
 @known_issue("state-6")
 @not_in_ci(FILLS_HEAPS)
 def test_a_large_workers_request_may_change_many_entities_of_small_ones(control):
-    site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 256)
-    laid(site.with_large_worker(4096), 220, 1_000_000)
+    site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 150)
+    laid(site.with_large_worker(4096), 190, 1_000_000)
     trouble = "was lost|OutOfMemoryError"
     assert not site.lines(trouble)
     for id in "abc":
-        assert wait(lambda: site.lines(trouble) or Client(site.urls[2]).reply("Shop/use", list(range(220)), id=id, seconds=40))
+        assert wait(lambda: site.lines(trouble) or Client(site.urls[2]).reply("Shop/use", list(range(190)), id=id, seconds=40))
         promise(not site.lines(trouble), site.lines(trouble))
+        assert site.get("/v1/requests/" + id)["status"] == "committed"
 
 
 @known_issue("state-4")
@@ -242,13 +249,13 @@ def test_a_failover_takes_seconds_beside_large_entities_that_are_only_read(contr
       static class Order extends Entity { final int cents; Order(String key, int cents) { super(key); this.cents = cents; } }
       @Workflow public static void publish(String key) { new Prices(key); }
       @Workflow public static void order(Prices prices, int item) { new Order(Request.id(), prices.of(item)); }
-    """), workers=5, heap_megabytes=614).up()
+    """), *NO_EVICTIONS, *settings(snapshotMillis=3000), workers=5, heap_megabytes=614).up()
     for number in range(160):
         Client(site.urls[number % 5]).call("Shop/publish", f"list-{number}")
     site.await_standbys()
     for item in range(60):
         assert Client(site.urls[item % 5]).batch([entry("order", f"list-{number}", item) for number in range(160)])
-    time.sleep(5 if control else 0)  # A snapshot then leaves nothing to replay.
+    time.sleep(10 if control else 0)  # A snapshot then leaves nothing to replay.
     entered = len(site.lines("entered generation"))
     site.workers[-1].kill()
     killed_at = time.monotonic()

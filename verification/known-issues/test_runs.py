@@ -2,8 +2,9 @@
 import signal
 import time
 
-from marks import known_issue, not_in_ci, promise
-from rig import Site, app, attempt, background, send, wait
+from marks import downloads, known_issue, not_in_ci, promise
+from rig import Site, app, attempt, background, receiver, response, send, wait
+from toolchains import KOTLIN, kotlin
 
 
 def order(body, interfaces=""):
@@ -41,6 +42,48 @@ def test_a_final_local_keeps_its_value_across_a_deploy(control):
     amounts = wait(lambda: site.get("/v1/runs/Order/o").get("result"))
     assert amounts
     promise(amounts == "[5000, 5000]", f"before and after its wait, the run's deposit was {amounts}")
+
+
+def test_a_deploy_does_not_strand_a_run_that_waits_in_a_generic_helper(control):
+    def version(result, answer):
+        helper = f"{answer} call(Effect<{answer}> effect)" if control else "<A> A call(Effect<A> effect)"
+        return order("""
+          record Receipt(String id) {}
+          record Charge(Order of) implements Effect<String> {}
+          record Pay(Order of) implements Effect<Receipt> {}
+          protected String run() { return %s; }
+          private %s { return await("payment", ask(effect)); }""" % (result, helper))
+    responses = [response(503)]
+    site = Site(version("call(new Charge(this))", "String"), "--effect", "Charge=" + receiver(lambda _: responses[-1])).up()
+    site.call("Shop/place", "o")
+    site.await_run_at("Order/o", "payment")
+    site.deploy(version("call(new Pay(this)).id()", "Receipt"))
+    responses.append(response(200, '"p1"'))
+    end = site.end_of_run("Order/o", "ClassCastException")
+    promise(end == "p1", f"the card was charged, and each wake aborts: {end}")
+
+
+@downloads(KOTLIN)
+def test_a_deploy_does_not_strand_a_kotlin_run_whose_list_changes_its_type(control):
+    source = """
+      data class Part(val cents: Long)
+      class Order(key: String) : Run<String>(key) {
+        private var approved = false
+        @Workflow fun approve() { approved = true }
+        override fun run(): String {
+          val parts: List<%s> = listOf(%s)
+          await("approval") { approved }
+          return "paid " + parts.sumOf { %s }
+        }
+      }
+      object Shop { @JvmStatic @Workflow fun place(key: String) { Order(key).start() } }
+    """
+    old, new = source % ("Long", "100L, 200L", "it"), source % ("Part", "Part(100), Part(200)", "it.cents")
+    site = site_with_a_waiting_order(kotlin(new if control else old))
+    site.deploy(kotlin(new + "object More { @JvmStatic @Workflow fun ping() {} }"))
+    site.call("Order/o/approve")
+    end = site.end_of_run("Order/o", "ClassCastException")
+    promise(end == "paid 300", f"each wake aborts: {end}")
 
 
 @known_issue("user-5")
