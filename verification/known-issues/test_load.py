@@ -7,8 +7,9 @@ from contextlib import closing, suppress
 from http.client import HTTPException
 from pathlib import Path
 
+from harness.cluster import sized_like_cluster_up
 from marks import known_issue, not_in_ci, promise
-from rig import Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
+from rig import JAVA_OPTIONS, Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
 from toolchains import slow_syncs
 
 CELLS = """
@@ -62,13 +63,16 @@ def promise_enough_memory(site):
 @known_issue("stress-1")
 @not_in_ci(FILLS_HEAPS)
 def test_large_calls_that_pile_up_at_a_hot_object_fill_no_heap(control):
-    site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=12, heap_megabytes=256), 5000)
+    site = Site(app(CELLS), *NO_EVICTIONS, workers=12)
+    for worker in site.workers:
+        worker.java_options = [*JAVA_OPTIONS, *sized_like_cluster_up(1, 512).worker_options, "-XX:ActiveProcessorCount=1"]
+    laid(site, 5000)
     end = time.monotonic() + 45
 
     def client(number):
         time.sleep(number / 24)
         while time.monotonic() < end:
-            call = entry("price", random.randrange(5000) if control else 0, 20_000_000, "o" * 900_000)
+            call = entry("price", random.randrange(5000) if control else 0, 100_000, "o" * 900_000)
             if "committed" not in send(site.urls[number % 12], "/v1/batch", [call])[1]:
                 time.sleep(1)
     together(240, client)

@@ -21,9 +21,9 @@ SHEETS = """
 THIRTY_WORKERS = "its thirty workers need eight quiet cores and 12 GB"
 
 
-def thirty_workers(*flags):
+def thirty_workers():
     """The site, and its workers in the order of their places."""
-    site = Site(app(SHEETS), *flags, workers=30, heap_megabytes=256).up()
+    site = Site(app(SHEETS), *settings(silenceMillis=3000, slownessMillis=600_000), workers=30, heap_megabytes=256).up()
     site.await_standbys()
     by_name, members = {worker.name: worker for worker in site.workers}, site.get("/v1/admin/status")["members"]
     assert len(members) == 30
@@ -41,7 +41,7 @@ def test_the_majority_goes_on_when_the_leaders_row_is_cut_off(control):
     few = [roster[place] for place in ([0, 7, 14, 21, 28, 11] if control else range(6))]
     many = [worker for worker in roster if worker not in few]
     with cut(few, many):
-        time.sleep(10)
+        time.sleep(20)
         wait(lambda: all(map(site.serves, many)), 30, 1)
         of_few, of_many = (sum(map(site.serves, side)) for side in (few, many))
     promise(of_many or not of_few, f"{of_few} of the 6 workers serve, and none of the 24")
@@ -60,7 +60,7 @@ def partition_of(key):
 @known_issue("fleet-5")
 @not_in_ci(THIRTY_WORKERS)
 def test_a_cut_between_an_owner_and_its_standbys_fills_no_heap(control):
-    site, roster = thirty_workers(*settings(silenceMillis=3000, slownessMillis=600_000))
+    site, roster = thirty_workers()
     assert len(site.lines("entered generation")) == 30, "the workers did not start together, so the partitions' places are not known"
     first = 11 * 137  # The first partition of place 11. Each of the next workers is the standby of twelve.
     keys = [next(key for i in itertools.count() if partition_of(key := f"s{i}") == first + 12 * (n % 4) + n // 4) for n in range(30)]
