@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.ClientRequest;
@@ -225,6 +226,18 @@ class LongRequestsTest {
     assertThat(readCounts).filteredOn(count -> count > 1).hasSizeLessThan(readCounts.size() / 20);
   }
 
+  /** The limit that the test above allows to be missed now and then. */
+  @Test
+  void knownIssueAWriterMayWaitForAThirdLongRead() {
+    IntSummaryStatistics readCounts = new IntSummaryStatistics();
+    for (seed = 1; seed <= 100 && readCounts.getMax() <= 2; seed++) {
+      countReadsBeforeEachWriter(readCounts);
+    }
+
+    assertThatThrownBy(() -> assertThat(readCounts.getMax()).isLessThanOrEqualTo(2))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void countReadsBeforeEachWriter(IntConsumer readCounts) {
     start(Tuning.DEFAULT, 1);
     cluster.letSlowRunsTake(200 * EventLoop.MILLI);
@@ -397,6 +410,19 @@ class LongRequestsTest {
     }
 
     assertThat(turnCounts.getAverage()).isLessThan(maxTurns);
+  }
+
+  /** The limit that the test above asks only of the mean. */
+  @Test
+  void knownIssueAFewWalksMayBeOvertakenForTwiceAsLong() {
+    IntSummaryStatistics turnCounts = new IntSummaryStatistics();
+    for (seed = 1; seed <= 100 && turnCounts.getMax() < 12_000; seed++) {
+      open();
+      turnCounts.accept(turnsDuringWalks(5, 300, 120_000));
+    }
+
+    assertThatThrownBy(() -> assertThat(turnCounts.getMax()).isLessThan(12_000))
+        .isInstanceOf(AssertionError.class);
   }
 
   private int turnsDuringWalks(int count, int openTurns, int maxTurns) {
