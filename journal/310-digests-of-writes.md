@@ -24,4 +24,11 @@ To hash at the end of each visit would spare that, but an entity is then in the 
 **Large, busy entities.** A token bucket lets a host hash 32 MB a second, with a megabyte at once. Entities of up to a kilobyte, those with timers or effects, and a resident's first use are free.
 The log names what is left out, since only the first run knows what it had time for. Such a batch is replayed only on the JDK that ran it.
 
-**What it costs the main job.** Not measured yet.
+**What it costs the main job.** It was timed with the other fixes up to 4dfdaf54, and not alone: in turn with 85bf2f17, on a quiet host of 32 cores, by the first command of [the page on performance](../docs/performance.md). Every audit passed.
+
+| | sold a second | CPU a sale, in µs |
+| --- | --- | --- |
+| 0.3.0 | 352,012; 378,072; 387,730 | 63.6; 59.0; 58.1 |
+| with the fixes | 362,951; 332,388; 372,230 | 63.5; 66.0; 63.7 |
+
+The medians are 4% fewer sales and 8% more CPU, and the ranges overlap. The encoders' share doubled, from 2.5 to about 5 µs, and the hosts' rose by about 2.
