@@ -16,4 +16,4 @@
 
 **Tests.** `ClientValuesTest`, with seeded values through both testkits, and `ResultDetailsTest`.
 
-**Cost.** A reply has a detail for each part of an open type that is no string. The client makes each record or plain argument once more.
+**Cost.** A reply has a detail for each part of an open type whose class is not the usual one of its form. The client makes each record or plain argument once more.

@@ -14,7 +14,7 @@
 - **4, 5.** The check of a plain class guessed one maker, and gave up on two parameters of one type. It now refuses only if every possible way changes the value. Equal constants are no doubt. With a maker that takes nothing, and no parameters' names, nothing is checked.
 - **6.** An unknown charset's name failed a body in plain ASCII.
 - **7.** One byte of Latin-1 in a comment revoked every token.
-- **9.** The classes of a large open result crowded out all other details. They are left out first, and that result is then unreadable without `returning`.
+- **9.** The classes of a large open result crowded out all other details. One detail now stands for all numbers or lists of one class. If the classes still do not fit they are left out first, and that result is unreadable without `returning`.
 - **10.** `baton status` asks every worker in `--url`.
 
 **Tests.** `ClientValuesTest`, `ClientJsonTest`, `EachCommandTest`, `OperatorRequestsTest`, `WebhookExchangesTest`, `WatchedTokenFileTest`, `JsonTextTest`.

@@ -33,7 +33,17 @@ record OpenParts(JsonNode details, ClassLoader application, boolean isExact) {
 
   Class<?> classAt(String place, JsonNode json) throws ClassNotFoundException {
     JsonNode name = details.path("class:" + place);
-    return load(name.isMissingNode() && json.isTextual() ? details.path(OF_OTHER_TEXTS) : name);
+    return load(name.isMissingNode() ? details.path(usualDetailOf(json)) : name);
+  }
+
+  private static String usualDetailOf(JsonNode json) {
+    return switch (json.getNodeType()) {
+      case STRING -> OF_OTHER_TEXTS;
+      case NUMBER -> json.isIntegralNumber() ? "class:integer" : "class:fraction";
+      case BOOLEAN -> "class:boolean";
+      case ARRAY -> "class:array";
+      default -> "class:object";
+    };
   }
 
   Class<?> classOfKeysAt(String place) throws ClassNotFoundException {

@@ -2,9 +2,11 @@ package baton.steps.calls;
 
 import baton.abi.JdkNames;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class ClassDetails {
 
   private final Supplier<String> pointer;
   private final BiConsumer<String, String> details;
+  private final Map<String, Class<?>> usualClasses = new HashMap<>();
   private boolean hasBegun;
   private boolean isWithinOptional;
 
@@ -77,9 +80,26 @@ public final class ClassDetails {
         details.accept("optional:" + pointer.get(), holdsAnother ? null : nameOf(value));
       }
       isWithinOptional = holdsAnother;
-    } else if (!(value instanceof String)) {
+    } else if (!(value instanceof String) && !isUsual(value)) {
       details.accept("class:" + pointer.get(), nameOf(value));
     }
+  }
+
+  /** The first class that is written in each form stands for all later parts of that form. */
+  private boolean isUsual(Object value) {
+    String form =
+        switch (value) {
+          case Integer _, Long _ -> "integer";
+          case Double number when Double.isFinite(number) -> "fraction";
+          case BigDecimal number when number.scale() > 0 -> "fraction";
+          case Boolean _ -> "boolean";
+          case List<?> _ -> "array";
+          default -> null;
+        };
+    if (form != null && usualClasses.putIfAbsent(form, classOf(value)) == null) {
+      details.accept("class:" + form, nameOf(value));
+    }
+    return form != null && usualClasses.get(form) == classOf(value);
   }
 
   /** The class of a map's keys, if they are written as names. It is null if they have several. */

@@ -34,13 +34,22 @@ class JsonTextTest {
 
   @Test
   void classesThatDoNotFitCrowdOutNoOtherDetail() {
-    List<Object> result = new ArrayList<>(Collections.nCopies(100, 1L));
+    List<Object> result = new ArrayList<>(Collections.nCopies(100, 'c'));
     result.add(Date.from(Instant.ofEpochMilli(5)));
     Endpoint report = Catalogue.of(List.of(Depot.class), List.of()).workflows().getLast();
 
     assertThat(report.resultJson(result, 1_000))
         .asString()
         .endsWith("\"details\":{\"/100\":\"5\"}");
+  }
+
+  @Test
+  void manyPartsOfOneClassShareADetail() {
+    Endpoint report = Catalogue.of(List.of(Depot.class), List.of()).workflows().getLast();
+
+    assertThat(report.resultJson(Collections.nCopies(100, 1L), 1_000))
+        .asString()
+        .containsOnlyOnce("Long");
   }
 
   @Test

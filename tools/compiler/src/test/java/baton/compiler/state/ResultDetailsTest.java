@@ -90,8 +90,8 @@ class ResultDetailsTest {
     assertThat(replyOf(earlier, "best")).endsWith("'details':{'/value':'shop.Main$HalfPrice'}");
     assertThat(replyOf(JAR, "open"))
         .isEqualTo(
-            "['a',5,{'1':'c'}], 'details':{'class:*':'java.lang.String','class:':'java.util.List',"
-                + "'optional:/1':'java.util.Optional','class:/1':'java.lang.Long',"
+            "['a',5,{'1':'c'}], 'details':{'class:*':'java.lang.String','class:array':'java.util.List',"
+                + "'optional:/1':'java.util.Optional','class:integer':'java.lang.Long',"
                 + "'class:/2':'java.util.Map','keys:/2':'java.lang.Integer',"
                 + "'class:/2/1':'java.lang.Character'}");
   }
