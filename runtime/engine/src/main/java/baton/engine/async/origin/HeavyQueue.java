@@ -67,7 +67,7 @@ final class HeavyQueue {
   private final List<Entry> sent = new ArrayList<>();
   private boolean hasSentNewest;
 
-  /** How long the last request that was dropped had waited. */
+  /** How long the last client to give up had waited. Zero if none has since the last turn. */
   private long patienceNanos;
 
   private long lastEndNanos;
@@ -146,6 +146,7 @@ final class HeavyQueue {
         lines.put(next.client().client(), line);
       }
       hasSentNewest = next != inTurn;
+      patienceNanos = 0;
       sent.add(next);
       outbox.send(slowHost, next.join);
     }
@@ -153,8 +154,9 @@ final class HeavyQueue {
 
   /**
    * While there is a backlog, every other turn goes to a newcomer. Otherwise clients that wait for
-   * less than the queue takes would each give up just as their turn had come. Newcomers get every
-   * turn until the other has outlasted the last client that gave up.
+   * less than the queue takes would each give up just as their turn had come. A newcomer also gets
+   * the turn after a client has given up, unless the other has outlasted that one. It is one turn
+   * only, or the rest would be held until they gave up too.
    */
   private boolean goesFirst(Entry newest, Entry inTurn, long nowNanos) {
     long waitedNanos = nowNanos - inTurn.sinceNanos;
