@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Type;
@@ -69,7 +70,11 @@ final class ConstructorCode {
           .filter(index -> accesses(index, PUTFIELD, field))
           .forEach(assignments::set);
     }
-    return statements.feeding(assignments);
+    // If there is only one, nothing else in the blocks around it chooses its value.
+    return Optional.of(assignments)
+        .filter(all -> all.cardinality() == 1)
+        .flatMap(only -> statements.innermostAt(only.nextSetBit(0)))
+        .orElseGet(() -> statements.feeding(assignments));
   }
 
   /** The instructions that those edges lead to while the field has not been assigned. */

@@ -10,10 +10,12 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.steps.kotlin.KotlinMetadata;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import kotlin.metadata.Attributes;
 import kotlin.metadata.KmClass;
@@ -24,11 +26,13 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Copies each instance field's initialiser into a static method. A deploy that adds the field calls
@@ -83,7 +87,8 @@ public final class FieldInitialisers {
   private void extract(FieldNode field) {
     Map<ConstructorCode, BitSet> slices = new LinkedHashMap<>();
     for (ConstructorCode constructor : initialising) {
-      BitSet slice = constructor.firstAssignmentOf(field);
+      BitSet slice =
+          constructor.statements.withUsersOfItsObjects(constructor.firstAssignmentOf(field));
       if (slice.isEmpty() || (kotlin == null && constructor.statements.readsParameter(slice))) {
         return;
       } else if (parameterNamed(field.name) instanceof KmValueParameter parameter
@@ -93,7 +98,7 @@ public final class FieldInitialisers {
         }
         return;
       }
-      slices.put(constructor, constructor.statements.withUsersOfItsObjects(slice));
+      slices.put(constructor, slice);
     }
     if (slices.isEmpty()) {
       return;
@@ -149,14 +154,18 @@ public final class FieldInitialisers {
   }
 
   private static List<String> textOf(List<AbstractInsnNode> value) {
+    Map<Integer, Integer> numbers = new HashMap<>();
+    IntUnaryOperator numbering = slot -> numbers.computeIfAbsent(slot, _ -> numbers.size());
     return value.stream()
-        .filter(instruction -> instruction.getOpcode() >= 0)
-        .map(instruction -> instruction.getOpcode() + " " + operandOf(instruction))
+        .map(instruction -> instruction.getOpcode() + " " + operandOf(instruction, numbering))
         .toList();
   }
 
-  private static Object operandOf(AbstractInsnNode instruction) {
+  /** Variables are numbered by their first use, since their slots depend on the parameters. */
+  private static Object operandOf(AbstractInsnNode instruction, IntUnaryOperator numbering) {
     return switch (instruction) {
+      case VarInsnNode variable -> numbering.applyAsInt(variable.var);
+      case IincInsnNode step -> List.of(numbering.applyAsInt(step.var), step.incr);
       case IntInsnNode number -> number.operand;
       case LdcInsnNode constant -> constant.cst;
       case TypeInsnNode named -> withoutNumber(named.desc);

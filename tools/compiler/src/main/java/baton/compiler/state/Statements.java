@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -82,6 +83,26 @@ final class Statements {
       }
     }
     return slice;
+  }
+
+  /**
+   * The innermost statement that ends with that instruction. Empty if it needs any other, for a
+   * variable or for a jump.
+   */
+  Optional<BitSet> innermostAt(int last) {
+    BitSet slice = new BitSet();
+    int first = last;
+    while (before(first) == null || before(first).getStackSize() > 0) {
+      first--;
+    }
+    slice.set(first, last + 1);
+    boolean isWhole =
+        IntStream.range(first, last)
+            .allMatch(
+                index ->
+                    flow.successors(index).stream().allMatch(slice::get)
+                        && predecessors.get(index + 1).stream().allMatch(slice::get));
+    return isWhole && isClosed(slice) ? Optional.of(slice) : Optional.empty();
   }
 
   /** Adds every statement that uses an object of the slice, since it may change that object. */

@@ -8,6 +8,7 @@ import baton.steps.run.Programs;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -287,6 +288,68 @@ class DeployTest {
     assertThat(accept(next).changes())
         .contains("Adds Buyer.limit, which is zero in stored objects.");
     assertThat(read("ann")).isEqualTo("null0[]");
+  }
+
+  @Test
+  void anAssignmentCountsWhateverElseItsBlockDoes() {
+    start(shop("", "0"));
+    String constructor =
+        """
+        super(key);
+        try { name = key.trim(); a = 1; b = 2; } catch (RuntimeException e) { throw new IllegalStateException(key); }
+        synchronized (this) { name = key; c = 3; }
+        if (key != null) { d = 4; } else throw new IllegalStateException();
+        """;
+    accept(
+        shop("String name; int a, b, c, d;", "List.of(a, b, c, d)")
+            .replace("super(key);", constructor));
+
+    assertThat(read("ann")).isEqualTo("[1, 2, 3, 4]");
+  }
+
+  @Test
+  void whatAConstructorFillsFromItsParametersIsNoInitialiser() {
+    start(shop("", "0"));
+    accept(
+        shop("final List<String> tags;", "tags")
+            .replace(
+                "super(key);",
+                "super(key); var all = new ArrayList<String>(); all.add(key); tags = all;"));
+
+    assertThat(read("ann")).isEqualTo("null");
+  }
+
+  @Test
+  void constructorsThatDifferOnlyInAVariableOrAStepHaveNoCommonInitialiser() {
+    start(shop("", "0"));
+    String first = "int a = 1, b = 2; a += 1; limit = a;";
+    for (String other : List.of(first.replace("+= 1", "+= 5"), first.replace("= a", "= b"))) {
+      String next =
+          shop("int limit; Object twin() { return new Buyer(key(), 0); }", "limit")
+              .replace(
+                  "super(key);",
+                  "super(key); %s } Buyer(String key, long n) { super(key); %s"
+                      .formatted(first, other));
+
+      assertThat(deploy(next, AcceptedLosses.NONE).obstacles())
+          .anyMatch(obstacle -> obstacle.contains("--leave-empty Buyer.limit"));
+    }
+  }
+
+  /** Nothing shows which constructor made a stored object, so the deploy should be refused. */
+  @Test
+  void knownIssueTwoConstructorsWithDifferentLambdasCountAsAlike() {
+    start(shop("", "0"));
+    String fields =
+        """
+        java.util.function.IntSupplier rate;
+        Buyer(String key, long n) { super(key); rate = () -> 4; }
+        Object twin() { return new Buyer(key(), 0); }
+        """;
+    String source = shop(fields, "rate.getAsInt()");
+    accept(source.replace("super(key); }", "super(key); rate = () -> 5; }"));
+
+    assertThat(read("ann")).isIn("4", "5");
   }
 
   @Test
