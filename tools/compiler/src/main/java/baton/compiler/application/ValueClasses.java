@@ -2,7 +2,13 @@ package baton.compiler.application;
 
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.DRETURN;
+import static org.objectweb.asm.Opcodes.FRETURN;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.LRETURN;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.abi.FromJson;
 import baton.compiler.application.KotlinSignatures.Declaration;
@@ -13,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -86,6 +93,44 @@ public final class ValueClasses {
         .map(check -> check.constructor.owner().name)
         .findFirst()
         .orElse(null);
+  }
+
+  /** The operands that the instruction may take as that value class, by their depths. */
+  public IntStream operandsOfClass(String valueClass, AbstractInsnNode instruction, Method method) {
+    if (!(instruction instanceof MethodInsnNode call)) {
+      String taken =
+          switch (instruction.getOpcode()) {
+            case PUTFIELD -> unboxedBy(instruction);
+            case IRETURN, LRETURN, FRETURN, DRETURN, ARETURN ->
+                resultOf(method.owner().name, method.node().name, method.node().desc);
+            default -> null;
+          };
+      return valueClass.equals(taken) ? IntStream.of(0) : IntStream.empty();
+    }
+    int count = Type.getArgumentCount(call.desc);
+    List<Check> checks =
+        Stream.ofNullable(classes.apply(call.owner))
+            .flatMap(
+                owner ->
+                    owner.methods.stream()
+                        .filter(each -> each.name.equals(call.name))
+                        .flatMap(each -> checksOf(owner, each).stream()))
+            .toList();
+    // A setter or a synthetic method has no declaration, and only its name shows that it takes one.
+    if (checks.isEmpty()
+        && call.name.contains("-")
+        && !call.name.equals(FromJson.VALUE_CONSTRUCTOR)) {
+      return IntStream.range(0, count);
+    }
+    boolean hasReceiver =
+        call.owner.equals(valueClass) && !call.name.equals(FromJson.VALUE_CONSTRUCTOR);
+    return IntStream.concat(
+            hasReceiver ? IntStream.of(0) : IntStream.empty(),
+            checks.stream()
+                .filter(check -> check.constructor.owner().name.equals(valueClass))
+                .mapToInt(Check::parameter))
+        .filter(parameter -> parameter < count)
+        .map(parameter -> count - 1 - parameter);
   }
 
   private String resultOf(String owner, String name, String descriptor) {

@@ -3,6 +3,7 @@ package baton.compiler.runs;
 import baton.compiler.application.Hierarchy;
 import java.lang.classfile.ClassSignature;
 import java.lang.classfile.Signature;
+import java.lang.classfile.Signature.TypeArg.Bounded.WildcardIndicator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,8 @@ record AppliedType(String name, boolean isDeclared, List<AppliedType> arguments)
   /** Nothing has told yet, so any other type takes its place. */
   static final AppliedType OPEN = new AppliedType("open type", false, List.of());
 
-  /** Values of different classes meet here. */
-  private static final AppliedType MIXED = new AppliedType("mixed type", false, List.of());
+  /** Values of different classes meet here, or nothing can show which class it is. */
+  static final AppliedType MIXED = new AppliedType("mixed type", false, List.of());
 
   static AppliedType of(Signature signature) {
     return switch (signature) {
@@ -37,6 +38,7 @@ record AppliedType(String name, boolean isDeclared, List<AppliedType> arguments)
                   .map(
                       each ->
                           each instanceof Signature.TypeArg.Bounded bound
+                                  && bound.wildcardIndicator() != WildcardIndicator.SUPER
                               ? of(bound.boundType())
                               : MIXED)
                   .toList());

@@ -3,7 +3,9 @@ package baton.compiler.runs;
 import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INSTANCEOF;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
@@ -12,6 +14,7 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.ReachingDefinitions;
 import java.lang.classfile.MethodSignature;
 import java.lang.classfile.Signature;
@@ -95,13 +98,23 @@ final class TypeInference {
 
   AppliedType madeBy(AbstractInsnNode maker) {
     if (types.putIfAbsent(maker, AppliedType.OPEN) == null) {
-      AppliedType type = declaredBy(maker);
+      AppliedType declared = declaredBy(maker);
+      AppliedType type = isNarrowed(maker, declared) ? AppliedType.MIXED : declared;
       types.put(maker, type);
       if (maker.getOpcode() == ANEWARRAY || type.arguments().contains(AppliedType.OPEN)) {
         types.put(maker, withContents(type, maker));
       }
     }
     return types.get(maker);
+  }
+
+  /** A value that is tested for a subclass, or cast to one, may go on as either class. */
+  private boolean isNarrowed(AbstractInsnNode maker, AppliedType type) {
+    return Instructions.of(method.node(), TypeInsnNode.class).stream()
+        .filter(test -> test.getOpcode() == INSTANCEOF || test.getOpcode() == CHECKCAST)
+        .filter(test -> origins.ofOperand(test, 0).contains(maker))
+        .anyMatch(
+            test -> !test.desc.equals(type.name()) && hierarchy.isSubtype(test.desc, type.name()));
   }
 
   private AppliedType declaredBy(AbstractInsnNode maker) {

@@ -7,6 +7,7 @@ import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Names;
+import baton.compiler.code.ReachingDefinitions;
 import baton.compiler.runs.WaitingMethod.Call;
 import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Variable;
@@ -14,11 +15,14 @@ import baton.compiler.runs.WaitingMethod.Wait;
 import baton.steps.upgrade.InferredType;
 import java.lang.classfile.Signature;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -125,7 +129,11 @@ final class VariableTypes {
     if (unboxed.size() == 1
         && unboxed.getFirst() instanceof String valueClass
         && !valueClass.equals(name)) {
-      return new InferredType(List.of(Names.binary(valueClass)), true, List.of());
+      // Reading a value class's property compiles to nothing, so only a use can show that the
+      // variable holds more than the bare value. The standard library's have no public one.
+      return valueClass.startsWith("kotlin/") || isUsedAs(valueClass, variable, method)
+          ? new InferredType(List.of(Names.binary(valueClass)), true, List.of())
+          : plainOr(Names.binary(valueClass));
     } else if (name.equals(Hierarchy.OBJECT) && inference.hasVariables()) {
       return describe(inference.madeBy(makers).ofAValue());
     } else if (name.equals(AppliedType.ARRAY)
@@ -138,10 +146,39 @@ final class VariableTypes {
     return unboxed.size() == 1 ? plain(erased, makers) : describe(AppliedType.OPEN);
   }
 
+  /** Whether the variable, or one that it is copied to, may be passed as that value class. */
+  private boolean isUsedAs(String valueClass, LocalVariableNode variable, Method method) {
+    ReachingDefinitions loads = ReachingDefinitions.throughTheStack(method);
+    Set<Integer> slots = new HashSet<>(Set.of(variable.index));
+    Set<AbstractInsnNode> reads = new HashSet<>();
+    boolean isInScope = true;
+    for (AbstractInsnNode each = variable.start; each != null; each = each.getNext()) {
+      isInScope &= each != variable.end;
+      AbstractInsnNode use = each;
+      IntPredicate isRead = depth -> !Collections.disjoint(reads, loads.ofOperand(use, depth));
+      if (use instanceof VarInsnNode access) {
+        if (access.getOpcode() < Opcodes.ISTORE && slots.contains(access.var)) {
+          reads.add(access);
+        } else if (access.getOpcode() >= Opcodes.ISTORE && isRead.test(0)) {
+          slots.add(access.var);
+        } else if (access.var != variable.index || !isInScope) {
+          slots.remove(access.var);
+        }
+      } else if (valueClasses.operandsOfClass(valueClass, use, method).anyMatch(isRead)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static InferredType plainOr(String valueClass) {
+    return new InferredType(List.of(InferredType.PLAIN, valueClass), false, List.of());
+  }
+
   /** The JVM's type says the rest. A literal looks the same whether or not it is unsigned. */
   private InferredType plain(Type erased, Set<AbstractInsnNode> makers) {
     if (UNSIGNED.containsKey(erased) && makers.stream().allMatch(VariableTypes::isLiteral)) {
-      return new InferredType(List.of(InferredType.PLAIN, UNSIGNED.get(erased)), false, List.of());
+      return plainOr(UNSIGNED.get(erased));
     }
     return new InferredType(
         Stream.concat(Stream.of(InferredType.PLAIN), namesOf(erased.getInternalName()))

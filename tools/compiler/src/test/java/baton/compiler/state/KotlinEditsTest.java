@@ -67,6 +67,9 @@ class KotlinEditsTest {
       data class Part(val cents: Long) : Item
       data object Gift : Item
       fun parts() = listOf(Part(1))
+      fun items(): List<Item> = parts()
+      fun order(): Comparator<Item> = compareBy { it.toString() }
+      data class Bill(val number: Long, var total: Cents = Cents(0))
       fun things(): List<Any> = listOf(1)
       fun price() = Cents(5)
       fun priced(cents: Long = 5) = Cents(cents)
@@ -108,7 +111,29 @@ class KotlinEditsTest {
     String statements =
         "val x = mutableListOf<«Int¦Part»>(); fill(x); await(\"go\") { isSignalled }; x";
     String helper = "fun fill(all: MutableList<«Int¦Part»>) { all += «1¦Part(1)» }";
-    List<Cell> cells = List.of(new Cell("", "", RUN.replace("STATEMENTS", statements) + helper));
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
+  }
+
+  @Test
+  void knownIssueAVariableOfARunMayLoseItsNull(@TempDir Path folder) throws IOException {
+    String statements = "val x = note(); await(\"go\") { isSignalled }; \"\" + x«?¦».length";
+    String helper = "fun note(): String«? = null¦ = \"s\"»";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
+  }
+
+  @Test
+  void knownIssueWhatALocalClassCapturesMayBecomeAValueClass(@TempDir Path folder)
+      throws IOException {
+    assertWronglyAccepted(
+        """
+        fun local(p: «Long¦Duration»): Thing { class T : Thing { override fun show(): Any = p }; return T() }
+        fun make(): Thing = local(5«¦.milliseconds»)
+        """,
+        folder);
+  }
+
+  private static void assertWronglyAccepted(String source, Path folder) throws IOException {
+    List<Cell> cells = List.of(new Cell("", "", source));
     Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
     assertThat(deploys.write("open", "[]")).isEqualTo("null");
     byte[] next = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
