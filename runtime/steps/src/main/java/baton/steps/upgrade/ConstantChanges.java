@@ -48,6 +48,7 @@ final class ConstantChanges {
   private final CodeChanges code;
   private final KotlinChanges kotlin;
   private final StoredTypes stored;
+  private final boolean comparesProperties;
   private final Map<Object, List<String>> oldNames;
   private final Map<Object, List<String>> newNames;
   private final Deque<Pair> open = new ArrayDeque<>();
@@ -57,12 +58,30 @@ final class ConstantChanges {
 
   ConstantChanges(
       ClassMapping mapping, CodeChanges code, KotlinChanges kotlin, StoredTypes stored) {
+    this(mapping, code, kotlin, stored, true);
+  }
+
+  private ConstantChanges(
+      ClassMapping mapping,
+      CodeChanges code,
+      KotlinChanges kotlin,
+      StoredTypes stored,
+      boolean comparesProperties) {
+    this.comparesProperties = comparesProperties;
     this.mapping = mapping;
     this.code = code;
     this.kotlin = kotlin;
     this.stored = stored;
     oldNames = mapping.old().allNamesOfConstants();
     newNames = mapping.next().allNamesOfConstants();
+  }
+
+  /**
+   * Compares the constants that code reads. A singleton's properties are left out, since each is a
+   * static of its own, which counts only if that code reads it too.
+   */
+  ConstantChanges forCode() {
+    return new ConstantChanges(mapping, code, kotlin, stored, false);
   }
 
   List<String> obstacles(DroppedValues dropped) {
@@ -210,7 +229,7 @@ final class ConstantChanges {
     if (mapping.isOld(type)) {
       return code.isSameClass(type, now.getClass())
           && pairFields(was, now)
-          && pairProperties(was, now)
+          && (!comparesProperties || pairProperties(was, now))
           && ((StoredClasses.standInBeneath(type) == null && !(was instanceof Throwable))
               || pairAll(elementsOf(was), elementsOf(now)));
     } else if (type.isArray()
@@ -249,7 +268,7 @@ final class ConstantChanges {
           return false;
         }
       } else if (was instanceof Enum
-          ? hasNewField(was, now)
+          ? !newFields(was, now).isEmpty()
           : !stored.hasInstances(was.getClass())) {
         return false;
       }
@@ -265,10 +284,11 @@ final class ConstantChanges {
 
   /**
    * As with an enum's fields, properties may be added or removed. Both at once may be one property
-   * under another name and with another value.
+   * under another name and with another value. One that moves to a superclass becomes a field.
    */
   private boolean pairProperties(Object was, Object now) {
     List<Field> unmatched = new ArrayList<>(SingletonProperties.of(now, kotlin));
+    unmatched.addAll(newFields(was, now));
     boolean isAnyGone = false;
     for (Field property : SingletonProperties.of(was, kotlin)) {
       Optional<Field> successor = SingletonProperties.successorOf(property, unmatched);
@@ -281,13 +301,14 @@ final class ConstantChanges {
     return !isAnyGone || unmatched.isEmpty();
   }
 
-  /** It may be one that is gone, under another name and with another value. */
-  private static boolean hasNewField(Object was, Object now) {
+  /** Each may be one that is gone, under another name and with another value. */
+  private static List<Field> newFields(Object was, Object now) {
     Map<String, Field> byAnyName = StoredClasses.fieldsByAnyName(now.getClass());
-    return !StoredClasses.fieldsOf(was.getClass()).keySet().stream()
+    List<Field> fields = new ArrayList<>(StoredClasses.fieldsOf(now.getClass()).values());
+    StoredClasses.fieldsOf(was.getClass()).keySet().stream()
         .map(byAnyName::get)
-        .toList()
-        .containsAll(StoredClasses.fieldsOf(now.getClass()).values());
+        .forEach(fields::remove);
+    return fields;
   }
 
   private Object widened(Object value, Field field, Field newField) {

@@ -203,7 +203,8 @@ public final class Upgrade {
 
   private GraphChanges graphChanges() {
     if (graphChanges == null) {
-      ConstantChanges constants = new ConstantChanges(mapping, codeChanges, kotlin, stored);
+      ConstantChanges constants =
+          new ConstantChanges(mapping, codeChanges, kotlin, stored).forCode();
       graphChanges = new GraphChanges(codeChanges, constants, old.graph(), nextVersion.graph());
     }
     return graphChanges;
