@@ -40,6 +40,7 @@ public final class CodecTable {
   private final Map<String, Object> constantNames = new TreeMap<>();
   private final Map<Object, List<Object>> captures = new IdentityHashMap<>();
   private final Map<Class<?>, TypeCodec> hashCodes = new LinkedHashMap<>();
+  private final Map<TypeCodec, Sort> firstSorts = new HashMap<>();
   private final Set<Class<?>> escapedHashes;
   private final List<Class<?>> classes;
   final CompilerRelease compiler;
@@ -100,6 +101,7 @@ public final class CodecTable {
     }
     entityTypes.forEach(type -> addEntity(type, entityClasses.get(type.name())));
     classes.forEach(this::addClass);
+    inherited.entries().forEach(entry -> noteIfFirst(entry.description()));
     if (compiler.isAtLeast(CompilerRelease.V0_3_1)) {
       inherited.entries().forEach(entry -> noteEarlierLayout(entry.description()));
     }
@@ -124,6 +126,21 @@ public final class CodecTable {
       codec.mayLackIdentity |= codec.hasIdentity && layout.sort() == Sort.FREE_RECORD;
       codec.namesConstants |= !codec.hasIdentity && layout.sort() == Sort.OBJECT;
     }
+  }
+
+  private void noteIfFirst(TypeDescription layout) {
+    if ((layout.sort() == Sort.OBJECT || layout.sort().isStoredAsCopies())
+        && byName.get(new TypeDescription(Sort.OBJECT, layout.name())) instanceof TypeCodec codec) {
+      firstSorts.putIfAbsent(codec, layout.sort());
+    }
+  }
+
+  /** Whether it was one in the first version that had the class. Later ones all agree on that. */
+  boolean beganAsValueRecord(Class<?> type) {
+    return byClass.get(type) instanceof TypeCodec codec
+            && firstSorts.get(codec) instanceof Sort first
+        ? first.isStoredAsCopies()
+        : ValueRecord.class.isAssignableFrom(type);
   }
 
   /** Every number is given out by now, so only a review and the next version see these names. */

@@ -33,17 +33,24 @@ final class Constants {
   /**
    * An object beneath a static.
    *
-   * @param place its number in the walk
+   * @param place its number in the walk. Objects of the classes that began as value records are
+   *     counted apart, so that neither adding one nor giving it an identity moves any other
    * @param rank its number if those with an identity are counted first. Frozen marks are made from
    *     this, and so are the names in a jar from before 0.3.1
    */
-  private record Part(Object value, int place, int rank) {
-    static List<Part> numbered(List<Object> walked) {
+  private record Part(Object value, String place, int rank) {
+    static List<Part> numbered(List<Object> walked, CodecTable codecs) {
+      List<String> places = new ArrayList<>();
+      int records = 0;
+      int others = 0;
+      for (Object value : walked) {
+        places.add(codecs.beganAsValueRecord(value.getClass()) ? "r" + records++ : "" + others++);
+      }
       List<Part> parts = new ArrayList<>();
       IntStream.range(0, walked.size())
           .boxed()
-          .sorted(Comparator.comparing(place -> walked.get(place) instanceof ValueRecord))
-          .forEachOrdered(place -> parts.add(new Part(walked.get(place), place, parts.size())));
+          .sorted(Comparator.comparing(i -> walked.get(i) instanceof ValueRecord))
+          .forEachOrdered(i -> parts.add(new Part(walked.get(i), places.get(i), parts.size())));
       return parts;
     }
 
@@ -127,7 +134,7 @@ final class Constants {
             .beneath(lazy).stream()
                 .filter(each -> !codecs.isConstant(each) && !named.contains(each))
                 .toList();
-    List<Part> parts = Part.numbered(made);
+    List<Part> parts = Part.numbered(made, codecs);
     for (Part part : parts) {
       if (part.hasIdentity() && !MarkWord.isFrozen(MarkWord.of(part.value))) {
         MarkWord.set(part.value, nameOf(name + "#value" + part.rank));
@@ -205,7 +212,7 @@ final class Constants {
         && (found.isEmpty() || found.getFirst() != root)) {
       addNames(root, names);
     }
-    for (Part part : Part.numbered(found)) {
+    for (Part part : Part.numbered(found, codecs)) {
       boolean isRoot = part.value == root;
       if (part.hasIdentity()) {
         MarkWord.set(part.value, nameOf(names.getFirst() + (isRoot ? "" : "#" + part.rank)));
@@ -221,7 +228,7 @@ final class Constants {
 
   private void addPart(Part part, List<String> prefixes) {
     if (codecs.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
-      addNames(part.value, suffixed(prefixes, Integer.toString(part.place)));
+      addNames(part.value, suffixed(prefixes, part.place));
     } else {
       addNames(part.value, suffixed(prefixes, Integer.toString(part.rank)));
       prefixes.forEach(prefix -> presentNames.put(prefix + part.rank, prefix + part.place));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -45,9 +46,11 @@ public final class FindValueRecords {
     return "java/lang/Record".equals(type.superName);
   }
 
+  /** One that never returns is what pruning leaves in a record that the code never makes. */
   private static boolean hasOwnEquals(ClassNode record) {
     return record.methods.stream()
         .filter(method -> (method.name + method.desc).equals("equals(Ljava/lang/Object;)Z"))
+        .filter(method -> Stream.of(method.instructions.toArray()).anyMatch(Instructions::isReturn))
         .anyMatch(
             method ->
                 Instructions.of(method, InvokeDynamicInsnNode.class).stream()

@@ -78,6 +78,43 @@ class RecordConstantsTest {
   }
 
   @Test
+  void aValueRecordThatIsAddedOrSharedOrMadeAClassMovesNoOtherPart() {
+    String source = SOURCE.formatted("true");
+    for (String edited :
+        List.of(
+            source.replace("class Plan {", "class Plan { final Money fee = new Money(7);"),
+            source.replace("new Offer(new Money(0),", "new Offer(null,"),
+            source
+                .replace("new Money(0)", "Money.ZERO")
+                .replace("cents) {}", "cents) { static final Money ZERO = new Money(0); }"),
+            source.replace(
+                "record Money(long cents) {}",
+                "class Money { final long cents; Money(long c) { cents = c; } long cents() { return cents; } }"))) {
+      Deploys deploys = new Deploys(source);
+      deploys.write("open", "[]");
+
+      assertThat(deploys.deploy(edited)).as(edited).isEmpty();
+      assertThat(deploys.write("show", "[]")).isEqualTo(SHOWN);
+    }
+  }
+
+  @Test
+  void aRecordThatAnEarlierVersionNeverMadeHasHadNoIdentity() {
+    String unused = SOURCE.formatted("true") + "record Fee(long cents) {}";
+    String used =
+        unused
+            .replace("class Plan {", "class Plan { final Fee fee = new Fee(7);")
+            .replace("int visits;", "int visits; static final Fee FEE = new Fee(8); Fee paid;")
+            .replace("visits++;", "paid = FEE;");
+    Deploys deploys = new Deploys(unused);
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(used)).isEmpty();
+    assertThat(deploys.write("show", "[]")).isEqualTo(SHOWN);
+    assertThat(deploys.deploy(used.replace("Fee(8)", "Fee(9)"))).isEmpty();
+  }
+
+  @Test
   void aConstantThatWasStoredByNameStaysProtected() {
     Deploys deploys = new Deploys(SOURCE.formatted(ALL_COMPARED));
     assertKeptThrough(deploys, NONE_COMPARED);

@@ -217,6 +217,17 @@ class RecordIdentityTest {
     assertAnswers(deploys, "false");
   }
 
+  /** The copy was made of the constant, so the comparison should be true or abort. */
+  @Test
+  void knownIssueTheCopyOfAConstantThatHasBeenEditedIsAnotherObject() {
+    Deploys deploys = stored(SOURCE);
+    String source = SOURCE.replace("\"none\"", "\"nil\"");
+
+    assertThat(deploys.deploy(source.formatted("return \"\" + (none == Main.NONE);", RECORD)))
+        .isEmpty();
+    assertThat(deploys.read("ask", "[]")).isEqualTo("false");
+  }
+
   /** Had the two entities shared an object of the class, the change would abort. */
   @Test
   void knownIssueAChangeToARecordThatTwoEntitiesHeldReachesOnlyOne() {
