@@ -10,7 +10,7 @@ When a stream of state had gone back alone, the cluster acknowledged 1,700 more 
 **Fix.** [The log nodes now wait](bug-lognode-1-11-laggard-beside-two-empty-disks.md) in the steps of `lognode-3`. For old disks, a trusted laggard and a Kafka of one's own, the workers do the rest:
 
 - The log tells `SeenLoss` before any call fails. That writes the loss to the disk, and then an objection to the log. It names the cluster, and no snapshot, so it outlasts later snapshots and does not bind a restored cluster.
-- The worker refuses that log at each start. A log that is long enough and lacks the objection is another copy, so the right folders end the refusal by themselves. Length alone would not do, since new records take the lost offsets.
+- The worker refuses that log at each start. A log that lacks the objection is another copy, so the right folders end the refusal by themselves, [and others do not](bug-losses-2-second-old-copy-ended-the-objection.md). Length alone would not do, since new records take the lost offsets.
 - Every leader that was not planned reads the objections before its roster, and every leader once a second afterwards (`LossWatch`).
 - A new leader also checks each stream's end against the last snapshot, its delta, the code and the batches since (`StreamEndsCheck`).
   A cold start waits for that. At first a failover did too, which broke `BehaviourTest.failoverReadsNoSnapshotFromTheLog`, so there it runs beside the first batches.

@@ -206,8 +206,14 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   }
 
   @Override
+  public void requireBack(LostRecords lost) {
+    requireEnd(lost.stream(), lost.endOffset());
+    lost.samples().forEach(sample -> audit.requireUnchanged(lost.stream(), sample));
+  }
+
+  @Override
   public void onLoss(Consumer<LostRecords> listener) {
-    knownEnds.onLoss(listener);
+    knownEnds.onLoss(lost -> listener.accept(audit.withSample(lost)));
   }
 
   private void heard(List<Replicas> streams) {

@@ -4,6 +4,7 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
+import baton.engine.cluster.port.LostRecords.Sample;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +27,14 @@ final class OutageAudit {
     Optional<byte[]> recordAt(int stream, long offset);
   }
 
-  private record Appended(long offset, int checksum) {
-    static final Appended NOTHING = new Appended(-1, 0);
-  }
+  private static final Sample NOTHING = new Sample(-1, 0);
 
   private final KnownEnds knownEnds;
   private final Source source;
-  private final Map<Integer, Appended> lastByStream = new ConcurrentHashMap<>();
+  private final Map<Integer, Sample> lastByStream = new ConcurrentHashMap<>();
 
   /** For each stream in doubt, the last record that this process appended before the outage. */
-  private final Map<Integer, Appended> doubted = new ConcurrentHashMap<>();
+  private final Map<Integer, Sample> doubted = new ConcurrentHashMap<>();
 
   OutageAudit(KnownEnds knownEnds, Source source) {
     this.knownEnds = knownEnds;
@@ -45,7 +44,7 @@ final class OutageAudit {
   void appended(int stream, long offset, byte[] record) {
     lastByStream.merge(
         stream,
-        new Appended(offset, Blobs.checksum(record, 0)),
+        new Sample(offset, Blobs.checksum(record, 0)),
         (one, other) -> one.offset() > other.offset() ? one : other);
   }
 
@@ -63,9 +62,7 @@ final class OutageAudit {
             .toList();
     IntStream.range(0, Streams.COUNT)
         .filter(stream -> !working.contains(stream))
-        .forEach(
-            stream ->
-                doubted.putIfAbsent(stream, lastByStream.getOrDefault(stream, Appended.NOTHING)));
+        .forEach(stream -> doubted.putIfAbsent(stream, lastByStream.getOrDefault(stream, NOTHING)));
     return working.stream().filter(doubted::containsKey).toList();
   }
 
@@ -74,14 +71,27 @@ final class OutageAudit {
     if (knownEnds.of(stream) > 0) {
       knownEnds.confirm(stream, () -> source.trueEnd(stream));
     }
-    Appended last = doubted.getOrDefault(stream, Appended.NOTHING);
-    if (!last.equals(Appended.NOTHING)
-        && source
-            .recordAt(stream, last.offset())
-            .filter(found -> Blobs.checksum(found, 0) != last.checksum())
-            .isPresent()) {
-      throw knownEnds.lost(new LostRecords(stream, last.offset() + 1));
+    Sample last = doubted.getOrDefault(stream, NOTHING);
+    if (!last.equals(NOTHING)) {
+      requireUnchanged(stream, last);
     }
     doubted.remove(stream);
+  }
+
+  /** Blocks. Throws {@link FatalException} if another record has taken that one's place. */
+  void requireUnchanged(int stream, Sample sample) {
+    if (source
+        .recordAt(stream, sample.offset())
+        .filter(found -> Blobs.checksum(found, 0) != sample.checksum())
+        .isPresent()) {
+      throw knownEnds.lost(new LostRecords(stream, sample.offset() + 1));
+    }
+  }
+
+  /** Adds the last record that this process appended to that stream before the outage, if any. */
+  LostRecords withSample(LostRecords lost) {
+    int stream = lost.stream();
+    Sample last = doubted.getOrDefault(stream, lastByStream.getOrDefault(stream, NOTHING));
+    return last.equals(NOTHING) ? lost : new LostRecords(stream, lost.endOffset(), List.of(last));
   }
 }

@@ -43,6 +43,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public void requireBack(LostRecords lost) {
+    log.requireBack(lost);
+  }
+
+  @Override
   public void onLoss(Consumer<LostRecords> listener) {
     log.onLoss(listener);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.LostRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,17 @@ class OutageAuditTest implements OutageAudit.Source {
     append(3);
     assertThatThrownBy(() -> audit.check(STREAM)).isInstanceOf(FatalException.class);
     assertThatThrownBy(() -> ends.of(0)).hasMessageContaining("lost acknowledged records");
+  }
+
+  @Test
+  void aLaterProcessTellsTheLostRecordFromAnotherAtItsOffset() {
+    LostRecords.Sample sample = audit.withSample(new LostRecords(STREAM, 1)).samples().getFirst();
+    OutageAudit later = new OutageAudit(new KnownEnds(), this);
+    later.requireUnchanged(STREAM, sample);
+
+    records.set(0, new byte[] {2});
+    assertThatThrownBy(() -> later.requireUnchanged(STREAM, sample))
+        .hasMessageContaining("lost acknowledged records");
   }
 
   private void append(int value) {

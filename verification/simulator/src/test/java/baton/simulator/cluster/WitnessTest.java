@@ -318,6 +318,56 @@ class WitnessTest {
   }
 
   @Test
+  void itObjectsAgainInAnotherCopyThatLacksTheRecordsToo() {
+    Runnable tryAnotherOldCopy = cluster.log.copy();
+    Runnable mendTheLog = seeALossThatNoSnapshotShows();
+    tryAnotherOldCopy.run();
+
+    assertStops("lost acknowledged records");
+    SimulatedMachine other = cluster.addMachine();
+    other.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isFalse();
+
+    other.stop();
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  /** Its claim is in the wrong copy alone, so it would take the right one for a loss. */
+  @Test
+  void aWorkerThatHasUsedTheLogStopsAtAnObjectionAndServesOnceTheRightLogIsBack() {
+    cluster.log.lateLandingChance = 0;
+    Runnable mendTheLog =
+        seeALossThatNoSnapshotShows(() -> cluster.log.takeDown(Streams.OBJECTIONS, 5 * SECOND));
+    long generation = logState().generation();
+    SimulatedMachine other = cluster.addMachine();
+    other.start();
+    assertThat(eventLoop.runUntil(() -> logState().generation() > generation, 20 * SECOND))
+        .isTrue();
+    assertStops("saw that before it last stopped");
+
+    assertThatThrownBy(() -> eventLoop.runFor(30 * SECOND)).hasMessageContaining("have seen");
+    other.stop();
+    other.start();
+    long appendCount = cluster.log.appendCount();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isFalse();
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  /** In docs/known-issues.md. Only its objection tells the wrong copy from the right one. */
+  @Test
+  void knownIssueItRefusesTheRightLogIfTheWrongOneNeverTookItsObjection() {
+    cluster.log.lateLandingChance = 0;
+    seeALossThatNoSnapshotShows(() -> cluster.log.takeDown(Streams.OBJECTIONS, 5 * SECOND)).run();
+
+    assertThatThrownBy(() -> serve(witness, 1))
+        .hasMessageContaining("saw that before it last stopped");
+  }
+
+  @Test
   void itsObjectionOutlastsTheLossOfItsOwnDisk() {
     seeALossThatNoSnapshotShows();
     deleteTheStore();

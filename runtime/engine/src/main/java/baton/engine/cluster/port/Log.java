@@ -51,6 +51,11 @@ public interface Log {
    */
   default void requireEnd(int stream, long endOffset) {}
 
+  /** Likewise, and also if other records have taken the place of the samples. */
+  default void requireBack(LostRecords lost) {
+    requireEnd(lost.stream(), lost.endOffset());
+  }
+
   /**
    * Names who is told when this log is first seen to lack acknowledged records. The listener may
    * block, and may append. Once it has returned, calls throw {@link FatalException}.

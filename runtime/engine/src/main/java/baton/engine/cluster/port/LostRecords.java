@@ -1,7 +1,20 @@
 package baton.engine.cluster.port;
 
-/** A stream had reached that end, and now lacks acknowledged records below it. */
-public record LostRecords(int stream, long endOffset) {
+import baton.steps.bytes.Tag;
+import java.util.List;
+
+/**
+ * A stream had reached that end, and now lacks acknowledged records below it.
+ *
+ * @param samples of records that it held, by which to tell them from others at the same offsets
+ */
+public record LostRecords(int stream, long endOffset, List<Sample> samples) {
+  public record Sample(@Tag(1) long offset, @Tag(2) int checksum) {}
+
+  public LostRecords(int stream, long endOffset) {
+    this(stream, endOffset, List.of());
+  }
+
   /** For the operator. */
   public String describe() {
     return "The log has lost acknowledged records: stream %d had reached offset %d, and has gone back."

@@ -14,10 +14,11 @@ public record LossStamp(
     @Tag(1) long clusterId,
     @Tag(2) int stream,
     @Tag(3) long endOffset,
-    @Tag(4) List<Long> objectionOffsets) {
+    @Tag(4) List<Long> objectionOffsets,
+    @Tag(5) List<LostRecords.Sample> samples) {
   static final ProtoCodec<LossStamp> CODEC = ProtoCodec.of(LossStamp.class);
 
   LostRecords lost() {
-    return new LostRecords(stream, endOffset);
+    return new LostRecords(stream, endOffset, samples);
   }
 }

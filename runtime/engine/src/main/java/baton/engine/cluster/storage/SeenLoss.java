@@ -43,9 +43,9 @@ final class SeenLoss {
   }
 
   /**
-   * The loss that was seen in that cluster's log, unless the records are back. They are if the log
-   * is long enough and lacks the objection, since it is then another copy than the one that lost
-   * them.
+   * The loss that was seen in that cluster's log, unless the records are back. A log that lacks the
+   * objection is another copy than the one that lost them. If it lacks them too, this objects anew
+   * and throws.
    */
   Optional<LostRecords> standingIn(long clusterId, String worker) {
     Optional<LossStamp> found = Optional.ofNullable(disk.read(KEY)).map(LossStamp.CODEC::decode);
@@ -57,11 +57,21 @@ final class SeenLoss {
     if (raised.isEmpty()) {
       keep(clusterId, lost, worker);
     } else if (Objections.lacksOneForLoss(clusterId, worker, raised.getFirst(), log)) {
-      log.requireEnd(lost.stream(), lost.endOffset());
+      requireBackOrObject(clusterId, lost, worker);
       disk.writeLasting(new Change(KEY, null));
       return Optional.empty();
     }
     return Optional.of(lost);
+  }
+
+  /** Only the listener may append to a log that is found to lack records. */
+  private void requireBackOrObject(long clusterId, LostRecords lost, String worker) {
+    log.onLoss(_ -> keep(clusterId, lost, worker));
+    try {
+      log.requireBack(lost);
+    } finally {
+      log.onLoss(_ -> {});
+    }
   }
 
   /** The workers that have seen a loss. This one withdraws if an operator has deleted its store. */
@@ -83,7 +93,8 @@ final class SeenLoss {
   }
 
   private void write(long clusterId, LostRecords lost, List<Long> objectionOffsets) {
-    LossStamp stamp = new LossStamp(clusterId, lost.stream(), lost.endOffset(), objectionOffsets);
+    LossStamp stamp =
+        new LossStamp(clusterId, lost.stream(), lost.endOffset(), objectionOffsets, lost.samples());
     disk.writeLasting(new Change(KEY, LossStamp.CODEC.encode(stamp)));
   }
 }

@@ -195,7 +195,8 @@ public final class Witness {
 
   /**
    * Call it before a generation that was not planned. Throws {@link LogUnavailable} while another
-   * worker objects. An objection of this one is withdrawn, since it has given up its disk's state.
+   * worker objects, or {@link FatalException} if one has seen a loss in a log that this process had
+   * accepted. An objection of this one is withdrawn, since it has given up its disk's state.
    */
   public void requireNoObjection(ControlLogState logState, String worker) {
     Snapshot latest = logState.snapshot().orElseThrow();
@@ -207,7 +208,10 @@ public final class Witness {
     SortedSet<String> witnesses = seenLoss.witnessesIn(latest, worker);
     isObjectedTo = !objectors.isEmpty() || !witnesses.isEmpty();
     if (!witnesses.isEmpty()) {
-      throw new LogUnavailable(SeenLoss.describe(witnesses));
+      // A process that has used this log may know of claims that only this copy has. If it waited,
+      // it would take the return of the right one for another loss. A new one appends nothing.
+      String why = SeenLoss.describe(witnesses);
+      throw acceptedId.isPresent() ? new FatalException(why) : new LogUnavailable(why);
     }
     if (!objectors.isEmpty()) {
       throw new LogUnavailable(
