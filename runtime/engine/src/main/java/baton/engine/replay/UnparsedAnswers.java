@@ -13,7 +13,7 @@ import baton.steps.release.CompilerRelease;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.TreeSet;
 
 /**
  * The answers to effects that a worker of 0.3.0 aborted before they reached their entities. Its
@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 final class UnparsedAnswers {
   private final Program program;
   private final List<LoggedBatch> batches;
-  private final NavigableSet<Long> positions = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Long> positions = new TreeSet<>();
 
   UnparsedAnswers(Program program, List<LoggedBatch> batches) {
     this.program = program;
@@ -37,7 +37,7 @@ final class UnparsedAnswers {
   }
 
   /** 0.3.0 logged each batch as one part. */
-  void findIn(BatchPart part) {
+  synchronized void findIn(BatchPart part) {
     if (batches.isEmpty()) {
       return;
     }
@@ -57,14 +57,14 @@ final class UnparsedAnswers {
   }
 
   /** Such an answer must not commit now. Its effect stays pending, and is delivered again. */
-  Outcome asItFirstRan(long position, Outcome replayed) {
+  synchronized Outcome asItFirstRan(long position, Outcome replayed) {
     return replayed instanceof Outcome.Committed && positions.contains(position)
         ? new Outcome.Aborted(Errors.json("baton.Unsupported", "the answer could not be parsed"))
         : replayed;
   }
 
   /** If so, that batch's digest cannot be checked. */
-  boolean hasAnyIn(LoggedBatch logged) {
+  synchronized boolean hasAnyIn(LoggedBatch logged) {
     return !positions.subSet(logged.batch().firstPosition(), logged.endPosition()).isEmpty();
   }
 
