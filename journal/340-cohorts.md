@@ -71,3 +71,5 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 - If each chain depends on the end of the one before, and their objects do not fit the host, each link still takes a round trip, in half of the host's time.
 - Requests that share few cold objects still thrash where a loan takes a quarter of a second. They wait for recalls and are hardly ever struck, so no cohort forms. Nothing was tried.
 - The fall of sales when [a new object becomes hot](244-why-hot-events-collapsed.md) was not reproduced. A queue that waits 18 times in a convoy now forms a cohort.
+
+**On real processes,** an independent test ran traffic in which 8% of the calls have changing keys, on three workers and four busy cores, in turn and with every reply checked. 6bb318af did 2,000, 2,100 and 1,900 calls a second, and 0.3.0 did 3,100, 2,800 and 2,900. The longest waits fell from 3.6 to 3.9 s to 2.1 to 2.8 s. That compares whole builds, so the digests are in it too.

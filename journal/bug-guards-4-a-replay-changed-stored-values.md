@@ -18,6 +18,7 @@ It served. Fields that clients had read as 08:00 were 09:00, and effects went ou
 `ClusterTest` used `cluster down` as a blackout. It now kills every process itself.
 The new messages changed the simulator's draws, and two tests of `LongRequestsTest` then failed on their one seed. Each had held only by chance: without the new digest they fail on 11 and 21 of 60 seeds, and with it on 12 and 19.
 They now run 12 and 20 seeds. The walks' limit is for the mean, and a writer may see a third read's answer once in 50 times.
+An independent reading found those replacements looser for a single seed. So the first limits are kept as two expected failures, and as a known issue.
 
 **Cost.** See page 310. From cluster version 16 on, a batch has a flag for the new digest, its input may name entities that the digest leaves out, and owners answer a `Keep`.
 
