@@ -36,14 +36,14 @@ def sized_like_cluster_up(workers, megabytes):
                  [f"-Xmx{log_heap}m", *(["-XX:TieredStopAtLevel=1"] if cores <= 2 else [])])
 
 
-def compiled(sources, folder):
-    run(BATON, "compile", sources, "-o", folder / "app.jar", stdout=subprocess.DEVNULL)
+def compiled(sources, folder, baton=BATON):
+    run(baton, "compile", sources, "-o", folder / "app.jar", stdout=subprocess.DEVNULL)
     return folder / "app.jar"
 
 
 class Cluster:
     def __init__(self, flags, cleanup, app, workers, sizes, kit=None, worker_flags=(), zones=(), disks=None,
-                 timeout_seconds=150):
+                 timeout_seconds=150, baton=BATON):
         """No workers means one `baton dev`.
 
         With `disks="own"` every node has a disk that can fill up and lose power. With "slow" each log node has one that can be
@@ -74,6 +74,7 @@ class Cluster:
             self.cgroup.mkdir()
             cleanup.callback(self.cgroup.rmdir)
         for node in self.nodes:
+            node.baton = baton
             cleanup.callback(node.kill)
 
     @staticmethod

@@ -22,6 +22,7 @@ class Node:
         self.home, self.disk, self.data = home, disk, disk / "data"
         self.output, self.is_log = home / "output.txt", name.startswith("log")
         self.process, self.was_damaged = None, False
+        self.baton = BATON  # The release from which it starts next.
         # The firewall knows a node's packets by its group.
         self.group = (54_400 if self.is_log else 54_300) + int(name.split("-")[1]) if allows("firewall") else None
         disk.mkdir(parents=True, exist_ok=True)
@@ -41,7 +42,7 @@ class Node:
         return self.secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem", kafka_config=properties)
 
     def found_cluster(self) -> None:
-        subprocess.run([BATON, "init", self.app, "--log", self.logs, *self.peer_secrets()], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([self.baton, "init", self.app, "--log", self.logs, *self.peer_secrets()], check=True, stdout=subprocess.DEVNULL)
 
     def command(self):
         common = ["--dir", self.data, *self.flags]
@@ -62,7 +63,7 @@ class Node:
             environment |= {"LD_PRELOAD": f"{self.kit}/clock.so", "CLOCK_FILE": f"{self.home}/clock"}
         with self.output.open("a") as output:
             print(time.strftime("==== started at %T"), file=output, flush=True)
-            self.process = subprocess.Popen([BATON, *map(str, self.command())], env=os.environ | environment,
+            self.process = subprocess.Popen([self.baton, *map(str, self.command())], env=os.environ | environment,
                                             group=self.group, start_new_session=True,
                                             stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         (self.home / "pid").write_text(str(self.process.pid))

@@ -16,14 +16,16 @@ from harness.trial import Application
 class Recording(Application):
     """The recorder reads nothing back until `end`, so every fault comes before that."""
 
-    def __init__(self, flags: Namespace, sources: Path, arguments: Iterable[object]) -> None:
+    def __init__(self, flags: Namespace, sources: Path, arguments: Iterable[object], baton: Path = BATON) -> None:
+        """That release compiles the application, and the cluster begins on it."""
+        self.baton = baton
         self.folder, self.sources, self.arguments = flags.dir, sources, [str(word) for word in arguments]
         self.history = flags.dir / "history.ndjson"
         self.clock_start: float | None = None
         self.load_has_begun, self.load_has_ended = threading.Event(), threading.Event()
 
     def prepare(self) -> dict[str, object]:
-        return {"app": compiled(self.sources, self.folder)}
+        return {"app": compiled(self.sources, self.folder, self.baton), "baton": self.baton}
 
     def begin(self, cluster: Cluster, cleanup: ExitStack) -> None:
         self.recorder = subprocess.Popen(

@@ -7,11 +7,12 @@ import itertools
 import random
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from harness import faults
 from harness.cluster import Cluster, sized_like_cluster_up
-from harness.host import HOME, KESTREL, run
+from harness.host import BATON, HOME, KESTREL, run
 from harness.node import Node
 from harness.recording import Recording
 from harness.trial import attempt, run_trial
@@ -77,10 +78,9 @@ class Striker:
         time.sleep(self.rng.uniform(SHORTEST_SECONDS, LONGEST_SECONDS))
 
 
-def application_of(flags: argparse.Namespace) -> tuple[Path, list[object]]:
-    """Returns its sources, and the arguments of `baton faults run` that say what to send."""
+def application_of(flags: argparse.Namespace, count: int) -> tuple[Path, list[object]]:
+    """Returns its sources, and the arguments of `baton faults run` that say what to send. The count is for a profile."""
     if flags.app in PROFILES:
-        count = flags.count or max(1000, flags.rate) * LOAD_SECONDS_FOR_EACH_FAULT * len(flags.faults)
         return HOME / "examples" / flags.app / "src/main/java", ["--profile", flags.profile or PROFILES[flags.app], "--count", count]
     if flags.app not in GENERATED:
         if not flags.requests:
@@ -92,13 +92,19 @@ def application_of(flags: argparse.Namespace) -> tuple[Path, list[object]]:
     return sources, [sources, "--requests", requests.name]
 
 
-def main(flags: argparse.Namespace) -> bool:
-    sources, arguments = application_of(flags)
+def run_recorded(flags: argparse.Namespace, count: int, schedule: Callable[[Cluster, Recording], None], baton: Path = BATON) -> bool:
+    sources, arguments = application_of(flags, count)
     answers, port = flags.answer or ANSWERS.get(flags.app, []), flags.port + RECEIVER_PORT_OFFSET
     arguments += [f"--answer={answer}" for answer in answers]
-    recording = Recording(flags, sources, [*arguments, "--receiver-port", port, "--rate", flags.rate, "--seed", flags.seed, *flags.others])
+    arguments += ["--receiver-port", port, "--rate", flags.rate, "--seed", flags.seed, *flags.others]
+    recording = Recording(flags, sources, arguments, baton)
+    effects = [f"--effect={name}=http://127.0.0.1:{port}/" for name in sorted({answer.split("=")[0] for answer in answers})]
+    return bool(run_trial(flags, recording, lambda cluster: schedule(cluster, recording), workers=flags.workers, worker_flags=effects,
+                          timeout_seconds=RETURN_SECONDS, sizes=sized_like_cluster_up(flags.workers, flags.worker_memory)))
 
-    def schedule(cluster: Cluster) -> None:
+
+def main(flags: argparse.Namespace) -> bool:
+    def schedule(cluster: Cluster, recording: Recording) -> None:
         rng = random.Random(flags.seed)
         striker = Striker(cluster, rng)
         for count, fault in enumerate(itertools.cycle(rng.sample(flags.faults, len(flags.faults)))):
@@ -106,9 +112,7 @@ def main(flags: argparse.Namespace) -> bool:
                 return
             striker.strike(fault)
 
-    effects = [f"--effect={name}=http://127.0.0.1:{port}/" for name in sorted({answer.split("=")[0] for answer in answers})]
-    return bool(run_trial(flags, recording, schedule, workers=flags.workers, worker_flags=effects, timeout_seconds=RETURN_SECONDS,
-                          sizes=sized_like_cluster_up(flags.workers, flags.worker_memory)))
+    return run_recorded(flags, flags.count or max(1000, flags.rate) * LOAD_SECONDS_FOR_EACH_FAULT * len(flags.faults), schedule)
 
 
 def fault_names(text: str) -> list[str]:
@@ -118,15 +122,19 @@ def fault_names(text: str) -> list[str]:
 
 
 def add_flags(parser: argparse.ArgumentParser) -> None:
+    add_load_flags(parser)
+    parser.add_argument("--faults", type=fault_names, default=FAULTS, help=f"of {','.join(FAULTS)}; by default all")
+    parser.add_argument("--count", type=int, help=f"requests of a profile; by default {LOAD_SECONDS_FOR_EACH_FAULT} s for each fault")
+
+
+def add_load_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("app", help=f"{', '.join([*PROFILES, *GENERATED])}, or the path of your own")
     parser.add_argument("--requests", help="the file of requests for an application of your own")
     parser.add_argument("--answer", action="append", default=[], metavar="CLASS=JSON", help="receive those effects, and answer so")
-    parser.add_argument("--faults", type=fault_names, default=FAULTS, help=f"of {','.join(FAULTS)}; by default all")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory", type=int, default=2000, metavar="MB")
     parser.add_argument("--profile", help="another of that example's, as in `baton bench`")
     parser.add_argument("--rate", type=int, default=1000, help="requests a second; 0 is flat out")
-    parser.add_argument("--count", type=int, help=f"requests of a profile; by default {LOAD_SECONDS_FOR_EACH_FAULT} s for each fault")
     parser.add_argument("--seed", type=int, default=random.randrange(2**48), help="decides the requests and the faults")
     parser.add_argument("--generator-flag", action="append", default=[], help="for its gen.py, as in --generator-flag=--count=100000")
     parser.set_defaults(takes_other_flags=True)
