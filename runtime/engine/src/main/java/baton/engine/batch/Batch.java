@@ -47,7 +47,7 @@ public record Batch(
     return new Facts(position, timeMillis, seedHigh, seedLow, lowerLimits);
   }
 
-  public Batch in(String otherEnvironment) {
+  public Batch in(String otherEnvironment, boolean digestsWritesThere) {
     return new Batch(
         firstPosition,
         timeMillis,
@@ -56,7 +56,7 @@ public record Batch(
         limits,
         idRules,
         otherEnvironment,
-        digestsWrites);
+        digestsWritesThere);
   }
 
   public Batch movedTo(long position, long laterTimeMillis, IdRules laterRules) {

@@ -20,6 +20,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ class RestoredPositionsTest {
 
   private void runFrom(long position) {
     manifests = newWriter(position);
-    manifests.replayed(0, "");
+    manifests.replayed(0, "", CompilerRelease.NEWEST);
     LongStream.range(0, BATCH_COUNT)
         .map(number -> position + number * BATCH_POSITIONS)
         .forEach(first -> settle(first));

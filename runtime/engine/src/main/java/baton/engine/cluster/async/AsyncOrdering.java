@@ -27,6 +27,7 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Message;
 import baton.engine.replay.InputReader;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The leader's side of the async scheduler. It has the committed batches replayed, and then has the
@@ -49,6 +51,10 @@ final class AsyncOrdering implements Ordering {
   private final WorkerClock clock;
   private final AsyncPackets packets;
   private final Function<AsyncControl.Serve, AsyncContext> contextFrom;
+
+  /** That of the code, which is known once this worker is restored. */
+  private final Supplier<CompilerRelease> compiler;
+
   private final Consumer<AsyncControl.ReplayBatches> replayHere;
   private final ClusterClock clusterClock;
   private final List<LoggedBatch> toReplay;
@@ -110,6 +116,7 @@ final class AsyncOrdering implements Ordering {
       SchedulerContext context,
       AsyncPackets packets,
       Function<AsyncControl.Serve, AsyncContext> contextFrom,
+      Supplier<CompilerRelease> compiler,
       Consumer<AsyncControl.ReplayBatches> replayHere,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
@@ -118,6 +125,7 @@ final class AsyncOrdering implements Ordering {
     this.context = context;
     this.packets = packets;
     this.contextFrom = contextFrom;
+    this.compiler = compiler;
     this.replayHere = replayHere;
     this.clusterClock = clusterClock;
     settings = context.settings().batches();
@@ -295,7 +303,7 @@ final class AsyncOrdering implements Ordering {
       return;
     }
     context.telemetry().count("replay_nanos", clock.monotonicNanos() - replayStartNanos);
-    manifests.replayed(reached.digest(), choice.environment());
+    manifests.replayed(reached.digest(), choice.environment(), compiler.get());
     AsyncControl.Serve serve =
         new AsyncControl.Serve(
             manifests.first(),

@@ -221,6 +221,7 @@ public final class AsyncScheduler implements Scheduler {
             context,
             packets,
             this::contextFrom,
+            () -> program.compiler(),
             batches -> replay.add(batches),
             controlLog,
             streamOffsets,

@@ -14,6 +14,7 @@ import baton.engine.cluster.control.UnsettledBatches;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -90,9 +91,7 @@ public final class ManifestWriter {
             context.ports().platform().secretRandom(),
             context.ports().platform().secretRandom(),
             context.settings().limits(),
-            new IdRules(horizonMillis, context.settings().batches().datedIdsOnly()),
-            "",
-            context.channel().roster().version() >= ClusterVersion.V0_3_1);
+            new IdRules(horizonMillis, context.settings().batches().datedIdsOnly()));
     recordedEnd = first.firstPosition();
   }
 
@@ -106,12 +105,17 @@ public final class ManifestWriter {
    * the replay has reached, if a restore cut its last batch short.
    *
    * @param environment that in which this generation runs its calls
+   * @param compiler that of its code. The writes of code from before 0.3.1 are not digested, since
+   *     they may depend on when a migrated entity was last encoded
    */
-  public void replayed(long digest, String environment) {
+  public void replayed(long digest, String environment, CompilerRelease compiler) {
     if (queue != null) {
       throw new IllegalStateException("the replay has ended twice");
     }
-    first = first.in(environment);
+    boolean digestsWrites =
+        context.channel().roster().version() >= ClusterVersion.V0_3_1
+            && compiler.isAtLeast(CompilerRelease.V0_3_1);
+    first = first.in(environment, digestsWrites);
     queue = new CommitQueue(first, digest);
   }
 

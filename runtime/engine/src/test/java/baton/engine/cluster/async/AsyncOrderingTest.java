@@ -24,6 +24,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.settings.Tuning;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.OptionalLong;
@@ -112,6 +113,7 @@ class AsyncOrderingTest {
                     Tuning.DEFAULT,
                     serve.first(),
                     0),
+            () -> CompilerRelease.NEWEST,
             /* replayHere= */ _ -> {},
             /* controlLog= */ null,
             new StreamOffsets(Snapshot.first(1, 1)),
