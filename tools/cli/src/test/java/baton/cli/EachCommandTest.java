@@ -183,11 +183,18 @@ class EachCommandTest {
       run("each", "Patron.grow", 1, "--job", "g");
       assertThat(run("each", "Member.grow", 1, "--job", "g").lines())
           .containsExactly(summary("g", 4, 0, 0));
+      assertThat(run("each", "Member.grow", 7, "--job", "g").errors()).contains("another call");
       for (String each : List.of("Member/m", "Member/p", "Patron/p", "Patron/q")) {
         assertThat(String.join("", run("inspect", each).lines())).containsPattern("\"age\" *: *2");
       }
       assertThat(run("each", "Member.leaveAndLook", "--job", "l").lines())
           .endsWith(summary("l", 1, 3, 0));
+
+      // The entity that has the usual ID of a shared key may be gone when the job goes on.
+      run("call", "Member.join", "q", 1);
+      run("each", "Patron.leave", "--job", "x");
+      assertThat(run("each", "Member.leave", "--job", "x").lines())
+          .containsExactly(summary("x", 3, 0, 0));
     }
   }
 

@@ -7,17 +7,18 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
-/** The calls that one {@code baton each} makes, with request IDs that are the same every time. */
-record BulkJob(String name, String className, String method, List<Item> items) {
+/**
+ * The calls that one {@code baton each} makes, with request IDs that are the same every time.
+ *
+ * @param classes the concrete ones that it covers, whether or not they have entities now
+ */
+record BulkJob(
+    String name, String className, String method, List<Item> items, List<String> classes) {
   /** So a job can be resumed for a week, however soon the cluster expires IDs. */
   private static final Duration DATED_AHEAD = Duration.ofDays(7);
 
@@ -45,6 +46,10 @@ record BulkJob(String name, String className, String method, List<Item> items) {
     }
   }
 
+  BulkJob(String name, String className, String method, List<Item> items) {
+    this(name, className, method, items, List.of(className));
+  }
+
   /** Whether its calls are known by their places, as those of a static workflow are. */
   boolean isNumbered() {
     return !items.isEmpty() && items.getFirst().key() == null;
@@ -66,8 +71,20 @@ record BulkJob(String name, String className, String method, List<Item> items) {
   }
 
   Call<JsonNode> callAt(int index) {
+    return callOn(classOf(items.get(index)), index);
+  }
+
+  /** The calls that have the same usual ID: those of that key in the job's other classes. */
+  List<Call<JsonNode>> namesakesAt(int index) {
+    return classes.stream()
+        .filter(each -> !each.equals(classOf(items.get(index))))
+        .map(each -> callOn(each, index))
+        .toList();
+  }
+
+  private Call<JsonNode> callOn(String owner, int index) {
     Item item = items.get(index);
-    return Call.named(classOf(item), item.key(), method, ArgumentText.read(item.argumentsJson()))
+    return Call.named(owner, item.key(), method, ArgumentText.read(item.argumentsJson()))
         .withId(idAt(index));
   }
 
@@ -82,15 +99,6 @@ record BulkJob(String name, String className, String method, List<Item> items) {
   /** For an entity whose usual ID has gone to one of another class with the same key. */
   String secondIdAt(int index) {
     return idOf("entity " + classOf(items.get(index)) + "/" + items.get(index).key());
-  }
-
-  /** The keys that several of its entities have. */
-  Set<String> sharedKeys() {
-    if (items.stream().allMatch(item -> item.subclass() == null)) {
-      return Collections.emptySet();
-    }
-    Set<String> seen = new HashSet<>();
-    return items.stream().map(Item::key).filter(key -> !seen.add(key)).collect(Collectors.toSet());
   }
 
   String idOf(String subject) {

@@ -91,7 +91,7 @@ public final class EachCommand implements Callable<Integer> {
     AdminClient cluster = new AdminClient(connection, settings);
     BulkJob job;
     try {
-      job = new BulkJob(name, names[0], names[1], items(cluster, names[0], names[1]));
+      job = jobOf(cluster, names[0], names[1]);
     } catch (OutOfMemoryError tooMany) {
       throw new UsageException(
           "Nothing was run. The job does not fit this command's memory: give it a file of under 1 GB, or more heap with BATON_JAVA_OPTS=-Xmx.",
@@ -115,12 +115,14 @@ public final class EachCommand implements Callable<Integer> {
     }
   }
 
-  private List<BulkJob.Item> items(AdminClient cluster, String className, String method)
+  private BulkJob jobOf(AdminClient cluster, String className, String method)
       throws IOException, InterruptedException {
     JsonNode paths = ArgumentText.read(cluster.get("/v1/openapi.json")).path("paths");
-    List<String> classes = classesWith(paths, className, method);
+    List<String> classes = classesWith(paths, className, method, file == null);
     if (!classes.isEmpty()) {
-      return entityItems(cluster, classes, className, method);
+      List<BulkJob.Item> items = entityItems(cluster, classes, className, method);
+      return new BulkJob(
+          name, className, method, items, file == null ? classes : List.of(className));
     } else if (!paths.has("/v1/call/%s/%s".formatted(className, method))) {
       throw new UsageException("There is no workflow " + workflow + ".");
     } else if (file == null || !arguments.isEmpty()) {
@@ -128,11 +130,12 @@ public final class EachCommand implements Callable<Integer> {
           workflow
               + " is static, so give it no ARG, and --from a file with each call's arguments.");
     }
-    return new JobFile(file).arguments();
+    return new BulkJob(name, className, method, new JobFile(file).arguments());
   }
 
   /** The concrete classes that have the workflow, and are the named one or derive from it. */
-  private static List<String> classesWith(JsonNode paths, String className, String method) {
+  static List<String> classesWith(
+      JsonNode paths, String className, String method, boolean needsSubclasses) {
     Map<String, List<String>> classesByType = new TreeMap<>();
     String concrete = null;
     for (Map.Entry<String, JsonNode> path : paths.properties()) {
@@ -142,7 +145,12 @@ public final class EachCommand implements Callable<Integer> {
       String owner = path.getValue().at("/post/tags/0").asText();
       JsonNode types = path.getValue().at("/post/x-types"); // Its own binary name comes first.
       if (types.isMissingNode()) {
-        throw new UsageException("Nothing was run. Upgrade the workers to this release first.");
+        if (needsSubclasses && !owner.equals(className)) {
+          throw new UsageException(
+              "Nothing was run. The worker does not say whether %s extends %s; upgrade it, or give the keys with --from."
+                  .formatted(owner, className));
+        }
+        types = ArgumentText.JSON.createArrayNode().add(owner);
       }
       concrete = owner.equals(className) ? types.path(0).asText() : concrete;
       for (JsonNode type : types) {

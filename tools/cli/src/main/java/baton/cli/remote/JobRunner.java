@@ -13,13 +13,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /**
  * Makes a job's calls, many at a time, and reports their replies in the job's order. It keeps no
@@ -40,7 +40,6 @@ final class JobRunner {
   private record Sent(int index, Future<Reply> reply) {}
 
   private final BulkJob job;
-  private final Set<String> sharedKeys;
   private final BatonClient client;
   private final Existence existence;
   private final BitSet earlier;
@@ -73,7 +72,6 @@ final class JobRunner {
       PrintWriter out,
       PrintWriter err) {
     this.job = job;
-    sharedKeys = job.sharedKeys();
     this.client = client;
     this.existence = existence;
     this.earlier = earlier;
@@ -132,15 +130,34 @@ final class JobRunner {
     }
   }
 
+  /**
+   * An entity takes its second ID only once a namesake's call is seen to hold the usual one. A
+   * conflict alone is no proof, since the entity itself may have been called with other arguments.
+   * The ID is used by then, so sending the namesakes' calls runs nothing.
+   */
   private CompletableFuture<Reply> sendAt(int index) {
     Call<?> call = job.callAt(index);
-    return send(call)
+    return afterConflict(
+        send(call),
+        conflict -> {
+          CompletableFuture<Reply> holder = CompletableFuture.failedFuture(conflict);
+          for (Call<?> namesake : job.namesakesAt(index)) {
+            holder = afterConflict(holder, _ -> client.submitForReply(namesake));
+          }
+          return holder.thenCompose(_ -> send(call.withId(job.secondIdAt(index))));
+        });
+  }
+
+  private static CompletableFuture<Reply> afterConflict(
+      CompletableFuture<Reply> reply, Function<Throwable, CompletableFuture<Reply>> next) {
+    // A copy wraps its failure, as each later stage does.
+    return reply
+        .copy()
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof Rejected rejected
                         && rejected.reason().equals("conflict")
-                        && sharedKeys.contains(job.items().get(index).key())
-                    ? send(call.withId(job.secondIdAt(index)))
+                    ? next.apply(failure)
                     : CompletableFuture.failedFuture(failure));
   }
 
