@@ -55,6 +55,10 @@ public record ClusterFolder(Path path) {
       throw new UsageException(
           "%s is the log within a data folder. Give --dir %s."
               .formatted(path, path.toAbsolutePath().normalize().getParent()));
+    } else if (!hasDevLog(path) && hasDevLog(path.resolve("log"))) {
+      throw new UsageException(
+          "%1$s is a data folder itself, as after a restore to that path. Give --dir %1$s."
+              .formatted(path.resolve("log")));
     }
   }
 

@@ -30,6 +30,15 @@ class LogFolderTest {
         .hasMessageEndingWith("--dir " + data + ".");
   }
 
+  @Test
+  void noEmptyClusterIsFoundedAroundARestore() throws Exception {
+    Path restored = folder.resolve("log");
+    appendAt(restored);
+
+    assertThatThrownBy(() -> ClusterFolder.requireNoInnerLog(folder))
+        .hasMessageEndingWith("--dir " + restored + ".");
+  }
+
   private static void appendAt(Path where) throws Exception {
     LogOptions options = new LogOptions();
     options.where = where.toString();
