@@ -42,6 +42,7 @@ final class ExactArguments {
       for (Remaking way : Remaking.waysFor(value.getClass())) {
         try {
           way.make(ResultReader.fieldsOfArgument(json, type));
+          way.prefer();
           return;
         } catch (Remaking.Changed e) {
           change = change == null ? e.getMessage() : change;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -39,16 +40,29 @@ record Remaking(Executable maker, List<Field> fields) {
 
   private static final int MAX_ASSIGNMENTS = 5_040;
 
-  private static final ClassValue<List<Remaking>> OF_PLAIN_CLASSES =
+  private static final ClassValue<AtomicReference<List<Remaking>>> OF_PLAIN_CLASSES =
       new ClassValue<>() {
         @Override
-        protected List<Remaking> computeValue(Class<?> type) {
-          return ofPlainClass(type).toList();
+        protected AtomicReference<List<Remaking>> computeValue(Class<?> type) {
+          return new AtomicReference<>(ofPlainClass(type).toList());
         }
       };
 
   static List<Remaking> waysFor(Class<?> type) throws NoSuchMethodException {
-    return type.isRecord() ? List.of(ofRecord(type)) : OF_PLAIN_CLASSES.get(type);
+    return type.isRecord() ? List.of(ofRecord(type)) : OF_PLAIN_CLASSES.get(type).get();
+  }
+
+  /** Puts this way first, since a class may have thousands, and an argument many objects. */
+  void prefer() {
+    if (!maker.getDeclaringClass().isRecord()) {
+      OF_PLAIN_CLASSES
+          .get(maker.getDeclaringClass())
+          .updateAndGet(
+              ways ->
+                  equals(ways.get(0))
+                      ? ways
+                      : Stream.concat(Stream.of(this), ways.stream()).distinct().toList());
+    }
   }
 
   static Remaking ofRecord(Class<?> type) throws NoSuchMethodException {

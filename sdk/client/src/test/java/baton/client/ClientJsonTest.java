@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -312,6 +313,34 @@ class ClientJsonTest {
     assertRefused(new Post("ann", "R&D"), Post.class);
     assertThat(ClientJson.toJson(new Post("ann", "b"), typeOf(Post.class)))
         .hasToString("{\"html\":\"b\",\"author\":\"ANN\"}");
+  }
+
+  static final class Address {
+    static final AtomicInteger MADE = new AtomicInteger();
+
+    final String street;
+    final String town;
+    final String region;
+    final String country;
+
+    Address(String a, String b, String c, String d) {
+      MADE.incrementAndGet();
+      country = a;
+      region = b;
+      town = c;
+      street = d;
+    }
+  }
+
+  @Test
+  void theOrderOfAConstructorsParametersIsNotSoughtForEachObject() {
+    Address address = new Address("a", "b", "c", "d");
+    ClientJson.toJson(address, typeOf(Address.class));
+    Address.MADE.set(0);
+
+    ClientJson.toJson(address, typeOf(Address.class));
+
+    assertThat(Address.MADE).hasValue(1);
   }
 
   static final class SoldOut {
