@@ -62,6 +62,16 @@ class JsonTextTest {
     assertThat(CallBytes.identity(retry)).isEqualTo(CallBytes.identity(first));
   }
 
+  /** These are two lists, so the second should conflict. JSON does not tell a list from a set. */
+  @Test
+  void knownIssueAnotherListPassesForARetryWhereACollectionIsDeclared() {
+    Catalogue catalogue = Catalogue.of(List.of(Depot.class), List.of());
+    byte[] first = catalogue.encode("Depot", null, "book", "[[\"a\",\"a\",\"b\"]]");
+    byte[] other = catalogue.encode("Depot", null, "book", "[[\"a\",\"b\",\"a\"]]");
+
+    assertThat(CallBytes.identity(other)).isEqualTo(CallBytes.identity(first));
+  }
+
   @Test
   void anAnswerKeepsHalfOfASurrogatePair() {
     assertThat(ResponseReader.answerIn(null, 200, "\"ab\\ud83d\"")).isEqualTo("\"ab\\ud83d\"");
