@@ -110,6 +110,50 @@ class EvictionTest extends ClusterFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {12, 35})
+  void nobodyGoesWhenSharedStorageReturnsForOneWorkerAfterAnother(int stalledSeconds) {
+    form(5);
+    stallEveryDiskFor(stalledSeconds * SECOND);
+    for (SimulatedMachine machine : cluster.machines) {
+      machine.disk.stall.end();
+      eventLoop.runFor(500 * MILLI);
+    }
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(notices).doesNotContain(LifecycleEvent.FOUND_STRAGGLER);
+    assertThat(memberNames()).hasSize(5);
+  }
+
+  @Test
+  void aDiskThatDoesNotReturnWithTheOthersCostsOnlyItsWorker() {
+    form(5);
+    SimulatedMachine stalled = machineOf(2);
+    stallEveryDiskFor(35 * SECOND);
+    cluster.machines.stream().filter(it -> it != stalled).forEach(it -> it.disk.stall.end());
+    eventLoop.runFor(6 * SECOND);
+
+    assertThat(memberNames()).hasSize(4).doesNotContain(stalled.name());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 4", "28, 20"})
+  void aFailoverWhileEveryDiskIsStalledCostsNoOtherWorker(int workerCount, int killed) {
+    form(workerCount);
+    stallEveryDiskFor(35 * SECOND);
+    machineOf(killed).stop();
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(notices).doesNotContain(LifecycleEvent.FOUND_STRAGGLER);
+  }
+
+  private void stallEveryDiskFor(long duration) {
+    cluster.machines.forEach(machine -> machine.disk.stall.begin());
+    clients.sendOver(SECOND);
+    eventLoop.runFor(duration);
+    assertThat(cluster.machines).allMatch(machine -> machine.disk.stall.holdsAny());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {6, 8})
   void aWorkerThatOnlySmallPacketsReachIsTheOnlyOtherToGoAtAFailover(int worker) {
     form(30);

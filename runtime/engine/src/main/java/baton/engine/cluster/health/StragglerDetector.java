@@ -41,6 +41,7 @@ public final class StragglerDetector {
   private final MemberChannel channel;
   private final Dismissals dismissals;
   private final StandbyCoverage coverage;
+  private final StalledMembers stalledMembers;
   private final Periodic turn;
   private final Periodic probeTurn;
   private final Periodic stallTurn;
@@ -67,6 +68,7 @@ public final class StragglerDetector {
     this.dismissals = dismissals;
     this.coverage = coverage;
     int workerCount = channel.roster().size();
+    stalledMembers = new StalledMembers(settings, clock, workerCount);
     turn = new Periodic(clock);
     probeTurn = new Periodic(clock);
     stallTurn = new Periodic(clock);
@@ -92,7 +94,7 @@ public final class StragglerDetector {
     List<HealthReport> all = monitor.subtree();
     StalledMembers.halfWay(all).forEach(coverage::askAbout);
     int memberCount = channel.roster().size();
-    List<Integer> stalled = StalledMembers.among(all, memberCount, coverage::hasOnlyCopy);
+    List<Integer> stalled = stalledMembers.among(all, coverage::hasOnlyCopy);
     if (!stalled.isEmpty() && (stalled.size() < memberCount || hasPendingJoins)) {
       for (int worker : stalled) {
         telemetry.count("straggler_stalled", 1);
