@@ -207,6 +207,9 @@ final class Generation implements MemberChannel {
     memberRole.tick(failover);
     monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0, memberRole.stalledPercent());
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));
+    if (leaderRole != null && memberRole.isServing()) {
+      clusterClock.tick();
+    }
     if (memberRole.hasTimersOrEffects()) {
       asLeader(LeaderRole::announceTimeIfDue);
     }

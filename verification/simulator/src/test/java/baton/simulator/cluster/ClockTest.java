@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.batch.Submission;
@@ -113,6 +114,47 @@ class ClockTest extends ClusterFixture {
     eventLoop.runFor(SECOND);
 
     assertThat(timeOfCall(1)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void soMayThatOfALoneWorkerWhichCannotReadTheLogs() {
+    cluster.log.hasClocks = false;
+    form(1);
+    timeOfCall(0);
+    moveAllClocks(-HOUR_MILLIS);
+    timeOfCall(1);
+    moveAllClocks(0);
+    eventLoop.runFor(30 * SECOND);
+
+    assertThat(timeOfCall(2)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void aLoneWorkerFollowsASmallCorrectionWhileItIsIdle() {
+    form(1);
+    timeOfCall(0);
+    moveAllClocks(5_000);
+    eventLoop.runFor(60 * SECOND);
+
+    assertThat(timeOfCall(1)).isCloseTo(cluster.log.wallMillis(), within(1_000L));
+  }
+
+  @Test
+  void knownIssueSlowClocksOnTheLogNodesHoldTheTimeBackAfterAnOutage() {
+    form(3);
+    timeOfCall(0);
+    cluster.log.wallSkewMillis = -HOUR_MILLIS;
+    cluster.machines.forEach(SimulatedMachine::stop);
+    eventLoop.runFor(60 * SECOND);
+    cluster.machines.forEach(SimulatedMachine::start);
+    long millis = timeOfCall(1);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(millis)
+                    .as("the true time")
+                    .isGreaterThan(eventLoop.wallMillis() - 1_000))
+        .hasMessageContaining("the true time");
   }
 
   @Test

@@ -106,10 +106,10 @@ public final class ClusterClock {
     long ownOffset = clock.wallMillis() - realMillis;
     long workersOffset = medianOfWorkers(ownOffset);
     // While two of the three agree, the log nodes are not asked.
-    if (ceilingOffset.isEmpty() || !agree(workersOffset, knownOffset.orElseThrow())) {
-      vote(workersOffset, realMillis);
-    }
-    long offset = knownOffset.orElseThrow();
+    long offset =
+        ceilingOffset.isPresent() && agree(workersOffset, knownOffset.orElseThrow())
+            ? knownOffset.orElseThrow()
+            : vote(workersOffset, realMillis);
     if (agree(ownOffset, offset)) {
       return realMillis + ownOffset;
     }
@@ -117,6 +117,13 @@ public final class ClusterClock {
       warnOnce(workersOffset - offset);
     }
     return realMillis + offset;
+  }
+
+  /** Only for a leader that serves. The time gains only as it is read, and must also while idle. */
+  public void tick() {
+    if (ceilingOffset.isPresent()) {
+      var _ = millis();
+    }
   }
 
   /** Forgets this worker's earlier steady time, since other leaders may have gone by another. */
@@ -151,11 +158,12 @@ public final class ClusterClock {
    * If the log nodes cannot be read, several workers take their vote too, but a lone one does not.
    * A new cluster has no known time, and takes the earlier of the other two.
    */
-  private void vote(long workersOffset, long realMillis) {
+  private long vote(long workersOffset, long realMillis) {
     OptionalLong logMillis = clock.logMillis();
     if (logMillis.isEmpty() && offsetsByWorker.isEmpty()) {
-      learn(Math.min(workersOffset, knownOffset.orElse(workersOffset)), /* isConfirmed= */ false);
-      return;
+      // The known time does not follow a lone clock back, since nothing could raise it again.
+      knownOffset = OptionalLong.of(knownOffset.orElse(workersOffset));
+      return Math.min(workersOffset, knownOffset.getAsLong());
     }
     long logOffset = logMillis.isPresent() ? logMillis.getAsLong() - realMillis : workersOffset;
     long median =
@@ -164,6 +172,7 @@ public final class ClusterClock {
             Math.min(workersOffset, logOffset),
             Math.max(workersOffset, logOffset));
     learn(Math.min(median, reachableOffset(realMillis)), agree(workersOffset, logOffset));
+    return knownOffset.orElseThrow();
   }
 
   /** Uses up the gain that has been earned since the last call. */
