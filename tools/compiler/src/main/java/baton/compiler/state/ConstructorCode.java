@@ -70,11 +70,18 @@ final class ConstructorCode {
           .filter(index -> accesses(index, PUTFIELD, field))
           .forEach(assignments::set);
     }
-    // If there is only one, nothing else in the blocks around it chooses its value.
-    return Optional.of(assignments)
-        .filter(all -> all.cardinality() == 1)
-        .flatMap(only -> statements.innermostAt(only.nextSetBit(0)))
-        .orElseGet(() -> statements.feeding(assignments));
+    // If all are alike and no handler passes them by, the blocks around them choose nothing.
+    List<Optional<BitSet>> alone = assignments.stream().mapToObj(statements::innermostAt).toList();
+    boolean isFixed =
+        alone.stream().allMatch(Optional::isPresent)
+            && alone.stream()
+                    .map(each -> FieldInitialisers.textOf(instructionsOf(each.orElseThrow())))
+                    .distinct()
+                    .count()
+                == 1
+            && upToAssignment(field, statements::targetsOf)
+                .noneMatch(index -> Instructions.isReturn(statements.at(index)));
+    return isFixed ? alone.getFirst().orElseThrow() : statements.feeding(assignments);
   }
 
   /** The instructions that those edges lead to while the field has not been assigned. */

@@ -153,7 +153,7 @@ public final class FieldInitialisers {
     return className.replaceFirst("(\\$\\$(Lambda\\$new|inlined\\$.*))\\$[0-9]+$", "$1");
   }
 
-  private static List<String> textOf(List<AbstractInsnNode> value) {
+  static List<String> textOf(List<AbstractInsnNode> value) {
     Map<Integer, Integer> numbers = new HashMap<>();
     IntUnaryOperator numbering = slot -> numbers.computeIfAbsent(slot, _ -> numbers.size());
     return value.stream()

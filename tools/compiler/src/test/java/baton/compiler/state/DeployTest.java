@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -305,6 +306,27 @@ class DeployTest {
             .replace("super(key);", constructor));
 
     assertThat(read("ann")).isEqualTo("[1, 2, 3, 4]");
+  }
+
+  @Test
+  void anAssignmentCountsInAFinallyButNotWhereAHandlerPassesItBy() {
+    start(shop("", "0"));
+    String constructor =
+        "super(key); try { Long.parseLong(key); valid = true; } catch (NumberFormatException e) {} finally { q = 1; }";
+    accept(shop("boolean valid; int q;", "List.of(valid, q)").replace("super(key);", constructor));
+
+    assertThat(read("ann")).isEqualTo("[false, 1]");
+  }
+
+  @Test
+  void knownIssueAnInitialiserWhoseObjectAlsoMeetsAParameterIsTakenForNone() {
+    start(shop("", "0"));
+    String constructor =
+        "super(key); var usual = List.of(\"a\"); tags = usual; usual.contains(key);";
+    accept(shop("List<String> tags;", "tags").replace("super(key);", constructor));
+    String tags = read("ann");
+
+    assertThatThrownBy(() -> assertThat(tags).isEqualTo("[a]")).hasMessageContaining("null");
   }
 
   @Test

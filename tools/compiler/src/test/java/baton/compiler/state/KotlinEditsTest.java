@@ -132,6 +132,24 @@ class KotlinEditsTest {
         folder);
   }
 
+  @Test
+  void knownIssueAValueClassThatARunOnlyUnwrapsMayBecomeAnother(@TempDir Path folder)
+      throws IOException {
+    String statements = "val x = fee(); await(\"go\") { isSignalled }; x.n";
+    String helper =
+        "@JvmInline value class A(val n: Long); @JvmInline value class B(val n: Long); fun fee() = «A¦B»(5)";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
+  }
+
+  @Test
+  void knownIssueAVariableThatARunTestsForASubclassMayChangeItsTypeArgument(@TempDir Path folder)
+      throws IOException {
+    String statements = "val x = reserve(); await(\"go\") { isSignalled }; x is Ok";
+    String helper =
+        "open class Outcome<V>(val v: V); class Ok<V>(v: V) : Outcome<V>(v); fun reserve(): Outcome<«Int¦Part»> = Ok(«7¦Part(7)»)";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
+  }
+
   private static void assertWronglyAccepted(String source, Path folder) throws IOException {
     List<Cell> cells = List.of(new Cell("", "", source));
     Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
