@@ -73,3 +73,9 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 - The fall of sales when [a new object becomes hot](244-why-hot-events-collapsed.md) was not reproduced. A queue that waits 18 times in a convoy now forms a cohort.
 
 **On real processes,** an independent test ran traffic in which 8% of the calls have changing keys, on three workers and four busy cores, in turn and with every reply checked. 6bb318af did 2,000, 2,100 and 1,900 calls a second, and 0.3.0 did 3,100, 2,800 and 2,900. The longest waits fell from 3.6 to 3.9 s to 2.1 to 2.8 s. That compares whole builds, so the digests are in it too.
+
+## Long chains can still collapse
+
+What this page says of long chains was too hopeful. The 20 seeds of `SlowLoansTest` passed by chance. Once other changes had moved the simulator's draws, one waited 117 s,
+and so did about one in twelve of the seeds up to 110, such as 24, 27 and 31. The others wait about 2 s. Before cohorts it was 3 of 20. The cause was not found,
+so the test is an expected failure again, with the same limit, and with its control outside it.

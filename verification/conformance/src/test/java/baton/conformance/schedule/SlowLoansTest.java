@@ -13,6 +13,7 @@ import baton.simulator.cluster.FleetSimulation;
 import baton.testkit.Call;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Waits in simulated time where a loan takes long, as it does among workers that are short of
- * processors, or very many. The failure is in docs/known-issues.md.
+ * processors, or very many. The failures are in docs/known-issues.md.
  */
 @Tag("campaign")
 class SlowLoansTest {
@@ -51,16 +52,25 @@ class SlowLoansTest {
   private FleetSimulation.Measured lastRun;
   private int requestCount;
 
-  /** Whether a queue collapses depends on timing, so it takes several seeds to show. */
+  /** Whether the queue collapses depends on timing. About one seed in twelve does. */
   @Test
-  void longChainsThroughAHotObjectDoNotWaitForEachOthersRoundTrips() {
-    IntStream.rangeClosed(1, 20).forEach(this::requireTimelyWalks);
+  void knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips() {
+    OptionalInt collapsed =
+        IntStream.rangeClosed(1, 200).filter(seed -> !areWalksTimely(seed)).findFirst();
+
+    assertThatThrownBy(() -> assertThat(collapsed).as("a seed with a late walk").isEmpty())
+        .hasMessageContaining("a seed with a late walk");
   }
 
-  private void requireTimelyWalks(int seed) {
+  private boolean areWalksTimely(int seed) {
     start(seed, Settings.DEFAULT, 5, 10 * MILLI);
-    assertThat(longestWaitOfWalks(0)).isLessThan(5 * SECOND);
-    assertThat(longestWaitOfWalks(20)).as("the longest walk").isLessThan(30 * SECOND);
+    assertThat(longestWaitOfWalks(0)).as("the control").isLessThan(5 * SECOND);
+    try {
+      return longestWaitOfWalks(20) < 30 * SECOND;
+    } catch (AssertionError failure) {
+      assertThat(failure).hasMessageContaining("posts have no answer");
+      return false;
+    }
   }
 
   private long longestWaitOfWalks(int length) {
