@@ -9,6 +9,104 @@ a later decision has replaced says so at its top, and older ones use [older name
 Each page begins with the command that repeats it, or says that there is none. A command measures the code that is checked out, so an old figure
 needs the commit that its page names. Many figures come from a busy machine. Run `source bin/jdk.sh` before `mvn`. [The raw output](results/README.md) of past runs is kept too.
 
+## Fixes of 0.3.1
+
+The decisions:
+
+- [Digests of writes](310-digests-of-writes.md)
+- [320. Records that were stored as copies](320-records-stored-as-copies.md)
+- [Where a review learns what Kotlin declares](325-kotlin-in-the-review.md)
+- [Cohorts: a floor under a host's throughput](340-cohorts.md)
+- [Heavy requests wait at their origins](341-heavy-requests-wait-at-their-origins.md)
+- [Three votes for the time](350-three-votes-for-the-time.md)
+- [Whoever waits for a peer watches it](351-whoever-waits-watches.md)
+
+The bugs of 0.3.0, and those that their fixes caused:
+
+- [Damage to a backup showed only at its restore](bug-backup-damage-showed-at-the-restore.md)
+- [A committed effect was never delivered](bug-callers-1-effects-that-no-sweep-found.md)
+- [The Java client changed more kinds of result](bug-callers-2-more-results-that-the-client-changed.md)
+- [Ordinary map keys made valid JSON fail, and stopped every worker](bug-clients-1-table-of-names.md)
+- [A worker that had missed a deploy denied a run](bug-clients-10-stale-worker-said-unknown.md)
+- [A committed answer was called refused, and an empty optional was no answer](bug-clients-11-answers-by-hand.md)
+- [An answer that waited through a deploy lost the new fields](bug-clients-17-answer-read-by-old-code.md)
+- [The Java client changed values silently](bug-clients-6-the-java-clients-values.md)
+- [cohorts-1: one timeout starves later long calls](bug-cohorts-1-one-timeout-starves-long-calls.md)
+- [core-1: one read stops a restored cluster](bug-core-1-reservations-overtake-the-clock.md)
+- [core-2: passing `this` to a busy entity filled the heap](bug-core-2-passing-this-filled-the-heap.md)
+- [core-4: a key with the time or a counter collapses a hot object](bug-core-4-keys-that-change-between-tries.md)
+- [What the first fixes of the client and the commands broke](bug-edges-1-what-the-first-fixes-broke.md)
+- [A value class was read as another type](bug-edits-1-value-class-is-read-as-another.md)
+- [A default was ignored, and null landed in a type that has none](bug-edits-2-kotlin-default-is-ignored.md)
+- [A type changed where no signature showed it, and the run was stuck](bug-edits-3-user-3-hidden-type-arguments.md)
+- [A stored object changed under past orders](bug-edits-5-kotlin-object-changes.md)
+- [A new property lost its initialiser](bug-edits-6-kotlin-initialiser-is-skipped.md)
+- [Stored lambdas changed places](bug-edits-7-kotlin-lambdas-change-places.md)
+- [One host's clock set the cluster's time](bug-fleet-1-one-hosts-clock-sets-the-time.md)
+- [A path that dropped large packets stopped the cluster](bug-fleet-3-link-that-drops-large-packets.md)
+- [A cut that nobody noticed blocked every planned change](bug-fleet-4-unseen-cut-blocks-every-change.md)
+- [guards-1: after a crash in a rolling upgrade of the JDK, neither JDK could replay](bug-guards-1-two-jdks-in-one-generation.md)
+- [A resumed job ran a line twice](bug-guards-10-resumed-job-ran-a-line-twice.md)
+- [A note beside a token undid the revocation of another](bug-guards-12-a-slip-undid-a-revocation.md)
+- [Request IDs, a private key and control characters were printed](bug-guards-2-secrets-and-controls-in-output.md)
+- [A request that had begun outlasted its token](bug-guards-3-access-outlasted-a-token.md)
+- [guards-4: a replay on another JDK changed committed values, and nothing stopped](bug-guards-4-a-replay-changed-stored-values.md)
+- [guards-4b: a stored `ZonedDateTime` moved when its zone's rules changed](bug-guards-4b-a-stored-zoned-time-moved.md)
+- [`baton each` skipped entities or changed keys, and exited with 0](bug-guards-5-each-did-part-of-its-job.md)
+- [`cluster start` ignored a new token](bug-guards-6-start-ignored-a-new-token.md)
+- [`==` was false of one record, which an earlier version had stored as copies](bug-language-2-user-4-records-lose-their-identity.md)
+- [A deploy emptied the inherited fields of anonymous classes](bug-language-4-inherited-fields-of-anonymous-classes.md)
+- [A migrated object behaved otherwise until it was encoded again](bug-language-5-migrated-object-behaves-otherwise.md)
+- [Editing a comparison was refused, for a constant that nobody touched](bug-language-6-user-9-comparison-renames-constants.md)
+- [Members waited too long for a roster that was lost](bug-lasting-1-long-wait-for-a-lost-roster.md)
+- [A laggard led beside two empty disks](bug-lognode-1-11-laggard-beside-two-empty-disks.md)
+- [Running processes lost a log whose nodes had all moved](bug-lognode-2-clients-lose-a-moved-log.md)
+- [A worker saw the log lose records, and served at its next start](bug-lognode-3-4-a-seen-loss-was-forgotten.md)
+- [lognode-7: a backup erased the only copy of acknowledged requests](bug-lognode-7-backup-erased-its-only-copy.md)
+- [Workers refused the right log when it came back](bug-losses-1-right-log-was-refused.md)
+- [A second old copy of the log ended a worker's objection](bug-losses-2-second-old-copy-ended-the-objection.md)
+- [A message that overtook the roster ended the generation](bug-members-1-a-message-overtakes-the-roster.md)
+- [operator-1: a copy of a cluster's folder sent real effects](bug-operator-1-copy-of-a-folder-sent-effects.md)
+- [`baton status` succeeded while a worker was missing](bug-operator-2-status-without-a-worker.md)
+- [operator-4: a follower dropped the positions that it had printed](bug-operator-4-follower-dropped-printed-positions.md)
+- [operator-5: a restore into a folder named `log` was not served](bug-operator-5-restore-into-a-folder-named-log.md)
+- [operator-7: a restore named a mark past new requests](bug-operator-7-restore-named-a-late-mark.md)
+- [An upgrade to HTTP/2 tunnelled through a proxy](bug-outside-1-upgrade-through-a-proxy.md)
+- [A proxy could cache a look-up, or hold back the feed](bug-outside-11-proxies-kept-responses.md)
+- [outside-12: a bucket that ignored conditional writes was accepted](bug-outside-12-bucket-that-ignores-conditions.md)
+- [outside-13: an upload that failed was listed](bug-outside-13-failed-upload-was-listed.md)
+- [outside-14: one broken response ended a follower](bug-outside-14-broken-response-ended-a-follower.md)
+- ["Still in progress" became a payment's final answer](bug-outside-3-still-running-as-an-answer.md)
+- [outside-4: a follower whose token had expired never ended](bug-outside-4-follower-with-expired-keys.md)
+- [outside-5: the parts of an upload differed in size](bug-outside-5-parts-of-unequal-size.md)
+- [A command waited for ever, or gave up at once, on a broken connection](bug-outside-7-commands-and-broken-connections.md)
+- [outside-9: a backup that had succeeded blamed a second writer](bug-outside-9-lost-reply-to-the-listing.md)
+- [An answer in Latin-1 committed with U+FFFD](bug-reports-1-charset-of-an-answer.md)
+- [A placeholder inside a header was sent as it stood](bug-reports-2-placeholder-in-a-header.md)
+- [A second flag for one class dropped the first](bug-reports-7-repeated-flag.md)
+- [A restored log is taken for broken if its first leader dies early](bug-restored-log-is-taken-for-broken.md)
+- [restores-1: a job called an entity twice if its key was shared](bug-restores-1-job-called-a-shared-key-twice.md)
+- [restores-2: `baton each` refused every worker of 0.3.0](bug-restores-2-each-refused-older-workers.md)
+- [restores-3: a collection in another order passes for a retry](bug-restores-3-another-order-passes-for-a-retry.md)
+- [restores-4: `baton dev` founded an empty cluster around a restore](bug-restores-4-empty-cluster-around-a-restore.md)
+- [restores-5: the Java client tried a constructor in every order, for every object](bug-restores-5-constructor-tried-in-every-order.md)
+- [An assignment inside a block lost its place as an initialiser](bug-reviews-1-2-initialisers-inside-blocks.md)
+- [Edits to a run were refused for types that its variables never had](bug-reviews-3-4-run-variables-inferred-wrongly.md)
+- [A companion's constant counted as part of a hash code](bug-reviews-5-companion-changes-a-hash-code.md)
+- [A value record moved the other parts of a constant](bug-reviews-6-value-record-moves-places.md)
+- [A stored object changed as its property moved to the superclass](bug-reviews-8-property-moves-to-a-superclass.md)
+- [A new field's value was misread around a handler](bug-second-4-assignments-around-handlers.md)
+- [A stall of shared storage cost most of the workers](bug-stalls-1-4-shared-storage-cost-most-workers.md)
+- [The time stayed behind clocks that were right](bug-stalls-2-3-the-time-stayed-behind.md)
+- [A joiner's stalled disk blocked joins and leaves](bug-state-2-stalled-disk-blocks-joins-and-leaves.md)
+- [One stalled disk stopped the next generation](bug-state-3-stalled-disk-stops-the-next-generation.md)
+- [Two workers with one name kept a cluster from starting](bug-state-5-twin-keeps-a-cluster-from-starting.md)
+- [stress-2: the cluster does not recover from too many long calls](bug-stress-2-backlog-of-long-calls.md)
+- [stress-8: long reads are lost while their clients resend them](bug-stress-8-resent-long-reads.md)
+- [tools-1: a backup printed a position that it did not hold](bug-tools-1-backup-printed-an-open-position.md)
+- [upgrade-1: after `baton raise-version`, a kill stopped a cluster that still ran code of 0.3.0](bug-upgrade-1-old-code-stops-after-a-raise.md)
+- [An inherited workflow compiled, and aborted at every call](bug-user-1-inherited-workflow-always-aborts.md)
+
 ## Bugs
 
 A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it. Reproductions of one bug share a page.
