@@ -77,5 +77,5 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 ## Long chains can still collapse
 
 What this page says of long chains was too hopeful. The 20 seeds of `SlowLoansTest` passed by chance. Once other changes had moved the simulator's draws, one waited 117 s,
-and so did about one in twelve of the seeds up to 110, such as 24, 27 and 31. The others wait about 2 s. Before cohorts it was 3 of 20. The cause was not found,
+and 13 of the seeds up to 110 waited over 30 s, such as 19, 20 and 24. The others wait about 2 s. Before cohorts it was 3 of 20. The cause was not found,
 so the test is an expected failure again, with the same limit, and with its control outside it.

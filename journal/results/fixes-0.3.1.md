@@ -5,7 +5,7 @@ Each fix has [a page](../README.md#fixes-of-031), and [the known issues](../../d
 
 ## The scripts of the known bugs
 
-All 49 of rank 1 held, with and without their triggers, each on a build with its fix. They were not run together on one commit.
+All 54 of rank 1 held, with and without their triggers, each on a build with its fix. They were not run together on one commit.
 So did `clients-8` to `12`, `14`, `15` and `20`; `guards-2`, `3`, `6` and `7`; `outside-4` to `7`, `9` to `11` and `14`; `operator-1`, `4`, `5` and `7`; `language-1` and `3`;
 `state-2` and `5`; and `fleet-4`, `edits-3`, `user-3` and `reports-6`. The control of `guards-6` could not judge, since `cluster up` failed on starved cores.
 One control of `fleet-4` had calls unanswered for 90 s, which is not explained.

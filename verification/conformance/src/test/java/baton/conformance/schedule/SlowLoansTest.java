@@ -52,7 +52,7 @@ class SlowLoansTest {
   private FleetSimulation.Measured lastRun;
   private int requestCount;
 
-  /** Whether the queue collapses depends on timing. About one seed in twelve does. */
+  /** Whether the queue collapses depends on timing. About one seed in eight does. */
   @Test
   void knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips() {
     OptionalInt collapsed =
