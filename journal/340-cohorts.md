@@ -42,7 +42,7 @@ The right column was taken before the last change under "Wrong guesses", since w
 | a running total | 45 | 2.3 |
 | the value of an entity that a counter chose | 106 | 3.1 |
 
-Of 6,000 chains of 20 links through one object, some were unanswered after 120 s in three seeds of 20. The longest now waits about 2 s.
+Of 6,000 chains of 20 links through one object, some were unanswered after 120 s in three seeds of 20. The longest now waits about 2 s on most seeds, but [some still collapse](#long-chains-still-collapse).
 
 On real processes, with four crowded cores, `core-4` sold about 2,000 a second by time and 3,500 by number, beside 8,200 by ID. It had been 150 and 280.
 
@@ -74,8 +74,19 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 
 **On real processes,** an independent test ran traffic in which 8% of the calls have changing keys, on three workers and four busy cores, in turn and with every reply checked. 6bb318af did 2,000, 2,100 and 1,900 calls a second, and 0.3.0 did 3,100, 2,800 and 2,900. The longest waits fell from 3.6 to 3.9 s to 2.1 to 2.8 s. That compares whole builds, so the digests are in it too.
 
-## Long chains can still collapse
+## Long chains still collapse
 
-What this page says of long chains was too hopeful. The 20 seeds of `SlowLoansTest` passed by chance. Once other changes had moved the simulator's draws, one waited 117 s,
-and 13 of the seeds up to 110 waited over 30 s, such as 19, 20 and 24. The others wait about 2 s. Before cohorts it was 3 of 20. The cause was not found,
-so the test is an expected failure again, with the same limit, and with its control outside it.
+The first 20 seeds of `SlowLoansTest` had passed by luck. At 4dfdaf54 one took 117 s. At a0914db9, 13 of 110 seeds had a walk of over 30 s, and several of those were never answered.
+The bug is open, and `SlowLoansTest.knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips` shows it.
+
+Seed 20, which took 51 s, was traced batch by batch:
+
+- The hot object moved to a second host, with 5,978 requests. The first host kept 21 requests and about 1,000 objects, and closed no traced batch for 47 s.
+- Meanwhile most cohorts of the second host used their whole lease, and finished at most a few dozen of their 500 members. Their dry runs had shrunk to 16 members, and found one to four keys.
+- There were 29,160 recalls, 1,234 of them of pinned objects. Seed 1, which was timely, had none.
+- Once the queue had moved to the first host, it ended within 3 s.
+
+The likely cause is that the older requests left behind pin links while they wait for the hot object. A member that meets such a link is struck, which changes the keys of all behind it, and so spoils the dry run.
+That is not proved, and may not be all: seed 100 took 113 s with only 866 recalls.
+
+No fix was tried. The first to try is that a chain which loses its first object unpins the rest, as a barred one does in `Chases.barred`. Judge it on at least 100 seeds.
