@@ -269,7 +269,6 @@ def test_a_failover_takes_seconds_beside_large_entities_that_are_only_read(contr
     promise(seconds < 5, f"nobody was served for {seconds:.0f} s")
 
 
-@known_issue("record-1")
 @not_in_ci("it needs a heap of gigabytes")
 def test_an_entity_within_a_raised_limit_can_be_stored(control):
     site = Site(app("""public static class Diary extends Entity {

@@ -34,6 +34,9 @@ import java.util.zip.CRC32C;
  *
  * <p>A full file is sealed with an empty record and synced before the next begins, so a crash tears
  * only the last.
+ *
+ * <p>A record that fits no file is <em>oversized</em>. It has a longer file to itself, which needs
+ * no seal, and takes as many addresses as any other.
  */
 final class Segments implements Closeable {
   /** Three quarters of what the address in a {@link IndexSlot} can tell apart. */
@@ -54,6 +57,9 @@ final class Segments implements Closeable {
   private static final int USUAL_RECORD_BYTES = 48;
 
   private static final int LARGE_RECORD_BYTES = 1 << 20;
+
+  /** A length is read from four bytes. That is over four times the highest limit on a value. */
+  private static final int MAX_LENGTH = (1 << 28) - 1;
 
   interface Visitor {
     /** The record's array is never written again, so it may be kept. */
@@ -164,9 +170,8 @@ final class Segments implements Closeable {
     if (end == nextFile(lastFile)) {
       map();
     }
-    pages = new HugePages(fileAt(end));
     last.truncate(positionOf(end)); // What lay beyond the tear must never come back.
-    last.write(ByteBuffer.allocate(1), fileBytes() - 1);
+    extendLast(fileBytes());
     sync();
     SegmentBounds.sync(folder);
   }
@@ -227,11 +232,10 @@ final class Segments implements Closeable {
 
   /** After this, a record of up to that length goes into the file that {@link #end} is in. */
   void makeRoom(int length) throws IOException {
-    long roomBytes = fileBytes() - SPARE_BYTES;
-    if (sizeOf(length) > roomBytes) {
+    if (length > MAX_LENGTH) {
       throw new IOException("a record of " + sizeOf(length) + " bytes is too large for a file");
     }
-    if (positionOf(end) + sizeOf(length) > roomBytes) {
+    if (positionOf(end) > 0 && positionOf(end) + sizeOf(length) > fileBytes() - SPARE_BYTES) {
       beginFile();
     }
   }
@@ -240,6 +244,10 @@ final class Segments implements Closeable {
   long append(ByteWriter record) throws IOException {
     makeRoom(record.size());
     long address = end;
+    if (isOversized(record.size())) {
+      appendOversized(record);
+      return address;
+    }
     add(record);
     if (unwritten.size() >= BUFFER_BYTES) {
       flush();
@@ -249,6 +257,19 @@ final class Segments implements Closeable {
 
   void beginFile() throws IOException {
     add(new ByteWriter(0));
+    leaveFile();
+  }
+
+  /** The last file must be empty. */
+  private void appendOversized(ByteWriter record) throws IOException {
+    extendLast(sizeOf(record.size()) + SPARE_BYTES);
+    long position = write(new ByteWriter().writeUnsigned(record.size()), 0);
+    position = write(record, position);
+    write(new ByteWriter().writeInt(checksum(record.array(), 0, record.size())), position);
+    leaveFile();
+  }
+
+  private void leaveFile() throws IOException {
     sync();
     end = nextFile(end);
     map();
@@ -258,15 +279,24 @@ final class Segments implements Closeable {
   /** Writes go through the channel, where a full disk is an exception and not a signal. */
   void flush() throws IOException {
     pages.prepare(positionOf(end));
-    ByteBuffer bytes = ByteBuffer.wrap(unwritten.array(), 0, unwritten.size());
-    while (bytes.hasRemaining()) {
-      last.write(bytes, positionOf(end - bytes.remaining()));
-    }
+    write(unwritten, positionOf(end - unwritten.size()));
     unwritten = unwritten.size() > 2 * BUFFER_BYTES ? new ByteWriter() : unwritten.clear();
     if (end - synced > BYTES_BETWEEN_SYNCS) {
       last.force(false);
       synced = end;
     }
+  }
+
+  /**
+   * Returns the position after those bytes. It writes in pieces, since the JDK copies each into a
+   * direct buffer that the thread then keeps.
+   */
+  private long write(ByteWriter bytes, long position) throws IOException {
+    for (int done = 0; done < bytes.size(); ) {
+      int length = Math.min(bytes.size() - done, LARGE_RECORD_BYTES);
+      done += last.write(ByteBuffer.wrap(bytes.array(), done, length), position + done);
+    }
+    return position + bytes.size();
   }
 
   /**
@@ -305,7 +335,7 @@ final class Segments implements Closeable {
     byte[] window = {};
     long windowStart = from;
     long address = from;
-    while (address < to && !stopsAt.test(address)) {
+    while (address < Math.min(to, nextFile(from)) && !stopsAt.test(address)) {
       int length = lengthAt(address);
       if (length < 0) {
         break;
@@ -324,9 +354,13 @@ final class Segments implements Closeable {
         return nextFile(address);
       }
       visitor.visit(address, new ByteReader(window, at, length));
-      address += sizeBytes;
+      address = isOversized(length) ? nextFile(address) : address + sizeBytes;
     }
     return address;
+  }
+
+  private boolean isOversized(int length) {
+    return sizeOf(length) > fileBytes() - SPARE_BYTES;
   }
 
   private boolean isLargeAt(long address) {
@@ -336,7 +370,7 @@ final class Segments implements Closeable {
   /** Returns -1 if no record could have that length there. */
   private int lengthAt(long address) {
     long position = positionOf(address);
-    long roomBytes = fileBytes() - position - Long.BYTES;
+    long roomBytes = fileAt(address).sizeBytes() - position - Long.BYTES;
     if (roomBytes < 0) {
       return -1;
     }
@@ -363,7 +397,19 @@ final class Segments implements Closeable {
       pages.finish();
     }
     last = FileChannel.open(pathOf(end), CREATE, READ, WRITE);
-    files[indexOf(end)] = new MappedFile(last, fileBytes());
+    files[indexOf(end)] = new MappedFile(last, Math.max(fileBytes(), last.size()));
+    pages = new HugePages(fileAt(end));
+  }
+
+  /** Pads the last file with zeros to that size, and maps just that much. */
+  private void extendLast(long sizeBytes) throws IOException {
+    last.write(ByteBuffer.allocate(1), sizeBytes - 1);
+    MappedFile old = fileAt(end);
+    if (old.sizeBytes() != sizeBytes) {
+      MappedFile resized = new MappedFile(last, sizeBytes);
+      readLock.excludeReaders(() -> files[indexOf(end)] = resized);
+      old.close();
+    }
     pages = new HugePages(fileAt(end));
   }
 

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -15,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +80,73 @@ class LargeRecordsTest {
         .hasSize(90)
         .extracting("change.bytes", byte[].class)
         .allMatch(buffer -> buffer.length < 3 * valueBytes);
+  }
+
+  @Test
+  void aRecordThatIsLargerThanAFileOutlivesRestartsAndCompaction(@TempDir Path folder)
+      throws Exception {
+    List<Change> changes =
+        List.of(random("a", 5 << 20), random("b", 9), random("c", 9 << 20), random("d", 4 << 20));
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      disk.write(changes);
+      assertHolds(disk, changes);
+    }
+    for (int i = 0; i < 2; i++) {
+      try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+        assertHolds(disk, changes);
+        disk.compactAll();
+        assertHolds(disk, changes);
+      }
+    }
+  }
+
+  @Test
+  void recordsOfEverySizeNearThatOfAFileAreKept(@TempDir Path folder) throws Exception {
+    int fileBits = 14;
+    List<Change> changes =
+        IntStream.range(-60, 20).mapToObj(i -> random("k" + i, (1 << fileBits) + i)).toList();
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, fileBits)) {
+      disk.write(changes);
+      assertHolds(disk, changes);
+    }
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, fileBits)) {
+      assertHolds(disk, changes);
+    }
+  }
+
+  @Test
+  void aTornRecordThatIsLargerThanAFileLosesNoEarlierOne(@TempDir Path folder) throws Exception {
+    Change earlier = random("a", 9);
+    Change torn = random("b", 6 << 20);
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      disk.write(List.of(earlier, torn));
+    }
+    Files.delete(folder.resolve("2.entries"));
+    try (FileChannel file =
+        FileChannel.open(folder.resolve("1.entries"), StandardOpenOption.WRITE)) {
+      file.truncate(5 << 20);
+    }
+
+    List<Change> all = List.of(earlier, random("c", 3 << 20), random("d", 7 << 20));
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      assertThat(disk.read(torn.key())).isNull();
+      disk.write(all.subList(1, 3));
+    }
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      assertHolds(disk, all);
+    }
+  }
+
+  private static Change random(String key, int valueBytes) {
+    byte[] value = new byte[valueBytes];
+    new Random(valueBytes).nextBytes(value);
+    return new Change(new StateKey("Large", key).encode(), value);
+  }
+
+  private static void assertHolds(HashDisk disk, List<Change> changes) {
+    for (Change change : changes) {
+      assertThat(Arrays.equals(disk.read(change.key()), change.value())).isTrue();
+    }
   }
 
   private void hold(int bytes) {
