@@ -4,7 +4,7 @@ import secrets
 import time
 from datetime import datetime
 
-from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from marks import NEEDS_KAFKA, not_in_ci, promise
 from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait
 from stored import stored
 
@@ -58,7 +58,6 @@ def trickle(site):
     background(calls)
 
 
-@known_issue("guards-13")
 @not_in_ci("a purge has deadlines")
 def test_a_purge_erases_a_key_that_has_left_an_index(control):
     site = Site(app("""
@@ -78,7 +77,6 @@ def test_a_purge_erases_a_key_that_has_left_an_index(control):
     promise(not stored(site.folder, erased), "the address is in the files after two purges")
 
 
-@known_issue("operator-9")
 @not_in_ci("a purge has deadlines")
 def test_a_purge_erases_the_key_of_a_deleted_entity_that_woke(control):
     site, key = Site(app(PEOPLE)).up(), new_card()
@@ -91,7 +89,6 @@ def test_a_purge_erases_the_key_of_a_deleted_entity_that_woke(control):
     promise(not stored(site.folder, key), "the key is in the files after two purges")
 
 
-@known_issue("operator-6")
 @not_in_ci(NEEDS_KAFKA)
 def test_a_purge_erases_or_names_the_topic_from_before_a_restore(control):
     site = Site(app(PEOPLE), workers=1).up()
@@ -106,7 +103,6 @@ def test_a_purge_erases_or_names_the_topic_from_before_a_restore(control):
     promise("topic" in output or not left_on_log_nodes(site, CARD), f"the erased value is in the files after: {output}")
 
 
-@known_issue("operator-8")
 @not_in_ci("it measures four minutes")
 def test_an_erased_value_leaves_the_log_within_its_bound(control):
     feed_seconds = 16 if control else 224
@@ -125,7 +121,6 @@ def test_an_erased_value_leaves_the_log_within_its_bound(control):
         time.sleep(0.5)
 
 
-@known_issue("operator-10")
 @not_in_ci("the pause must meet a trim")
 def test_a_purge_outlasts_a_short_pause_of_one_log_node(control):
     site = Site(app(PEOPLE), workers=1).up()
@@ -150,7 +145,6 @@ def enrol_megabytes(site, card_of):
     return keys
 
 
-@known_issue("tools-3")
 @not_in_ci("the purge must meet a periodic base")
 def test_a_purge_during_a_base_erases_the_values(control):
     site = Site(app(PEOPLE), *settings(purgeSeconds=120, baseBytesPerSecond=500_000), workers=1).up()
@@ -169,7 +163,6 @@ def test_a_purge_during_a_base_erases_the_values(control):
     promise(not left, f"{len(left)} erased values are in the files after the purge")
 
 
-@known_issue("tools-4")
 @not_in_ci("replies must expire during the purge")
 def test_a_purge_reaches_the_horizon_that_it_prints(control):
     site = Site(app(PEOPLE), *settings(keepRepliesSeconds=15, purgeSeconds=86400, baseBytesPerSecond=2_000_000), workers=1).up()
@@ -189,7 +182,6 @@ def test_a_purge_reaches_the_horizon_that_it_prints(control):
     promise(min(dates) >= horizon_millis, f"the files have a reply from {horizon_millis - min(dates)} ms before the printed horizon")
 
 
-@known_issue("tools-5")
 @not_in_ci("it is a race")
 def test_a_purge_right_after_a_deletion_erases_the_key(control):
     site = Site(app(PEOPLE), *settings(snapshotMillis=10_000), workers=1).up()
@@ -204,7 +196,6 @@ def test_a_purge_right_after_a_deletion_erases_the_key(control):
         promise(not left_on_log_nodes(site, key), "the key is in the files after the purge")
 
 
-@known_issue("tools-6")
 @not_in_ci("it waits a minute for a reply to expire")
 def test_a_purge_after_a_deploy_erases_an_expired_reply(control):
     site = Site(app(PEOPLE), *settings(keepRepliesSeconds=60, purgeSeconds=3600), workers=1).up()

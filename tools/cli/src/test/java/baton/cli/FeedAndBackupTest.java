@@ -34,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -359,6 +360,38 @@ class FeedAndBackupTest {
     kill();
     start(data, "one", 600);
     assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
+  }
+
+  @Test
+  void aPurgeRemovesTheKeyOfAnEntityThatWoke() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    String email = "someone@example.org";
+    run("call", "Hold.open", email, 3_600_000, "--url", url);
+    Await.until(() -> filesWith(email, data.resolve("store")) > 0);
+    run("call", "Hold/" + email + "/hurry", "--url", url);
+    Await.until(() -> get("/v1/admin/entities/Hold/" + email).statusCode() == 404);
+
+    run("purge", "--url", url);
+    assertThat(filesWith(email, data)).isZero();
+  }
+
+  /** A new generation begins with the horizon of the last batch, however long ago that was. */
+  @Test
+  void aPurgeAfterAQuietTimeAndADeployRemovesAReplyThatIsOldEnough() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 0, "keepRepliesSeconds=20", "purgeSeconds=3600");
+    String reply = "one".repeat(5);
+    run("call", "Tally.echo", 5, "--url", url);
+    Thread.sleep(21_000);
+    run("deploy", Tallies.writeSource(folder.resolve("next"), "two"), "--url", url);
+    Instant wanted = Instant.now().minusSeconds(20);
+
+    String said = run("purge", "--url", url);
+
+    assertThat(Instant.parse(said.replaceAll("(?s).*dated from (\\S+) on.*", "$1")))
+        .isAfterOrEqualTo(wanted);
+    assertThat(filesWith(reply, data)).isZero();
   }
 
   @Test

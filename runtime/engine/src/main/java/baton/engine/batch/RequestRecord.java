@@ -1,10 +1,12 @@
 package baton.engine.batch;
 
+import baton.engine.state.Change;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.InternalCall;
+import java.util.Arrays;
 
 /**
  * The stored record of a request ID: a hash of the call that first used it, and that call's reply.
@@ -34,6 +36,22 @@ public record RequestRecord(long fingerprint, SubmissionReply reply, byte[] inte
   public static RequestRecord decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return new RequestRecord(in.readLong(), readReply(in), in.hasMore() ? in.readBytes() : null);
+  }
+
+  /**
+   * A stored change as bases and compaction keep it: a record loses its internal call, which has an
+   * entity's key and must not outlive that entity. Only the feed reads it, and only in deltas. The
+   * rest stays, so that whether an ID has been used never depends on a compaction.
+   */
+  public static Change withoutInternalCall(Change change) {
+    if (!change.isRequest() || change.isDeletion()) {
+      return change;
+    }
+    byte[] value = change.value();
+    ByteReader in = new ByteReader(value);
+    in.skip(Long.BYTES);
+    var _ = readReply(in);
+    return in.hasMore() ? new Change(change.key(), Arrays.copyOf(value, in.position())) : change;
   }
 
   public static void writeReply(ByteWriter out, SubmissionReply reply) {

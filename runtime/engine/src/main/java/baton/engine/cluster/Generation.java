@@ -2,6 +2,7 @@ package baton.engine.cluster;
 
 import baton.engine.cluster.async.AsyncScheduler;
 import baton.engine.cluster.control.AgreedSettings;
+import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -284,6 +285,10 @@ final class Generation implements MemberChannel {
 
   void renewLog(long[] ends, boolean needsBase) {
     asLeader(leader -> leader.renewLog(ends, needsBase));
+  }
+
+  void startFeedAt(Checkpoint start) {
+    asLeader(leader -> leader.startFeedAt(start));
   }
 
   void answered(WireFrame.Pong pong) {

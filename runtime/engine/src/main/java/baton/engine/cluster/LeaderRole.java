@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.StreamOffsets;
@@ -164,6 +165,10 @@ final class LeaderRole {
 
   void renewLog(long[] ends, boolean needsBase) {
     snapshotCoordinator.renewLog(ends, needsBase);
+  }
+
+  void startFeedAt(Checkpoint start) {
+    snapshotCoordinator.startFeedAt(start);
   }
 
   void ran() {

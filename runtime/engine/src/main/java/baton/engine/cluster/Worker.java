@@ -8,6 +8,7 @@ import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.code.Deployer;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.code.ProgramListener;
+import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.MembershipState;
@@ -242,6 +243,11 @@ public final class Worker {
    */
   public void renewLog(long[] ends, boolean needsBase) {
     roles.generation().ifPresent(generation -> generation.renewLog(ends, needsBase));
+  }
+
+  /** Lets the log drop the history before that snapshot. Only a leader does this. */
+  public void startFeedAt(Checkpoint start) {
+    roles.generation().ifPresent(generation -> generation.startFeedAt(start));
   }
 
   /**

@@ -88,6 +88,13 @@ public final class LogReader {
     return head.withoutUnsettled();
   }
 
+  /**
+   * Whether a base that began before that snapshot was under way at the last head that was read.
+   */
+  public synchronized boolean isWritingBaseBefore(long number) {
+    return logState.unfinishedBase().filter(base -> base.start().number() < number).isPresent();
+  }
+
   /** See {@link ControlLogState#tailOfCheckedSnapshot}. It is as of the last head that was read. */
   public synchronized Optional<ControlLogState.Tail> tailOfCheckedSnapshot() {
     return logState.tailOfCheckedSnapshot();

@@ -1,5 +1,6 @@
 package baton.server.disk;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.state.Block;
@@ -344,7 +345,7 @@ public final class HashDisk implements Disk, Closeable {
     for (StoreEntry entry : latest) {
       Change change = entry.change();
       if (!change.isDeletion() && change.dateMillis() >= horizonMillis) {
-        (change.isCold() ? cold : hot).add(change);
+        (change.isCold() ? cold : hot).add(RequestRecord.withoutInternalCall(change));
       }
     }
     List<StoreEntry> copies = entries.append(hot, entries.compress(cold));

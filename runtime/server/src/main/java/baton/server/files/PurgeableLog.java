@@ -2,6 +2,7 @@ package baton.server.files;
 
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import java.util.List;
 
 /**
  * A log whose trimmed records can be made to leave its files, which trimming alone does not
@@ -27,6 +28,11 @@ public interface PurgeableLog extends Log {
    * which a trim must reach to free those files.
    */
   long[] beginNewFiles() throws InterruptedException;
+
+  /** The other topics of Baton's on the same log nodes, such as the one before a restore. */
+  default List<String> otherTopics() throws InterruptedException {
+    return List.of();
+  }
 
   /** Returns once no file holds a record that was trimmed that far. */
   void eraseTrimmed() throws InterruptedException;

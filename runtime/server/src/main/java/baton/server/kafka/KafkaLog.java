@@ -362,6 +362,15 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     Thread.sleep(DELETION_MILLIS);
   }
 
+  @Override
+  public List<String> otherTopics() throws InterruptedException {
+    try {
+      return Topic.othersLike(admin(), settings);
+    } catch (ExecutionException | KafkaException failure) {
+      throw new LogUnavailable("Cannot list the topics: " + failure.getMessage(), failure);
+    }
+  }
+
   private <T> T reading(Function<KafkaReader, T> read) {
     return withClients(each -> each.reading(read));
   }

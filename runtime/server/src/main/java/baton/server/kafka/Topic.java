@@ -25,6 +25,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -107,6 +108,31 @@ public final class Topic {
     } catch (KafkaException misconfigured) {
       throw cannotUse(settings, misconfigured);
     }
+  }
+
+  /** The other topics that this client may see, and that are set up as only Baton's are. */
+  static List<String> othersLike(Admin admin, KafkaSettings settings)
+      throws ExecutionException, InterruptedException {
+    List<ConfigResource> others =
+        admin.listTopics().names().get().stream()
+            .filter(name -> !name.equals(settings.topic()))
+            .sorted()
+            .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
+            .toList();
+    var configs = admin.describeConfigs(others).values();
+    List<String> alike = new ArrayList<>();
+    for (ConfigResource other : others) {
+      try {
+        if (flaws(configs.get(other).get()).isEmpty()) {
+          alike.add(other.name());
+        }
+      } catch (ExecutionException failure) {
+        if (!(failure.getCause() instanceof AuthorizationException)) {
+          throw failure;
+        }
+      }
+    }
+    return alike;
   }
 
   static Config configOf(Admin admin, KafkaSettings settings)

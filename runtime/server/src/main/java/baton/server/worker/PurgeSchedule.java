@@ -11,7 +11,6 @@ import baton.server.disk.HashDisk;
 import baton.steps.program.Program;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +39,11 @@ final class PurgeSchedule implements Runnable {
   /** A period is stretched so that rewriting a large state takes at most a tenth of it. */
   private static final int PERIOD_IN_REWRITES = 10;
 
+  /**
+   * The next generation goes on from the last logged horizon, so an idle one logs it this often.
+   */
+  private static final Duration HORIZON_PERIOD = Duration.ofMinutes(1);
+
   private final EngineThread engine;
   private final ClusterMember self;
   private final Purger purger;
@@ -52,6 +56,7 @@ final class PurgeSchedule implements Runnable {
   /** The version for which the runs at dropped waits were last looked for. */
   private Program sweptFor;
 
+  private long nextHorizonNanos = System.nanoTime() + HORIZON_PERIOD.toNanos();
   private long nextRenewalNanos = System.nanoTime();
   private long nextStoreTryNanos = System.nanoTime();
 
@@ -114,6 +119,12 @@ final class PurgeSchedule implements Runnable {
       sweptFor = program;
       purger.endDroppedRuns();
     }
+    if (isLeader && System.nanoTime() - nextHorizonNanos >= 0) {
+      nextHorizonNanos = System.nanoTime() + HORIZON_PERIOD.toNanos();
+      if (purger.settings().batches().keepRepliesSeconds() > 0) {
+        var _ = purger.moveHorizon();
+      }
+    }
     if (System.nanoTime() - startNanos < periodFor(0).toNanos() / PERIOD_IN_WARM_UPS) {
       return;
     }
@@ -140,7 +151,7 @@ final class PurgeSchedule implements Runnable {
     nextRenewalNanos = System.nanoTime() + period.toNanos();
     // A busy cluster writes bases by itself, and so may the leader before this one have done.
     long baseAgeMillis = System.currentTimeMillis() - reader.timeMillisOf(base);
-    purger.renewLog(needsBase(baseAgeMillis, period));
+    purger.renewLog(needsBase(baseAgeMillis, period), period);
   }
 
   /** A cluster has nothing to purge until its first batch is half a period old. */
@@ -160,10 +171,7 @@ final class PurgeSchedule implements Runnable {
     return Math.abs(baseAgeMillis) >= period.toMillis() / 2;
   }
 
-  /** On the engine's thread, which takes over the settings of each leader. */
   private Duration periodFor(long bytes) {
-    CompletableFuture<Duration> period = new CompletableFuture<>();
-    engine.post(worker -> period.complete(period(worker.settings(), bytes)));
-    return period.join();
+    return period(purger.settings(), bytes);
   }
 }

@@ -1,19 +1,26 @@
 package baton.server.worker;
 
 import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.settings.Settings;
+import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +30,15 @@ import java.util.stream.IntStream;
  */
 final class Purger {
   private static final long POLL_MILLIS = 100;
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  /** Only an outage leaves the horizon further behind, and it may then take days to catch up. */
+  private static final Duration MAX_AWAITED_LAG = Duration.ofMinutes(10);
+
+  private interface LogStep<T> {
+    T run() throws InterruptedException;
+  }
 
   private final EngineThread engine;
   private final PurgeableLog log;
@@ -30,6 +46,7 @@ final class Purger {
   private final HashDisk disk;
   private final String name;
   private final DroppedValueRemover droppedValues;
+  private final FeedStarts feedStarts;
   private String latestId;
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
@@ -40,6 +57,7 @@ final class Purger {
     this.disk = disk;
     this.name = name;
     droppedValues = new DroppedValueRemover(engine, reader);
+    feedStarts = new FeedStarts(reader);
   }
 
   synchronized CompletableFuture<String> purge(String id, boolean includesLog) {
@@ -82,9 +100,11 @@ final class Purger {
    * One step of a purge that leaves the feed its history: it begins new files, and perhaps a base.
    * What lies before them goes once the next base has been written.
    */
-  void renewLog(boolean needsBase) throws InterruptedException {
+  void renewLog(boolean needsBase, Duration period) throws InterruptedException {
     log.eraseTrimmed();
-    moveHorizon();
+    feedStarts
+        .next(snapshotOfNow(), Duration.ofSeconds(settings().snapshots().keepFeedSeconds()), period)
+        .ifPresent(start -> engine.post(worker -> worker.startFeedAt(start)));
     long[] newFiles = log.beginNewFiles();
     engine.post(worker -> worker.renewLog(newFiles, needsBase));
     droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
@@ -116,45 +136,124 @@ final class Purger {
     return isSafe;
   }
 
-  /** The horizon of request IDs moves only with a batch, and an idle cluster has none. */
-  private void moveHorizon() throws InterruptedException {
-    List<Submission> anything = List.of(new Submission.Lookup("purge"));
-    awaitTrue(
-        (worker, answer) ->
-            worker.submit(0, anything, replies -> answer.accept(replies[0] != null)));
+  /**
+   * Makes a batch, and returns a position in it. The horizon of request IDs moves only with one,
+   * and an idle cluster has none.
+   */
+  long moveHorizon() throws InterruptedException {
+    List<Submission> anything = List.of(new Submission.Lookup("purge-" + UUID.randomUUID()));
+    while (true) {
+      CompletableFuture<SubmissionReply[]> replies = new CompletableFuture<>();
+      engine.post(worker -> worker.submit(0, anything, replies::complete));
+      if (replies.join()[0] instanceof SubmissionReply reply) {
+        return reply.position();
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 
   private String purgeLog() throws InterruptedException {
     droppedValues.removeAll();
-    moveHorizon();
-    long[] newFiles = log.beginNewFiles();
+    Snapshot start = awaitEarlierWrites();
+    long[] newFiles = outlasting(log::beginNewFiles);
 
     // The next snapshot may have been cut already, so the one after is the first to lie in new
     // files.
-    long number = reader.head().snapshot().number() + 2;
+    long number = outlasting(reader::head).snapshot().number() + 2;
     Snapshot snapshot;
     do {
       engine.post(worker -> worker.purgeBefore(number));
-      snapshot = reader.poll().snapshot();
+      snapshot = outlasting(reader::poll).snapshot();
     } while (snapshot.oldestKeptNumber() < number);
 
     // The leader's trims miss a stream that no worker has written since. The control stream can be
     // read only from a mark.
     newFiles[Streams.CONTROL] = snapshot.spare().streamOffsets().get(Streams.CONTROL);
+    List<String> otherTopics =
+        outlasting(
+            () -> {
+              trim(newFiles);
+              return log.otherTopics();
+            });
+    log.eraseTrimmed();
+    return report(start.horizonMillis(), otherTopics);
+  }
+
+  /**
+   * Returns a snapshot with all that preceded this call, once nothing older can still be appended.
+   * Only whole files are deleted, so the new ones must get neither an earlier delta, nor what an
+   * earlier base has read. Every later base and compaction drops the replies before its horizon.
+   */
+  private Snapshot awaitEarlierWrites() throws InterruptedException {
+    Snapshot snapshot = snapshotOfNow();
+    long keptMillis = 1_000L * settings().batches().keepRepliesSeconds();
+    long wantedMillis = snapshot.timeMillis() - keptMillis;
+    // The horizon loses time at each change of generation, and makes it up only gradually.
+    while (keptMillis > 0
+        && snapshot.horizonMillis() < wantedMillis
+        && wantedMillis - snapshot.horizonMillis() <= MAX_AWAITED_LAG.toMillis()) {
+      Thread.sleep(RETRY_PAUSE);
+      snapshot = snapshotOfNow();
+    }
+    while (reader.isWritingBaseBefore(snapshot.number())) {
+      var _ = outlasting(reader::poll);
+    }
+    return snapshot;
+  }
+
+  private Snapshot snapshotOfNow() throws InterruptedException {
+    long position = moveHorizon();
+    LogHead head = outlasting(reader::head);
+    while (head.snapshot().position() <= position) {
+      head = outlasting(reader::poll);
+    }
+    return head.snapshot();
+  }
+
+  private void trim(long[] offsets) {
     for (int stream = 0; stream < Streams.COUNT; stream++) {
-      if (newFiles[stream] > 0) {
-        log.trim(stream, newFiles[stream]);
+      if (offsets[stream] > 0) {
+        log.trim(stream, offsets[stream]);
       }
     }
-    log.eraseTrimmed();
-    return snapshot.horizonMillis() == 0
-        ? "The log is purged. It keeps every reply, since keepRepliesSeconds is not set.\n"
-        : "The log is purged. It keeps the replies to undated IDs, and to those dated from %s on.\n"
-            .formatted(Instant.ofEpochMilli(snapshot.horizonMillis()));
+  }
+
+  private static String report(long horizonMillis, List<String> otherTopics) {
+    String aboutReplies =
+        horizonMillis == 0
+            ? "every reply, since keepRepliesSeconds is not set"
+            : "the replies to undated IDs, and to those dated from %s on"
+                .formatted(Instant.ofEpochMilli(horizonMillis));
+    return "The log is purged. It keeps %s.\n".formatted(aboutReplies)
+        + otherTopics.stream()
+            .map(
+                "The topic %s on the same log nodes is not purged. If it or this cluster was restored from the other, it still has what they shared.\n"
+                    ::formatted)
+            .collect(Collectors.joining());
+  }
+
+  /** Repeats a step while the log fails it, since a purge that gives up must write all anew. */
+  private static <T> T outlasting(LogStep<T> step) throws InterruptedException {
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(RETRY_PAUSE)) {
+      try {
+        return step.run();
+      } catch (LogUnavailable failure) {
+        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** From the engine's thread, which takes over the settings of each leader. */
+  Settings settings() {
+    CompletableFuture<Settings> settings = new CompletableFuture<>();
+    engine.post(worker -> settings.complete(worker.settings()));
+    return settings.join();
   }
 
   void purgeStore() throws InterruptedException {
-    long number = reader.head().snapshot().spare().number();
+    long number = outlasting(reader::head).snapshot().spare().number();
     awaitTrue((worker, answer) -> answer.accept(worker.hasNoStateBefore(number)));
     disk.compactAll();
   }

@@ -66,6 +66,7 @@ public final class IndexText {
     require(node != null, name, "is missing, or has two parents");
     require(node.level() == level && !node.keys().isEmpty(), name, "is empty, or at a wrong level");
     List<String> keys = node.keys();
+    require(level > 0 || keys.getFirst().startsWith(from), name, "is fenced by a removed key");
     for (int at = 0; at < keys.size(); at++) {
       String low = level > 0 && at == 0 ? from : keys.get(at);
       String high = at + 1 < keys.size() ? keys.get(at + 1) : before;

@@ -9,9 +9,10 @@ import java.util.List;
 
 /**
  * One node of an {@link IndexTree}. A leaf holds keys and values. Any other node holds the names of
- * its children, each with a key that none of its entries is below. The first child's is never read.
- * Only a split or an emptied node writes a parent, and nodes are never merged. {@code HiddenIndex}
- * reads these fields by name.
+ * its children, each with a <em>fence</em>: a prefix of the child's lowest key, which is above all
+ * keys of the child before. The first child's is never read. Only a split or the removal of a
+ * lowest key writes a parent, and nodes are never merged. {@code HiddenIndex} reads these fields by
+ * name.
  *
  * <p>A descent is a chain of tail calls, so it takes one hop for each level. A trial run may meet
  * any node in the place of another, so a descent counts levels, and never waits to meet a leaf:
@@ -110,8 +111,37 @@ public final class IndexNode extends Entity implements Deletable {
         new IndexSlice(List.copyOf(found), keys.get(last), count < end - start, fence);
     if (scan.removes()) {
       remove(root, 0, low, low + count, slice.lastKey());
+      if (low == 0 && !key().equals(root)) {
+        named(root).renewFences(slice.lastKey(), ANY_LEVEL);
+      }
     }
     return slice;
+  }
+
+  /**
+   * Takes each fence on the way to a removed key from a key that remains. Otherwise the fence would
+   * keep a part of the removed one, or all of it, where no purge could reach.
+   */
+  void renewFences(String removedKey, int atMost) {
+    int height = Math.min(level, atMost);
+    if (height == 0) {
+      return;
+    }
+    int at = childIndex(removedKey, false);
+    if (at > 0) {
+      String lowest = childAt(at).lowestKey(height - 1);
+      if (!lowest.startsWith(keys.get(at))) {
+        keys.set(at, shortestAbove(keys.get(at), lowest));
+      }
+    }
+    if (height > 1) {
+      childAt(at).renewFences(removedKey, height - 1);
+    }
+  }
+
+  String lowestKey(int atMost) {
+    int height = Math.min(level, atMost);
+    return height == 0 ? keys.get(0) : childAt(0).lowestKey(height - 1);
   }
 
   /** Takes the child that covers the key out of the node of the target level. */
@@ -157,7 +187,9 @@ public final class IndexNode extends Entity implements Deletable {
     }
   }
 
-  /** A fence outlives the key that it came from, so it keeps no more of that than it needs. */
+  /**
+   * The shortest prefix of the upper key that is above the lower, since it seldom needs renewal.
+   */
   private static String shortestAbove(String lower, String upper) {
     int common = 0;
     while (common < lower.length()

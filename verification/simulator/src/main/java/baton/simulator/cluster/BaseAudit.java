@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.LogOracle.require;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.storage.Chunk;
@@ -50,7 +51,9 @@ final class BaseAudit {
           if (change.isDeletion() || change.dateMillis() < last.horizonMillis()) {
             state.remove(ByteBuffer.wrap(change.key()));
           } else {
-            state.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value()));
+            state.put(
+                ByteBuffer.wrap(change.key()),
+                ByteBuffer.wrap(RequestRecord.withoutInternalCall(change).value()));
           }
         }
       }

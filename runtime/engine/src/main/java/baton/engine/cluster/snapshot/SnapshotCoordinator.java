@@ -111,6 +111,9 @@ public final class SnapshotCoordinator {
   /** A base is wanted at the snapshot of this number, or a later one. */
   private long wantedBaseNumber;
 
+  /** Null until {@link #startFeedAt}. */
+  private Checkpoint feedStart;
+
   public SnapshotCoordinator(
       SnapshotSettings settings,
       SortedMap<String, String> proposedSettings,
@@ -239,6 +242,11 @@ public final class SnapshotCoordinator {
       // A snapshot under way has taken its stream offsets already.
       wantedBaseNumber = latest.number() + (draft == null ? 1 : 2);
     }
+  }
+
+  /** Lets the log drop the history before that snapshot, though the next checkpoint is not due. */
+  public void startFeedAt(Checkpoint start) {
+    feedStart = start;
   }
 
   /** Starts a snapshot, unless one is under way or there is nothing new for it. */
@@ -382,7 +390,9 @@ public final class SnapshotCoordinator {
   private List<Checkpoint> nextCheckpoints() {
     // While they are dated ahead, only the last one tells the next leader how much time has passed.
     boolean areAhead = lastCheckpointMillis() > clusterClock.millis();
-    return Checkpoint.after(latest, clusterClock.steadyMillis(), keepMillis(), areAhead);
+    List<Checkpoint> kept =
+        Checkpoint.after(latest, clusterClock.steadyMillis(), keepMillis(), areAhead);
+    return feedStart == null ? kept : feedStart.asOldestOf(kept);
   }
 
   private long lastCheckpointMillis() {

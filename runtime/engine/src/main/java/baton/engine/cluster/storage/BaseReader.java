@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
@@ -66,6 +67,6 @@ public final class BaseReader {
       return;
     }
     readBytes += change.sizeBytes();
-    packerOfPartition[change.partition()].add(change);
+    packerOfPartition[change.partition()].add(RequestRecord.withoutInternalCall(change));
   }
 }
