@@ -10,7 +10,6 @@ from toolchains import CLASS_PATH, KOTLIN, jdk, kotlin, typescript_client
 PAY = "@Workflow public static long pay(long cents) { return cents; }"
 
 
-@known_issue("clients-16")
 def test_an_id_that_ends_in_a_space_takes_effect_once(control):
     site = Site(app("""
       static class Till extends Entity { long cents; Till(String key) { super(key); } long add(long more) { return cents += more; } }
@@ -22,7 +21,6 @@ def test_an_id_that_ends_in_a_space_takes_effect_once(control):
     promise(total <= 500, f"a call of 500 in a batch, and its retry alone, added {total}")
 
 
-@known_issue("callers-7")
 def test_a_retry_may_spell_a_decimal_otherwise(control):
     site = Site(app("@Workflow public static void pay(%s amount) {}" % ("double" if control else "BigDecimal"))).up()
     first, again = (site.exchange("/v1/call/Shop/pay", body, "a") for body in (b"[12.50]", b"[12.5]"))
@@ -78,7 +76,6 @@ def test_the_types_of_a_kotlin_workflow_with_a_value_class_compile(control):
     promise(checked.returncode == 0, checked.stdout)
 
 
-@known_issue("clients-5")
 @downloads(typescript_client)
 def test_one_callers_argument_does_not_get_the_calls_of_others_rejected(control):
     site = Site(app(PAY + "@Workflow public static int tag(Map<String, String> tags) { return tags.size(); }")).up()

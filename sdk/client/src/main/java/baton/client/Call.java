@@ -208,16 +208,17 @@ public final class Call<R> {
     }
     Entity target = workflow.target();
     String className = workflow.owner().getSimpleName();
-    return new Call<>(
-        new RequestId(null),
+    ObjectNode entry =
         entry(
             className,
             target == null ? null : target.key(),
             workflow.method().getName(),
-            arguments),
-        workflow.resultType(),
-        true,
-        workflow.owner().getClassLoader());
+            arguments);
+    for (String pointer : UnorderedArray.pointersIn(arguments)) {
+      entry.withArrayProperty("unordered").add(pointer);
+    }
+    return new Call<>(
+        new RequestId(null), entry, workflow.resultType(), true, workflow.owner().getClassLoader());
   }
 
   private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {

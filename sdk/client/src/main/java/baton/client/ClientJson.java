@@ -112,7 +112,7 @@ final class ClientJson {
     } else if (Double.valueOf(-0.0).equals(value) || Float.valueOf(-0.0f).equals(value)) {
       return new TextNode("-0.0"); // As a number it would be read as a decimal, which has one zero.
     } else if (value instanceof Collection<?> || value.getClass().isArray()) {
-      ArrayNode array = MAPPER.createArrayNode();
+      ArrayNode array = UnorderedArray.emptyFor(value, type);
       elements(value).forEach(element -> array.add(toJson(element, content(type))));
       return array;
     } else if (value instanceof Map<?, ?> map) {

@@ -10,14 +10,15 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.BadCall;
-import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
+import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -60,11 +61,16 @@ public final class CompiledTestkit extends Testkit {
   }
 
   @Override
+  byte[] encode(Call call, UnorderedArrays unordered) {
+    byte[] json = call.argumentsJson().getBytes(StandardCharsets.UTF_8);
+    return program
+        .catalogue()
+        .encode(call.className(), call.key(), call.method(), json, 0, json.length, unordered);
+  }
+
+  @Override
   public Reply run(String requestId, Facts facts, Call call) {
-    byte[] callBytes =
-        program
-            .catalogue()
-            .encode(call.className(), call.key(), call.method(), call.argumentsJson());
+    byte[] callBytes = encode(call, UnorderedArrays.NONE);
     // As on a worker, a read has no ID, and is undone along with any cache that it has filled.
     boolean isRead = program.catalogue().isRead(callBytes);
     return onDeepStack(
@@ -152,9 +158,7 @@ public final class CompiledTestkit extends Testkit {
 
   @Override
   public boolean isRead(Call call) {
-    Catalogue catalogue = program.catalogue();
-    return catalogue.isRead(
-        catalogue.encode(call.className(), call.key(), call.method(), call.argumentsJson()));
+    return program.catalogue().isRead(encode(call, UnorderedArrays.NONE));
   }
 
   private Reply run(EncodedRequest transaction, boolean isRead) {

@@ -8,12 +8,14 @@ import baton.Workflow;
 import baton.compiler.application.Application;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.UncompiledCalls;
+import baton.steps.calls.UnorderedArrays;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** An application's uncompiled classes, loaded once. Safe to share between threads. */
 public final class PlainApplication {
@@ -96,15 +98,20 @@ public final class PlainApplication {
     return method;
   }
 
-  /** Refuses the arguments that a worker refuses. */
-  void check(Call call) {
+  /** The bytes that a worker would log. It refuses the arguments that a worker refuses. */
+  byte[] encode(Call call, UnorderedArrays unordered) {
     Method method = workflow(call);
     Class<?> owner = owners.get(call.className() + "." + call.method());
-    refusing(() -> calls.check(owner, method, call.key(), call.argumentsJson()));
+    return refusing(() -> calls.encode(owner, method, call.key(), call.argumentsJson(), unordered));
   }
 
   void checkAnswer(Class<?> effect, String json) {
-    refusing(() -> calls.checkAnswer(effect, json));
+    var _ =
+        refusing(
+            () -> {
+              calls.checkAnswer(effect, json);
+              return json;
+            });
   }
 
   String answerJsonIn(Class<?> effect, int status, String body) {
@@ -115,9 +122,9 @@ public final class PlainApplication {
     }
   }
 
-  private static void refusing(Runnable check) {
+  private static <T> T refusing(Supplier<T> check) {
     try {
-      check.run();
+      return check.get();
     } catch (BadCall refusal) {
       throw new IllegalArgumentException(refusal.getMessage(), refusal);
     }

@@ -10,6 +10,7 @@ import baton.steps.Facts;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.InternalCall;
+import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Arguments;
 import baton.testkit.json.Results;
 import baton.testkit.state.IndexText;
@@ -59,8 +60,13 @@ final class PlainTestkit extends Testkit {
   }
 
   @Override
+  byte[] encode(Call call, UnorderedArrays unordered) {
+    return application.encode(call, unordered);
+  }
+
+  @Override
   public Reply run(String requestId, Facts facts, Call call) {
-    application.check(call);
+    var _ = encode(call, UnorderedArrays.NONE);
     Method workflow = application.workflow(call);
     return transact(
         new Transaction(

@@ -1,6 +1,8 @@
 package baton.testkit;
 
 import baton.steps.calls.BadCall;
+import baton.steps.calls.CallBytes;
+import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,16 +14,19 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Lets a {@code BatonClient} call a testkit, so that code which uses the client can be tested with
  * no cluster. It serves only {@code POST /v1/batch}, on a free port of the loopback address. As on
- * a cluster, a repeated request ID gets the first reply, but here it must be spelt the same.
+ * a cluster, a repeated request ID gets the first reply.
  */
 public final class TestServer implements AutoCloseable {
-  private record Answered(Call call, ObjectNode reply) {}
+  private record Answered(byte[] identity, ObjectNode reply) {}
 
   private final Testkit testkit;
   private final HttpServer server;
@@ -73,16 +78,25 @@ public final class TestServer implements AutoCloseable {
         ObjectNode reply = run(id, call).put("status", "read");
         return reply.set("asOf", reply.remove("position"));
       }
-      Answered first = answered.computeIfAbsent(id, _ -> new Answered(call, run(id, call)));
-      return first.call.equals(call)
-          ? first.reply
-          : rejected(id, "conflict", "this ID was used for another call");
+      Set<String> pointers = new HashSet<>();
+      entry.path("unordered").forEach(pointer -> pointers.add(pointer.asText()));
+      byte[] identity = identityOf(call, UnorderedArrays.at(pointers));
+      Answered first = answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call)));
+      boolean isRetry =
+          Arrays.equals(first.identity, identity)
+              || UnorderedArrays.OF_OTHER_CLIENTS.stream()
+                  .anyMatch(other -> Arrays.equals(first.identity, identityOf(call, other)));
+      return isRetry ? first.reply : rejected(id, "conflict", "this ID was used for another call");
     } catch (BadCall mistake) {
       return rejected(
           id, mistake.isUnknownWorkflow() ? "unknown" : "malformed", mistake.getMessage());
     } catch (IllegalArgumentException mistake) {
       return rejected(id, "malformed", mistake.getMessage());
     }
+  }
+
+  private byte[] identityOf(Call call, UnorderedArrays unordered) {
+    return CallBytes.identity(testkit.encode(call, unordered));
   }
 
   private ObjectNode run(String id, Call call) {

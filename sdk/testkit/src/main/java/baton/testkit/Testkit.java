@@ -8,6 +8,7 @@ import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.PendingEffect;
 import baton.steps.calls.InternalCall;
+import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.io.File;
@@ -167,6 +168,9 @@ public abstract class Testkit {
 
   /** Whether the call is of a read-only workflow. */
   public abstract boolean isRead(Call call);
+
+  /** The bytes that a worker would log for the call. */
+  abstract byte[] encode(Call call, UnorderedArrays unordered);
 
   /** Runs a transaction at the next position, under the default limits and a fixed seed. */
   public final Reply run(String requestId, Instant time, Call call) {

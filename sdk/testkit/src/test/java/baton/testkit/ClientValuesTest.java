@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.client.BatonClient;
 import baton.client.Call;
+import baton.client.Rejected;
 import baton.client.UnreadableResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -98,5 +102,26 @@ class ClientValuesTest {
     Collection<String> descending = new TreeMap<>(Map.of(1, "a", 2, "b")).descendingMap().values();
 
     assertThat(client.call(Call.of(ClientSamples::book, descending))).isEqualTo("ba");
+  }
+
+  @Test
+  void aRetryMayHaveASetInAnotherOrderButNotAList() {
+    List<String> seats = List.of("a", "b");
+
+    assertThat(book("set", new LinkedHashSet<>(seats))).isEqualTo("ab");
+    assertThat(book("set", new LinkedHashSet<>(seats.reversed()))).isEqualTo("ab");
+    assertThat(book("list", seats)).isEqualTo("ab");
+    assertThat(book("list", new LinkedHashSet<>(seats))).isEqualTo("ab");
+    assertThatThrownBy(() -> book("list", seats.reversed())).isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  void aRetryMayHaveTheValuesOfAHashMapInAnotherOrder() {
+    assertThat(book("a", new HashMap<>(Map.of(1, "a", 2, "b")).values())).isEqualTo("ab");
+    assertThat(book("a", new HashMap<>(Map.of(1, "b", 2, "a")).values())).isEqualTo("ab");
+  }
+
+  private String book(String id, Collection<String> seats) {
+    return client.call(Call.of(ClientSamples::book, seats).withId(id));
   }
 }

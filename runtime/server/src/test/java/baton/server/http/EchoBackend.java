@@ -30,6 +30,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +83,11 @@ class EchoBackend implements Backend, Admin, Program {
     @Workflow
     public static List<Item> items(List<Item> items, double ratio, BigDecimal sum, LocalDate day) {
       return items;
+    }
+
+    @Workflow
+    public static int pay(Collection<String> payees, Collection<BigDecimal> amounts) {
+      return payees.size();
     }
 
     record Hold(int section, List<Integer> seats, long cents, Door payee) {}

@@ -29,14 +29,17 @@ final class ArgumentEncoder {
 
   private JsonParser json;
   private int rereadings;
+  private final UnorderedArrays unordered;
   private final ByteWriter out = new ByteWriter(96);
 
-  private ArgumentEncoder(JsonParser json) {
+  private ArgumentEncoder(JsonParser json, UnorderedArrays unordered) {
+    this.unordered = unordered;
     this.json = json;
   }
 
-  static byte[] encode(Endpoint endpoint, String key, JsonParser json) throws IOException {
-    ArgumentEncoder encoder = new ArgumentEncoder(json);
+  static byte[] encode(Endpoint endpoint, String key, JsonParser json, UnorderedArrays unordered)
+      throws IOException {
+    ArgumentEncoder encoder = new ArgumentEncoder(json, unordered);
     encoder
         .out
         .writeByte(key == null ? 0 : CallBytes.HAS_TARGET)
@@ -59,7 +62,7 @@ final class ArgumentEncoder {
     if (json.nextToken() == null) {
       throw BadCall.malformed("the answer is empty");
     }
-    new ArgumentEncoder(json).value(shape);
+    new ArgumentEncoder(json, UnorderedArrays.NONE).value(shape);
   }
 
   private void byPosition(Endpoint endpoint) throws IOException {
@@ -218,6 +221,9 @@ final class ArgumentEncoder {
       out.writeByte(CallBytes.DOUBLE).writeLong(bits);
     } else if (number instanceof BigDecimal || number instanceof BigInteger) {
       out.writeByte(CallBytes.DECIMAL).writeString(number.toString());
+      if (shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+        out.array()[0] |= CallBytes.HAS_DECIMAL;
+      }
     } else {
       out.writeByte(CallBytes.INTEGER).writeSigned(((Number) number).longValue());
     }
@@ -261,8 +267,14 @@ final class ArgumentEncoder {
 
   private void elements(Shape shape) throws IOException {
     var kind = Containers.collectionFor(shape.raw);
+    boolean isSet = Set.class.isAssignableFrom(shape.raw);
+    if (!isSet && mayBeASet(shape)) {
+      out.array()[0] |= CallBytes.HAS_COLLECTION;
+      // The parser of a rereading does not know where in the arguments it is.
+      isSet = rereadings == 0 && unordered.includes(json);
+    }
     tag(
-        mayBeASet(shape) ? CallBytes.SET : CallBytes.LIST,
+        isSet ? CallBytes.SET : CallBytes.LIST,
         kind != null || shape.form == JsonKind.ARRAY,
         shape);
     for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
@@ -281,12 +293,10 @@ final class ArgumentEncoder {
     out.writeByte(CallBytes.END);
   }
 
-  /** A caller's set may list its elements in another order at a retry, as from another JVM. */
   private static boolean mayBeASet(Shape shape) {
-    return Set.class.isAssignableFrom(shape.raw)
-        || (shape.form == JsonKind.COLLECTION
-            && shape.raw.isAssignableFrom(Set.class)
-            && shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1));
+    return shape.form == JsonKind.COLLECTION
+        && shape.raw.isAssignableFrom(Set.class)
+        && shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
   }
 
   private void variant(Shape sealed) throws IOException {

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,13 @@ public final class CallBytes {
   static final int HAS_TARGET = 1;
   static final int HAS_SET_OR_MAP = 2;
   static final int HAS_NEGATIVE_ZERO = 4;
+
+  /**
+   * The calls of a jar of 0.3.0 have neither of these flags, so their identities stay as logged.
+   */
+  static final int HAS_DECIMAL = 8;
+
+  static final int HAS_COLLECTION = 16;
 
   /**
    * The text of the DECIMAL that stands for a number such as {@code -0.0} in a float or a double.
@@ -51,6 +59,8 @@ public final class CallBytes {
   static final int MAP = 10;
   static final int OBJECT = 11;
 
+  private static final int DIGITS_OF_ANY_LONG = 18;
+
   private static final byte[] ENCODED_NEGATIVE_ZERO =
       new ByteWriter().writeByte(DECIMAL).writeString(NEGATIVE_ZERO).toByteArray();
 
@@ -58,24 +68,29 @@ public final class CallBytes {
 
   /**
    * The bytes by which a retry is recognised as the same call. They are equal for calls with equal
-   * targets, methods and values, even if a client listed a set or a map in another order. Usually
-   * this returns the very array that was passed in.
+   * targets, methods and values, even if a client listed a set or a map in another order, or gave a
+   * decimal more trailing zeros. Usually this returns the very array that was passed in.
    */
   public static byte[] identity(byte[] call) {
-    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | HAS_NEGATIVE_ZERO)) == 0) {
+    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | HAS_NEGATIVE_ZERO | HAS_DECIMAL)) == 0) {
       return call;
     }
     try {
       ByteReader in = atArguments(call);
       ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
-      out.array()[0] &= ~HAS_NEGATIVE_ZERO;
+      out.array()[0] &= ~(HAS_NEGATIVE_ZERO | HAS_DECIMAL);
       while (in.hasMore()) {
         copySorted(in, out);
       }
       return out.toByteArray();
-    } catch (MalformedBytes e) {
+    } catch (MalformedBytes | NumberFormatException | ArithmeticException e) {
       return call; // It will abort when it runs.
     }
+  }
+
+  /** Whether the call's identity depends on its {@link UnorderedArrays}. */
+  public static boolean hasCollection(byte[] call) {
+    return call.length > 0 && (call[0] & HAS_COLLECTION) != 0;
   }
 
   /**
@@ -168,6 +183,10 @@ public final class CallBytes {
     if (in.skipIf(ENCODED_NEGATIVE_ZERO)) {
       out.writeByte(DOUBLE).writeLong(Double.doubleToLongBits(0.0));
       return;
+    } else if ((in.array()[0] & HAS_DECIMAL) != 0 && in.hasMore() && in.array()[start] == DECIMAL) {
+      in.skip(1);
+      writeShortest(new BigDecimal(in.readString()).stripTrailingZeros(), out);
+      return;
     } else if (!in.hasMore() || in.array()[start] < LIST) {
       skipValue(in);
       out.writeRaw(in.array(), start, in.position() - start);
@@ -189,5 +208,14 @@ public final class CallBytes {
     out.writeByte(tag);
     items.forEach(item -> out.writeRaw(item, 0, item.length));
     out.writeByte(END);
+  }
+
+  /** Where the declared type is open, 1 is logged as an integer and 1.0 as a decimal. */
+  private static void writeShortest(BigDecimal stripped, ByteWriter out) {
+    if (stripped.scale() <= 0 && stripped.precision() - stripped.scale() <= DIGITS_OF_ANY_LONG) {
+      out.writeByte(INTEGER).writeSigned(stripped.longValueExact());
+    } else {
+      out.writeByte(DECIMAL).writeString(stripped.toString());
+    }
   }
 }

@@ -242,7 +242,12 @@ public final class Catalogue {
     }
     byte[] json = arguments.getBytes(StandardCharsets.US_ASCII);
     return encode(
-        List.of(internal.get(new Name(typeName, method, false))), key, json, 0, json.length);
+        List.of(internal.get(new Name(typeName, method, false))),
+        key,
+        json,
+        0,
+        json.length,
+        UnorderedArrays.NONE);
   }
 
   private Endpoint endpointOf(InternalCall call) {
@@ -273,7 +278,7 @@ public final class Catalogue {
       arguments.mark(',').raw(answer.json().getBytes(StandardCharsets.UTF_8));
     }
     byte[] json = arguments.mark(']').toByteArray();
-    return encode(List.of(endpoint), call.key(), json, 0, json.length);
+    return encode(List.of(endpoint), call.key(), json, 0, json.length, UnorderedArrays.NONE);
   }
 
   /**
@@ -304,13 +309,31 @@ public final class Catalogue {
   /** The same, for arguments in UTF-8. No text at all means no arguments. */
   public byte[] encode(
       String className, String key, String methodName, byte[] json, int offset, int length) {
+    return encode(className, key, methodName, json, offset, length, UnorderedArrays.NONE);
+  }
+
+  /** The same, for a caller that says which of its collections are sets. */
+  public byte[] encode(
+      String className,
+      String key,
+      String methodName,
+      byte[] json,
+      int offset,
+      int length,
+      UnorderedArrays unordered) {
     if (length == 0) {
       return encode(className, key, methodName, "[]");
     }
-    return encode(overloads(className, key, methodName), key, json, offset, length);
+    return encode(overloads(className, key, methodName), key, json, offset, length, unordered);
   }
 
-  static byte[] encode(List<Endpoint> overloads, String key, byte[] json, int offset, int length) {
+  static byte[] encode(
+      List<Endpoint> overloads,
+      String key,
+      byte[] json,
+      int offset,
+      int length,
+      UnorderedArrays unordered) {
     Endpoint endpoint =
         overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);
     return JsonInput.read(
@@ -320,7 +343,7 @@ public final class Catalogue {
         "the arguments",
         parser -> {
           parser.nextToken();
-          return ArgumentEncoder.encode(endpoint, key, parser);
+          return ArgumentEncoder.encode(endpoint, key, parser, unordered);
         });
   }
 
@@ -331,7 +354,9 @@ public final class Catalogue {
   public byte[] encodeInPlace(String className, String key, String methodName, JsonParser parser)
       throws IOException {
     List<Endpoint> overloads = overloads(className, key, methodName);
-    return overloads.size() == 1 ? ArgumentEncoder.encode(overloads.getFirst(), key, parser) : null;
+    return overloads.size() == 1
+        ? ArgumentEncoder.encode(overloads.getFirst(), key, parser, UnorderedArrays.NONE)
+        : null;
   }
 
   /** Whether a call that this catalogue has encoded is of a read-only workflow. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -85,6 +86,12 @@ public final class JsonInput {
               : INTERNALS.matcher(e.getOriginalMessage()).replaceAll("");
       throw BadCall.malformed("the body is not JSON" + place + ": " + reason);
     }
+  }
+
+  /** Whether the parser met one of its limits, or half of a surrogate pair in a name. */
+  public static boolean mayRefuseValidJson(JsonProcessingException failure) {
+    return failure instanceof StreamConstraintsException
+        || failure.getOriginalMessage().contains("surrogate");
   }
 
   private static String placeOf(JsonLocation location) {

@@ -31,14 +31,18 @@ public final class UncompiledCalls {
    *
    * @throws BadCall if a worker would refuse the call
    */
-  public void check(Class<?> owner, Method workflow, String key, String argumentsJson) {
+  public byte[] encode(
+      Class<?> owner,
+      Method workflow,
+      String key,
+      String argumentsJson,
+      UnorderedArrays unordered) {
     if (key != null && shapes.entityClass(owner.getSimpleName()) == null) {
       throw BadCall.unknown(owner.getSimpleName() + " has no entities of its own");
     }
     byte[] json = (argumentsJson.isEmpty() ? "[]" : argumentsJson).getBytes(StandardCharsets.UTF_8);
-    var _ =
-        Catalogue.encode(
-            List.of(new Endpoint(0, owner, workflow, shapes)), key, json, 0, json.length);
+    return Catalogue.encode(
+        List.of(new Endpoint(0, owner, workflow, shapes)), key, json, 0, json.length, unordered);
   }
 
   /** What a worker would take from that response to an effect of that class. */

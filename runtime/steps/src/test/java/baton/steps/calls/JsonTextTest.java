@@ -6,7 +6,6 @@ import baton.Workflow;
 import baton.abi.FromJson;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
@@ -18,9 +17,6 @@ import org.junit.jupiter.api.Test;
 class JsonTextTest {
   @FromJson
   public interface Depot {
-    @Workflow
-    static void book(Collection<String> seats) {}
-
     @Workflow
     static int count(Map<String, Integer> bins) {
       return bins.size();
@@ -50,26 +46,6 @@ class JsonTextTest {
     assertThat(report.resultJson(Collections.nCopies(100, 1L), 1_000))
         .asString()
         .containsOnlyOnce("Long");
-  }
-
-  @Test
-  void theRetryOfACollectionMayHaveAnotherOrder() {
-    Catalogue catalogue = Catalogue.of(List.of(Depot.class), List.of());
-    byte[] first = catalogue.encode("Depot", null, "book", "[[\"a\",\"b\"]]");
-    byte[] retry = catalogue.encode("Depot", null, "book", "[[\"b\",\"a\"]]");
-
-    assertThat(retry).isNotEqualTo(first);
-    assertThat(CallBytes.identity(retry)).isEqualTo(CallBytes.identity(first));
-  }
-
-  /** These are two lists, so the second should conflict. JSON does not tell a list from a set. */
-  @Test
-  void knownIssueAnotherListPassesForARetryWhereACollectionIsDeclared() {
-    Catalogue catalogue = Catalogue.of(List.of(Depot.class), List.of());
-    byte[] first = catalogue.encode("Depot", null, "book", "[[\"a\",\"a\",\"b\"]]");
-    byte[] other = catalogue.encode("Depot", null, "book", "[[\"a\",\"b\",\"a\"]]");
-
-    assertThat(CallBytes.identity(other)).isEqualTo(CallBytes.identity(first));
   }
 
   @Test

@@ -5,19 +5,27 @@ import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.JsonInput;
+import baton.steps.calls.UnorderedArrays;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads the body of a batch. A bad entry is refused alone, but broken JSON refuses them all.
  *
  * <p>Arguments are encoded as they stream by if the workflow was named before them, as it nearly
  * always is. Otherwise they are read a second time once the entry is complete.
+ *
+ * <p>A parser cannot go on past one of its limits. The {@link BatchOutline} is read instead then,
+ * and each entry's arguments get a parser of their own.
  */
 final class BatchReader {
   static final int MAX_ENTRIES = 10_000;
@@ -30,22 +38,60 @@ final class BatchReader {
   private final HttpExchange exchange;
   private final JsonParser json;
   private final Utf8Offsets offsets;
+  private final UnaryOperator<UnorderedArrays> unordered;
+  private final boolean readsOutline;
 
-  private BatchReader(Catalogue catalogue, HttpExchange exchange, JsonParser json) {
+  private BatchReader(
+      Catalogue catalogue,
+      HttpExchange exchange,
+      UnaryOperator<UnorderedArrays> unordered,
+      byte[] text,
+      JsonParser json) {
     this.catalogue = catalogue;
     this.exchange = exchange;
+    this.unordered = unordered;
     this.json = json;
-    offsets = new Utf8Offsets(exchange.body());
+    offsets = new Utf8Offsets(text);
+    readsOutline = text != exchange.body();
   }
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
-  static List<CallEntry> read(Catalogue catalogue, HttpExchange exchange, IntPredicate isWanted) {
+  static List<CallEntry> read(
+      Catalogue catalogue,
+      HttpExchange exchange,
+      UnaryOperator<UnorderedArrays> unordered,
+      IntPredicate isWanted) {
+    try {
+      return read(catalogue, exchange, unordered, isWanted, exchange.body());
+    } catch (PastALimit _) {
+      exchange.hold(exchange.bodyLength());
+      byte[] outline = BatchOutline.of(exchange.body(), exchange.bodyLength());
+      return read(catalogue, exchange, unordered, isWanted, outline);
+    }
+  }
+
+  private static List<CallEntry> read(
+      Catalogue catalogue,
+      HttpExchange exchange,
+      UnaryOperator<UnorderedArrays> unordered,
+      IntPredicate isWanted,
+      byte[] text) {
     return JsonInput.read(
-        exchange.body(),
+        text,
         0,
         exchange.bodyLength(),
         "the batch",
-        json -> new BatchReader(catalogue, exchange, json).entries(isWanted));
+        json -> {
+          BatchReader reader = new BatchReader(catalogue, exchange, unordered, text, json);
+          try {
+            return reader.entries(isWanted);
+          } catch (JsonProcessingException e) {
+            if (reader.readsOutline || !JsonInput.mayRefuseValidJson(e)) {
+              throw e;
+            }
+            throw new PastALimit(e);
+          }
+        });
   }
 
   private List<CallEntry> entries(IntPredicate isWanted) throws IOException {
@@ -89,6 +135,7 @@ final class BatchReader {
         case "key" -> draft.key = naming(field, draft);
         case "method" -> draft.method = naming(field, draft);
         case "args" -> arguments(draft);
+        case "unordered" -> unordered(draft);
         default -> json.skipChildren();
       }
     }
@@ -131,7 +178,7 @@ final class BatchReader {
     draft.argumentsStart = offset();
     draft.call = null;
     try {
-      if (draft.className != null && draft.method != null) {
+      if (!readsOutline && draft.className != null && draft.method != null) {
         draft.call = catalogue.encodeInPlace(draft.className, draft.key, draft.method, json);
       }
     } catch (BadCall e) {
@@ -141,6 +188,23 @@ final class BatchReader {
       json.nextToken();
     }
     draft.argumentsLength = offset() + 1 - draft.argumentsStart;
+  }
+
+  private void unordered(Draft draft) throws IOException {
+    if (json.currentToken() != JsonToken.START_ARRAY) {
+      draft.fault = Refusal.malformed("'unordered' must be an array of JSON pointers");
+      json.skipChildren();
+      return;
+    }
+    Set<String> pointers = new HashSet<>();
+    int start = offset();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      String pointer = text("unordered[]", draft);
+      if (offset() - start <= CallRoutes.MAX_CALL_BYTES) {
+        pointers.add(pointer); // The order of any further arrays counts, as if they were not named.
+      }
+    }
+    draft.unordered = UnorderedArrays.at(pointers);
   }
 
   private int offset() {
@@ -159,7 +223,9 @@ final class BatchReader {
       throw TOO_LARGE;
     }
     exchange.rights.requireCall(draft.className, draft.method);
-    byte[] call = draft.call != null ? draft.call : encode(draft);
+    draft.unordered = unordered.apply(draft.unordered);
+    byte[] call =
+        draft.call != null && draft.unordered == UnorderedArrays.NONE ? draft.call : encode(draft);
     if (draft.id == null && !catalogue.isRead(call)) {
       throw RequestIds.INVALID;
     }
@@ -173,7 +239,8 @@ final class BatchReader {
         draft.method,
         exchange.body(),
         draft.argumentsStart,
-        draft.argumentsLength);
+        draft.argumentsLength,
+        draft.unordered);
   }
 
   /** What is known of an entry so far. */
@@ -185,6 +252,16 @@ final class BatchReader {
     int argumentsStart;
     int argumentsLength;
     byte[] call;
+    UnorderedArrays unordered = UnorderedArrays.NONE;
     Refusal fault;
+  }
+
+  /** The parser has given up on a batch that may be valid JSON. */
+  private static final class PastALimit extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    PastALimit(JsonProcessingException cause) {
+      super(cause);
+    }
   }
 }

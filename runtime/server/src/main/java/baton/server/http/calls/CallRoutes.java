@@ -14,6 +14,7 @@ import baton.server.spans.Spans;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.JsonWriter;
+import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,8 @@ import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The routes that run workflows and look up their replies. */
 public final class CallRoutes {
@@ -50,19 +53,17 @@ public final class CallRoutes {
 
   public void call(HttpExchange exchange, String className, String key, String method) {
     exchange.rights.requireCall(className, method);
-    call(
+    runSingle(
         exchange,
-        catalogue ->
-            catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength()));
+        (catalogue, unordered) ->
+            catalogue.encode(
+                className, key, method, exchange.body(), 0, exchange.bodyLength(), unordered),
+        usualResponder(exchange));
   }
 
   /** The encoder may throw {@link BadCall}, and may be asked again with an earlier version's. */
   public void call(HttpExchange exchange, Function<Catalogue, byte[]> encoder) {
-    boolean isNamed = exchange.id != null;
-    call(
-        exchange,
-        encoder,
-        (call, reply) -> single(isNamed || !call.isRead() ? exchange.id : null, reply));
+    call(exchange, encoder, usualResponder(exchange));
   }
 
   /** The same, with another response to a call that fits. Its reply is null if it is in doubt. */
@@ -70,13 +71,31 @@ public final class CallRoutes {
       HttpExchange exchange,
       Function<Catalogue, byte[]> encoder,
       BiFunction<Submission.Call, SubmissionReply, Response> responder) {
+    runSingle(exchange, (catalogue, _) -> encoder.apply(catalogue), responder);
+  }
+
+  private static BiFunction<Submission.Call, SubmissionReply, Response> usualResponder(
+      HttpExchange exchange) {
+    boolean isNamed = exchange.id != null;
+    return (call, reply) -> single(isNamed || !call.isRead() ? exchange.id : null, reply);
+  }
+
+  private void runSingle(
+      HttpExchange exchange,
+      BiFunction<Catalogue, UnorderedArrays, byte[]> encoder,
+      BiFunction<Submission.Call, SubmissionReply, Response> responder) {
     if (exchange.id == null) {
       exchange.id = newId();
     }
     run(
         exchange,
         () -> {},
-        (catalogue, _) -> List.of(read(catalogue, exchange, encoder)),
+        (catalogue, unordered, _) ->
+            List.of(
+                read(
+                    catalogue,
+                    exchange,
+                    () -> encoder.apply(catalogue, unordered.apply(UnorderedArrays.NONE)))),
         (entries, replies) ->
             entries[0].call() == null
                 ? Response.refusing(exchange.id, entries[0].refusal())
@@ -133,7 +152,8 @@ public final class CallRoutes {
     run(
         exchange,
         this::requireRoom, // It may have waited for a parser behind posts that took the room.
-        (catalogue, isWanted) -> BatchReader.read(catalogue, exchange, isWanted),
+        (catalogue, unordered, isWanted) ->
+            BatchReader.read(catalogue, exchange, unordered, isWanted),
         CallRoutes::array);
   }
 
@@ -142,7 +162,7 @@ public final class CallRoutes {
     exchange.id = null;
     Program program = runnableProgram();
     exchange.parse(
-        () -> BatchReader.read(program.catalogue(), exchange, _ -> true),
+        () -> BatchReader.read(program.catalogue(), exchange, UnaryOperator.identity(), _ -> true),
         entries -> {
           JsonWriter json = new JsonWriter().mark('[');
           for (int i = 0; i < entries.size(); i++) {
@@ -190,9 +210,9 @@ public final class CallRoutes {
   }
 
   private static CallEntry read(
-      Catalogue catalogue, HttpExchange exchange, Function<Catalogue, byte[]> encoder) {
+      Catalogue catalogue, HttpExchange exchange, Supplier<byte[]> encoder) {
     try {
-      byte[] call = encoder.apply(catalogue);
+      byte[] call = encoder.get();
       exchange.hold(call.length);
       return CallEntry.of(exchange.id, call, catalogue);
     } catch (BadCall e) {
@@ -210,7 +230,9 @@ public final class CallRoutes {
     exchange.parse(
         () -> {
           beforeParsing.run();
-          return reader.read(program.catalogue(), _ -> true).toArray(CallEntry[]::new);
+          return reader
+              .read(program.catalogue(), UnaryOperator.identity(), _ -> true)
+              .toArray(CallEntry[]::new);
         },
         entries -> runParsed(exchange, program, entries, reader, responder));
   }
@@ -221,7 +243,9 @@ public final class CallRoutes {
       CallEntry[] entries,
       CallEntry.Reader reader,
       BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
-    if (backend.hasRunOtherCode() || Arrays.stream(entries).anyMatch(CallEntry::isMismatch)) {
+    if (backend.hasRunOtherCode()
+        || Arrays.stream(entries)
+            .anyMatch(entry -> entry.isMismatch() || entry.mayMatchWhenReread())) {
       exchange.keepBody();
     }
     SubmissionReply[] replies = new SubmissionReply[entries.length];

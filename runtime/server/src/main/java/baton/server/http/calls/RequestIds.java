@@ -14,6 +14,10 @@ public final class RequestIds {
   public static final Refusal INVALID =
       Refusal.malformed("a request ID is 1 to 128 printable ASCII characters");
 
+  static final Refusal PADDED =
+      Refusal.malformed(
+          "a request ID must not begin or end with a space, which a header would lose");
+
   private static final int MAX_CHARS = 128;
 
   private RequestIds() {}
@@ -37,6 +41,11 @@ public final class RequestIds {
       throw Refusal.malformed("the body must be a JSON array of 1 to 10,000 request IDs");
     }
     return ids;
+  }
+
+  /** Such an ID would be another in a header. Earlier releases took it, so it may have a reply. */
+  static boolean isPadded(String id) {
+    return id.startsWith(" ") || id.endsWith(" ");
   }
 
   public static boolean isValid(String id) {

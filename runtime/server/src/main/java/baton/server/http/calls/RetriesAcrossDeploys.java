@@ -6,12 +6,15 @@ import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
+import baton.steps.calls.CallBytes;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Gives a retry its first reply even if a deploy has come between. The new code may refuse the same
@@ -21,7 +24,10 @@ import java.util.function.Consumer;
  * the code of that time and submitted, which yields the stored reply or a true conflict. Nothing
  * here runs a workflow, or uses up a free ID.
  *
- * <p>So is the ID of a read whose workflow was once logged, since it may have a stored reply.
+ * <p>Two kinds of retry need that even without a deploy: one whose ID only an earlier release took,
+ * and one that names other {@link UnorderedArrays} than its first call did.
+ *
+ * <p>The same goes for a read whose workflow was once logged, since it may have a stored reply.
  *
  * <p>A call that fits no workflow is looked up even if this worker knows of no deploy, since it may
  * have missed one. Only an answer from a batch shows that its code is the cluster's.
@@ -64,7 +70,12 @@ final class RetriesAcrossDeploys {
       }
     }
     if (doubts.isEmpty()
-        || doubts.stream().noneMatch(i -> entries[i].isMismatch() || backend.hasRunOtherCode())) {
+        || doubts.stream()
+            .noneMatch(
+                i ->
+                    entries[i].isMismatch()
+                        || entries[i].mayMatchWhenReread()
+                        || backend.hasRunOtherCode())) {
       done.run();
     } else if (!exchange.hasKeptBody()) {
       giveUp(doubts); // The first deploy came while it waited.
@@ -113,7 +124,12 @@ final class RetriesAcrossDeploys {
       }
     }
     if (!backend.hasRunOtherCode()) {
-      done.run();
+      taken.removeIf(index -> !entries[index].mayMatchWhenReread());
+      if (taken.isEmpty()) {
+        done.run();
+      } else {
+        rereadAndResubmit(taken, List.of(readWith.catalogue()), reader);
+      }
       return;
     }
     var _ =
@@ -146,14 +162,33 @@ final class RetriesAcrossDeploys {
       List<Integer> taken, List<Catalogue> catalogues, CallEntry.Reader reader) {
     List<Rereading> rereadings = new ArrayList<>();
     for (Catalogue catalogue : catalogues) {
-      List<CallEntry> again = reader.read(catalogue, Set.copyOf(taken)::contains);
-      for (int index : taken) {
-        if (again.get(index).call() != null && !again.get(index).call().isRead()) {
-          rereadings.add(new Rereading(index, again.get(index).call()));
-        }
+      List<Rereading> asSent = reread(taken, catalogue, UnaryOperator.identity(), reader);
+      rereadings.addAll(asSent);
+      List<Integer> withCollections =
+          asSent.stream()
+              .filter(each -> CallBytes.hasCollection(each.call().call()))
+              .map(Rereading::index)
+              .toList();
+      for (UnorderedArrays other : UnorderedArrays.OF_OTHER_CLIENTS) {
+        rereadings.addAll(reread(withCollections, catalogue, _ -> other, reader));
       }
     }
     return rereadings;
+  }
+
+  private static List<Rereading> reread(
+      List<Integer> indexes,
+      Catalogue catalogue,
+      UnaryOperator<UnorderedArrays> unordered,
+      CallEntry.Reader reader) {
+    if (indexes.isEmpty()) {
+      return List.of();
+    }
+    List<CallEntry> again = reader.read(catalogue, unordered, Set.copyOf(indexes)::contains);
+    return indexes.stream()
+        .map(index -> new Rereading(index, again.get(index).callIfTaken()))
+        .filter(rereading -> rereading.call() != null)
+        .toList();
   }
 
   private void resubmit(List<Rereading> rereadings) {
