@@ -125,22 +125,51 @@ public final class CodecTable {
     if (byName.get(new TypeDescription(Sort.OBJECT, layout.name())) instanceof TypeCodec codec) {
       codec.mayLackIdentity |= codec.hasIdentity && layout.sort() == Sort.FREE_RECORD;
       codec.namesConstants |= !codec.hasIdentity && layout.sort() == Sort.OBJECT;
+      codec.namesConstants &= layout.sort() != Sort.VALUE_RECORD_MARK;
     }
   }
 
   private void noteIfFirst(TypeDescription layout) {
-    if ((layout.sort() == Sort.OBJECT || layout.sort().isStoredAsCopies())
-        && byName.get(new TypeDescription(Sort.OBJECT, layout.name())) instanceof TypeCodec codec) {
+    TypeCodec codec = byName.get(new TypeDescription(Sort.OBJECT, layout.name()));
+    if (codec != null && layout.sort() == Sort.VALUE_RECORD_MARK) {
+      firstSorts.put(codec, Sort.FREE_RECORD);
+    } else if (codec != null
+        && (layout.sort() == Sort.OBJECT || layout.sort().isStoredAsCopies())) {
       firstSorts.putIfAbsent(codec, layout.sort());
     }
   }
 
-  /** Whether it was one in the first version that had the class. Later ones all agree on that. */
+  /**
+   * Whether it was one in the first version that had the class, or in the last from before 0.3.1.
+   * Later ones all agree on that.
+   */
   boolean beganAsValueRecord(Class<?> type) {
-    return byClass.get(type) instanceof TypeCodec codec
-            && firstSorts.get(codec) instanceof Sort first
-        ? first.isStoredAsCopies()
-        : ValueRecord.class.isAssignableFrom(type);
+    boolean isOne = ValueRecord.class.isAssignableFrom(type);
+    return firstSorts.get(byClass.get(type)) instanceof Sort first
+        ? first.isStoredAsCopies() || (isOne && !compiler.isAtLeast(CompilerRelease.V0_3_1))
+        : isOne;
+  }
+
+  /**
+   * That dictionary, with what later versions need for {@link #beganAsValueRecord}. Before 0.3.1 a
+   * record that the code never made had an identity, which no object can have used.
+   *
+   * @param unmade the names of the classes of which this version makes no object
+   */
+  public TypeDictionary withValueRecordsMarked(TypeDictionary next, Set<String> unmade) {
+    if (compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      return next;
+    }
+    return next.with(
+        classes.stream()
+            .filter(
+                type ->
+                    byClass.get(type) instanceof TypeCodec codec
+                        && firstSorts.getOrDefault(codec, codec.description.sort()) == Sort.OBJECT)
+            .filter(Record.class::isAssignableFrom)
+            .filter(type -> beganAsValueRecord(type) || unmade.contains(type.getName()))
+            .map(type -> new TypeDescription(Sort.VALUE_RECORD_MARK, type.getName()))
+            .toList());
   }
 
   /** Every number is given out by now, so only a review and the next version see these names. */
@@ -179,7 +208,7 @@ public final class CodecTable {
       case CONSTANT -> codec.readHead(null) instanceof Enum ? 2 : 4;
       case STATE -> 3;
       case THROWABLE, CLASS -> 4;
-      case HASH_CODE -> 5;
+      case HASH_CODE, VALUE_RECORD_MARK -> 5;
     };
   }
 
@@ -432,7 +461,8 @@ public final class CodecTable {
     Object gone = new MigratingCodec.Gone(stored.name());
     return switch (stored.sort()) {
       case HASH_CODE -> null;
-      case CLASS -> current != null ? current : SimpleCodec.constant(Object.class);
+      case CLASS, VALUE_RECORD_MARK ->
+          current != null ? current : SimpleCodec.constant(Object.class);
       case CONSTANT -> current != null ? current : new SimpleCodec<>(null, in -> lose(in, gone));
       case REFERENCE ->
           current != null ? current : new SimpleCodec<>(null, in -> skipKey(in, gone));

@@ -25,7 +25,12 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
     /** The hash code of a class. Nothing is written under it, but it counts as stored. */
     HASH_CODE,
     /** What was a {@link #FREE_RECORD}, until a deploy said that each copy is a separate object. */
-    SEPARATE_RECORD;
+    SEPARATE_RECORD,
+    /**
+     * A class that counts as having begun as a value record, whatever its layouts before this entry
+     * say. Nothing is written under it.
+     */
+    VALUE_RECORD_MARK;
 
     boolean isStoredAsCopies() {
       return this == FREE_RECORD || this == SEPARATE_RECORD;

@@ -79,19 +79,22 @@ public final class Compatibility {
           newJar);
     }
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
+    Version presentVersion = versionOf(present);
+    TypeDictionary dictionary =
+        present
+            .codecs()
+            .withValueRecordsMarked(
+                WaitChanges.withoutDropped(present.codecs(), consent),
+                presentVersion.code().unmade());
     CompiledProgram next =
         CompiledProgram.load(
             new JarLoader(
                 unpacked,
                 inherited(
                     retired,
-                    IdentityChanges.withConsent(
-                        WaitChanges.withoutDropped(present.codecs(), consent),
-                        compiled.codecs(),
-                        consent),
-                    versionOf(present).history())),
+                    IdentityChanges.withConsent(dictionary, compiled.codecs(), consent),
+                    presentVersion.history())),
             false);
-    Version presentVersion = versionOf(present);
     Version nextVersion = versionOf(next);
     DeployChanges changes =
         new DeployChanges(

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
+import baton.steps.upgrade.AcceptedLosses;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,18 +102,7 @@ class RecordConstantsTest {
 
   @Test
   void aRecordThatAnEarlierVersionNeverMadeHasHadNoIdentity() {
-    String unused = SOURCE.formatted("true") + "record Fee(long cents) {}";
-    String used =
-        unused
-            .replace("class Plan {", "class Plan { final Fee fee = new Fee(7);")
-            .replace("int visits;", "int visits; static final Fee FEE = new Fee(8); Fee paid;")
-            .replace("visits++;", "paid = FEE;");
-    Deploys deploys = new Deploys(unused);
-    deploys.write("open", "[]");
-
-    assertThat(deploys.deploy(used)).isEmpty();
-    assertThat(deploys.write("show", "[]")).isEqualTo(SHOWN);
-    assertThat(deploys.deploy(used.replace("Fee(8)", "Fee(9)"))).isEmpty();
+    assertMayBeginToMakeFees(new Deploys(SOURCE.formatted("true") + "record Fee(long cents) {}"));
   }
 
   @Test
@@ -135,5 +126,32 @@ class RecordConstantsTest {
 
     assertThat(deploys.deploy(edited)).isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo(SHOWN);
+  }
+
+  /** The compiler of 0.3.0 gave every such record an identity, as containing itself does here. */
+  @Test
+  void aRecordThatAJarOf030NeverMadeHasHadNoIdentity() {
+    String source = SOURCE.formatted("true");
+    byte[] jar = OneWorker.jarOf(source + "record Fee(long cents, Fee next) {}");
+    Deploys deploys =
+        new Deploys(new JarLoader(jar).with(Map.of(CompilerVersion.RESOURCE, new byte[] {1})));
+    byte[] recompiled = OneWorker.jarOf(source + "record Fee(long cents) {}");
+    assertThat(deploys.deploy(() -> recompiled, new AcceptedLosses(Set.of(), Set.of(), true)))
+        .isEmpty();
+    assertMayBeginToMakeFees(deploys);
+  }
+
+  private static void assertMayBeginToMakeFees(Deploys deploys) {
+    String unused = SOURCE.formatted("true") + "record Fee(long cents) {}";
+    String used =
+        unused
+            .replace("class Plan {", "class Plan { final Fee fee = new Fee(7);")
+            .replace("int visits;", "int visits; static final Fee FEE = new Fee(8); Fee paid;")
+            .replace("visits++;", "paid = FEE;");
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(used)).isEmpty();
+    assertThat(deploys.write("show", "[]")).isEqualTo(SHOWN);
+    assertThat(deploys.deploy(used.replace("Fee(8)", "Fee(9)"))).isEmpty();
   }
 }
