@@ -144,7 +144,6 @@ def test_a_stored_inner_class_may_begin_to_use_its_entity(control):
     assert site.call("Invoice/i/total") == 600
 
 
-@known_issue("record-2")
 def test_a_call_still_fits_its_limits_after_an_unrelated_deploy(control):
     source = """
       record Article(String name, int size) { public int hashCode() { return Objects.hash(name, size); } }
@@ -167,7 +166,6 @@ def test_a_call_still_fits_its_limits_after_an_unrelated_deploy(control):
     promise(outcome == 1000, f"the same call now gives {outcome}")
 
 
-@known_issue("record-3")
 def test_a_read_that_writes_still_aborts_after_an_unrelated_deploy(control):
     source = """
       record Article(String name) {}

@@ -215,6 +215,12 @@ public final class Meter {
     return turns;
   }
 
+  /** Takes back what has been charged since the meter showed those amounts. */
+  public void refundTo(long ticksLeft, long allocatedBytes) {
+    this.ticksLeft = ticksLeft;
+    bytesLeft = byteLimit() - allocatedBytes;
+  }
+
   public long ticksLeft() {
     return ticksLeft;
   }

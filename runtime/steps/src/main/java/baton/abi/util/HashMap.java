@@ -12,6 +12,7 @@ import baton.abi.values.Barriers;
 import baton.abi.values.Context;
 import baton.steps.release.CompilerRelease;
 import java.io.Serializable;
+import java.lang.ref.WeakReference;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -194,15 +195,38 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     hasUnfrozenKeys |= TableKeys.hasNoHashOfItsOwn(key) && !TableKeys.isFiledByName(key);
   }
 
+  /** Before 0.3.1 the request paid for this, and its later changes to the table went unseen. */
   private void rehash() {
-    int[] hashes = new Keys<>(this).stream().mapToInt(TableKeys::hashOf).toArray();
-    Integer oldBuild = staleBuild;
+    boolean isFree = Context.runningCompiler().isAtLeast(CompilerRelease.V0_3_1);
+    int[] hashes =
+        new Keys<>(this)
+            .stream().mapToInt(isFree ? TableKeys::unchargedHashOf : TableKeys::hashOf).toArray();
     Journal journal = Barriers.journal();
     int mark = journal.mark();
-    journal.record((Restorable) (_, _, _) -> staleBuild = oldBuild, 0, 0, null);
+    if (!isFree) {
+      table.saveWhole(journal);
+    }
+    journal.record(new Rehashed(new WeakReference<>(this)), 0, staleBuild, table.rehash(hashes));
     staleBuild = null;
-    table.rehash(hashes);
     journal.markInvisible(mark);
+  }
+
+  /**
+   * Undoes a rehash. A loop over a getter makes and rehashes a copy in each turn, so the journal
+   * must not keep the map alive.
+   */
+  private record Rehashed(WeakReference<HashMap<?, ?>> target) implements Restorable {
+    @Override
+    public void batonRestore(int slot, long oldBuild, Object reference) {
+      if (target.get() instanceof HashMap<?, ?> map) {
+        map.staleBuild = (int) oldBuild;
+        int[] oldHashes = (int[]) reference;
+        // Later changes are still there only if the map is new, or is about to be restored whole.
+        if (oldHashes.length == map.table.count) {
+          map.table.rehash(oldHashes);
+        }
+      }
+    }
   }
 
   @Override

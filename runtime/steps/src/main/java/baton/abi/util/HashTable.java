@@ -148,14 +148,19 @@ final class HashTable<K, V> implements ObjectPart {
     link(link, ends.before, first == null ? null : first.earlierWithHash);
   }
 
-  /** Gives the links these hashes, in order. Even a frozen map may need that. */
-  void rehash(int[] hashes) {
-    Place<K, V>[] places = saveWhole(Barriers.journal());
+  /** Gives the links these hashes, in order, and returns their old ones. It journals nothing. */
+  int[] rehash(int[] hashes) {
+    int[] oldHashes = new int[count];
+    Link<K, V> link = ends.after;
     reset();
-    for (int i = 0; i < places.length; i++) {
-      places[i].link.hash = hashes[i];
-      append(places[i].link);
+    for (int i = 0; i < oldHashes.length; i++) {
+      Link<K, V> next = link.after;
+      oldHashes[i] = link.hash;
+      link.hash = hashes[i];
+      append(link);
+      link = next;
     }
+    return oldHashes;
   }
 
   @Override
@@ -185,7 +190,7 @@ final class HashTable<K, V> implements ObjectPart {
     return false;
   }
 
-  private Place<K, V>[] saveWhole(Journal journal) {
+  void saveWhole(Journal journal) {
     @SuppressWarnings("unchecked")
     Place<K, V>[] places = new Place[count];
     int index = 0;
@@ -195,7 +200,6 @@ final class HashTable<K, V> implements ObjectPart {
     journal.record(this, WHOLE, changes, places);
     savedEpoch = journal.epoch();
     entriesSinceSaved = 0;
-    return places;
   }
 
   private Place<K, V> placeOf(Link<K, V> link) {

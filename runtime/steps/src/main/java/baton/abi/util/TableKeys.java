@@ -52,6 +52,21 @@ final class TableKeys {
     return Long.hashCode(name);
   }
 
+  /**
+   * The same for a key whose hash an earlier request has paid for. It must still fit what the
+   * request has left, so that a {@code hashCode} which never ends aborts.
+   */
+  static int unchargedHashOf(Object key) {
+    if (!(Context.current() instanceof Context context)) {
+      return hashOf(key);
+    }
+    long ticksLeft = context.meter.ticksLeft();
+    long allocatedBytes = context.meter.allocatedBytes();
+    int hash = hashOf(key);
+    Context.current().meter.refundTo(ticksLeft, allocatedBytes);
+    return hash;
+  }
+
   private static int ownHashOf(Object key) {
     if (isOrdered(key) || key instanceof Integer) {
       return key.hashCode();
