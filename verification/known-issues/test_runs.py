@@ -26,7 +26,6 @@ def site_with_a_waiting_order(application, workers=0):
     return site
 
 
-@known_issue("user-2")
 def test_a_final_local_keeps_its_value_across_a_deploy(control):
     source = """protected String run() {
         %s long deposit = %d;

@@ -49,6 +49,7 @@ import baton.compiler.lower.LowerFieldAccess;
 import baton.compiler.lower.LowerLambdas;
 import baton.compiler.meter.DepthMeter;
 import baton.compiler.meter.Meters;
+import baton.compiler.runs.FindLiterals;
 import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.NoteChanges;
 import baton.compiler.split.SplitMethod;
@@ -69,6 +70,7 @@ import baton.compiler.values.TrackCloneSources;
 import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.InferredType;
+import baton.steps.upgrade.Literals;
 import baton.steps.upgrade.StoredCode;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -206,6 +208,7 @@ public final class Compiler {
 
   private Result runStages() {
     LowerRuns.Lowered runs = LowerRuns.run(application, diagnostics);
+    Literals literals = FindLiterals.of(application, runs.literals());
     Reachability reach = check(runs);
     Set<String> checkedClasses = checkedClasses(reach);
     Set<String> unmade = reach.unmadeClasses();
@@ -249,6 +252,7 @@ public final class Compiler {
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
     resources.put(IndexUse.RESOURCE, IndexUse.toBytes(indexUses));
     resources.put(InferredType.RESOURCE, InferredType.toBytes(runs.types()));
+    resources.put(Literals.RESOURCE, literals.toBytes());
     resources.put(CompilerVersion.RESOURCE, CompilerVersion.toBytes());
     resources.put(CarriedInput.RESOURCE, CarriedInput.of(application));
     byte[] jar = emit(program, resources);

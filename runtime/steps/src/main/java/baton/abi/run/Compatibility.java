@@ -19,6 +19,7 @@ import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.KotlinClasses;
+import baton.steps.upgrade.Literals;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SearchPlan;
@@ -195,6 +196,7 @@ public final class Compatibility {
         HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
         new KotlinClasses(program.resource(Jars.INPUT)),
-        InferredType.fromBytes(program.resource(InferredType.RESOURCE)));
+        InferredType.fromBytes(program.resource(InferredType.RESOURCE)),
+        Literals.fromBytes(program.resource(Literals.RESOURCE)));
   }
 }

@@ -352,6 +352,7 @@ public final class Upgrade {
                 .formatted(describe(type)));
       } else if (stored.hasInstances(type)) {
         checkFields(type, successor);
+        obstacles.addAll(waits.obstaclesToConstants(type, old.literals(), nextVersion.literals()));
       }
     }
     indexes.kept().forEach(this::checkIndex);
@@ -455,6 +456,7 @@ public final class Upgrade {
                         .formatted(holder, name));
               } else if (newField != null) {
                 checkOldNames(type, name, field, newFields);
+                checkConstant(field, newField, holder);
                 checkType(
                     DeclaredType.of(field, type), DeclaredType.of(newField, successor), holder);
               }
@@ -491,6 +493,14 @@ public final class Upgrade {
             "%s.%s may still be stored as %s. Keep that name in its @Renamed, and give it to no other field."
                 .formatted(nameOf(type), name, oldName));
       }
+    }
+  }
+
+  private void checkConstant(Field was, Field now, String holder) {
+    if (old.literals().isOverriddenBy(nextVersion.literals(), was, now)) {
+      obstacles.add(
+          "%s is a constant, which javac copies to each use, so stored objects would lose the value that they have. Leave out final to keep theirs. To change it for them too, make it static."
+              .formatted(holder));
     }
   }
 

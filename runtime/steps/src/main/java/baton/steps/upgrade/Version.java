@@ -18,4 +18,5 @@ public record Version(
     Set<String> escapedHashes,
     List<IndexUse> indexUses,
     KotlinClasses kotlin,
-    Map<String, InferredType> inferredTypes) {}
+    Map<String, InferredType> inferredTypes,
+    Literals literals) {}

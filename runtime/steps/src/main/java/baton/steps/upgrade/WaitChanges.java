@@ -165,6 +165,19 @@ public final class WaitChanges {
     return obstacles;
   }
 
+  /** Those that come from the variables which javac has folded. Empty for any other class. */
+  List<String> obstaclesToConstants(Class<?> wait, Literals old, Literals next) {
+    if (!isWait(wait)) {
+      return List.of();
+    }
+    return old.overriddenBy(next, wait, mapping.successor(wait)).stream()
+        .map(
+            field ->
+                "The new code has %s as a constant, which is copied to each use, so waiting runs would lose the value that they began with. Keep the value, and add another wait for new runs. To change it for waiting runs too, rename the variable.%s"
+                    .formatted(describe(wait, field), orDrop(nameOf(wait))))
+        .toList();
+  }
+
   /** {@code field} is null if the wait did not store it. */
   private Optional<String> obstacleToVariable(
       Class<?> wait, Field field, DeclaredType now, String fieldName) {

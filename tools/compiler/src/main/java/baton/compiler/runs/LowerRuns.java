@@ -15,6 +15,7 @@ import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
 import baton.compiler.runs.WaitingMethod.Wait;
 import baton.steps.upgrade.InferredType;
+import baton.steps.upgrade.Literals.Literal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,8 +31,12 @@ public final class LowerRuns {
   /**
    * @param conditions the calls that test them
    * @param types of the stored variables, for a deploy to compare
+   * @param literals by the names of the waits' classes
    */
-  public record Lowered(List<CodeLocation> conditions, Map<String, InferredType> types) {}
+  public record Lowered(
+      List<CodeLocation> conditions,
+      Map<String, InferredType> types,
+      Map<String, Map<String, Literal>> literals) {}
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -44,6 +49,7 @@ public final class LowerRuns {
 
   private final List<CodeLocation> conditions = new ArrayList<>();
   private final Map<String, InferredType> types = new HashMap<>();
+  private final Map<String, Map<String, Literal>> literals = new HashMap<>();
 
   private LowerRuns(Application application, Diagnostics diagnostics) {
     this.application = application;
@@ -60,7 +66,7 @@ public final class LowerRuns {
     if (!runClasses.isEmpty()) {
       pass.lower(runClasses);
     }
-    return new Lowered(pass.conditions, pass.types);
+    return new Lowered(pass.conditions, pass.types, pass.literals);
   }
 
   private void lower(List<ClassNode> runClasses) {
@@ -93,6 +99,7 @@ public final class LowerRuns {
   private void note(ClassNode concrete, VariableTypes variables, List<WaitLayout> waits) {
     for (WaitLayout wait : waits) {
       String className = Names.binary(WaitClasses.nameOf(concrete, wait.point().name()));
+      literals.put(className, wait.literals());
       variables
           .at(wait)
           .forEach((field, type) -> types.put(InferredType.keyOf(className, field), type));

@@ -25,7 +25,9 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
+import baton.steps.upgrade.Literals.Literal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +154,12 @@ final class RunWriter {
   private Code waitAt(Wait wait, List<Level> levels, MethodNode method) {
     Site site = wait.site();
     WaitLayout layout =
-        new WaitLayout(run, wait, Instructions.lineOf(site.call()), variablesOf(wait, levels));
+        new WaitLayout(
+            run,
+            wait,
+            Instructions.lineOf(site.call()),
+            variablesOf(wait, levels),
+            literalsOf(levels));
     LabelNode poll = new LabelNode();
     resumeAt(poll, layout, levels);
 
@@ -212,6 +219,15 @@ final class RunWriter {
     keep(code.add(end), Type.BOOLEAN_TYPE).jump(GOTO, tested);
     runCalls.add(code.add(thrown).self().op(ICONST_1), "batonEndCondition").op(ATHROW);
     runCalls.add(code.add(tested).self().load(Type.BOOLEAN_TYPE, resultSlot), "batonEndCondition");
+  }
+
+  private Map<String, Literal> literalsOf(List<Level> levels) {
+    Map<String, Literal> literals = new HashMap<>();
+    for (Level level : levels) {
+      String prefix = nameOf(level.method(), levels) + CompiledWait.SEPARATOR;
+      level.site().literals().forEach((name, value) -> literals.put(prefix + name, value));
+    }
+    return literals;
   }
 
   private List<Variable> variablesOf(Wait wait, List<Level> levels) {

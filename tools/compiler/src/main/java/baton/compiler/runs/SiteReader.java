@@ -20,6 +20,7 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
+import baton.steps.upgrade.Literals.Literal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -160,7 +161,22 @@ final class SiteReader {
     pending.forEach(recipe -> recipe.slots().forEach(needed::set));
     captures.forEach(recipe -> recipe.slots().forEach(needed::set));
     needed.clear(0);
-    return new Site(call, stackBefore(first), pending, variablesIn(needed, call), temporaries);
+    return new Site(
+        call,
+        stackBefore(first),
+        pending,
+        variablesIn(needed, call),
+        temporaries,
+        literalsAt(call));
+  }
+
+  private Map<String, Literal> literalsAt(MethodInsnNode call) {
+    Map<String, Literal> literals = new LinkedHashMap<>();
+    for (LocalVariableNode variable : recipes.variablesAt(call)) {
+      FindLiterals.of(variable)
+          .ifPresent(value -> literals.put(fieldNameOf(variable, call), value));
+    }
+    return literals;
   }
 
   private List<Variable> variablesIn(BitSet slots, MethodInsnNode call) {

@@ -1,6 +1,7 @@
 package baton.compiler.runs;
 
 import baton.compiler.application.Method;
+import baton.steps.upgrade.Literals.Literal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -28,13 +29,15 @@ record WaitingMethod(
    *
    * @param stack the types of all operands before the site, lowest first
    * @param pending the operands that stay on the stack beneath those of the site
+   * @param literals of the variables in scope, needed or not, by the names of their fields
    */
   record Site(
       MethodInsnNode call,
       List<Type> stack,
       List<Recipe> pending,
       List<Variable> variables,
-      List<Temporary> temporaries) {}
+      List<Temporary> temporaries,
+      Map<String, Literal> literals) {}
 
   /**
    * @param condition makes the condition just before the call, or is null
