@@ -205,7 +205,6 @@ def tries_with_a_paused_worker(first_jar):
         yield site.workers
 
 
-@known_issue("guards-8")
 @not_in_ci("it is a race")
 def test_a_rollback_that_a_stale_worker_confirms_has_taken_effect(control):
     first, second = jar(VERSION % 1), jar(VERSION % 2)
@@ -220,7 +219,6 @@ def test_a_rollback_that_a_stale_worker_confirms_has_taken_effect(control):
         promise(status != 200 or version == 1, f"the way back to version 1 got a 200, and version {version} runs")
 
 
-@known_issue("guards-9")
 @not_in_ci("it is a race")
 def test_an_abandoned_deploy_does_not_replace_a_later_one(control):
     first, second, third = (jar(VERSION % number) for number in (1, 2, 3))

@@ -85,7 +85,6 @@ def test_a_deploy_does_not_strand_a_kotlin_run_whose_list_changes_its_type(contr
     promise(end == "paid 300", f"each wake aborts: {end}")
 
 
-@known_issue("user-5")
 def test_drop_wait_with_unchanged_code_cancels_the_runs_or_fails(control):
     source = 'protected String run() { await("approval", () -> isApproved); return "%s"; }'
     site = site_with_a_waiting_order(order(source % "a"))

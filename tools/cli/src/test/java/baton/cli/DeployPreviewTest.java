@@ -20,7 +20,8 @@ import picocli.CommandLine;
 /** {@code baton deploy} against a worker that notes what had been printed when it was asked. */
 class DeployPreviewTest {
   @Test
-  void aWarningIsPrintedOnceAndBeforeTheSwitch(@TempDir Path folder) throws IOException {
+  void aWarningIsPrintedOnceAndBeforeTheSwitchFromThePreviewedCode(@TempDir Path folder)
+      throws IOException {
     StringWriter out = new StringWriter();
     AtomicReference<String> printedBeforeSwitch = new AtomicReference<>();
     HttpServer server =
@@ -29,13 +30,16 @@ class DeployPreviewTest {
         "/v1/admin/deploy",
         deploy -> {
           String message = "This cannot be undone.";
-          if (!"preview".equals(deploy.getRequestURI().getQuery())) {
+          if ("replaces=a+b".equals(deploy.getRequestURI().getQuery())) {
             printedBeforeSwitch.set(out.toString());
             message += "\\nDone.";
           }
           deploy.getRequestBody().readAllBytes();
           deploy.sendResponseHeaders(200, 0);
-          deploy.getResponseBody().write("{\"message\":\"%s\"}".formatted(message).getBytes(UTF_8));
+          deploy
+              .getResponseBody()
+              .write(
+                  "{\"message\":\"%s\",\"replaces\":\"a+b\"}".formatted(message).getBytes(UTF_8));
           deploy.close();
         });
     Path source =

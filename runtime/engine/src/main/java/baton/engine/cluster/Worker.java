@@ -198,7 +198,13 @@ public final class Worker {
 
   /** Calls back once every worker runs that code, or it has been refused, or a dry run is over. */
   public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
-    deployer.deploy(request, callback);
+    deploy(request, callback, () -> true);
+  }
+
+  /** The same, but no switch is asked for once {@code isAwaited} is false. */
+  public void deploy(
+      DeployRequest request, Consumer<DeployResult> callback, BooleanSupplier isAwaited) {
+    deployer.deploy(request, callback, isAwaited);
   }
 
   /** Raises the cluster version to the newest that the members support. */

@@ -16,7 +16,6 @@ import baton.server.kafka.KafkaLog;
 import baton.server.kafka.LogNodeMonitor;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -147,28 +147,10 @@ final class WorkerAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<String> deploy(DeployRequest request) {
+  public CompletableFuture<DeployResult> deploy(DeployRequest request, BooleanSupplier isAwaited) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
-    engine.post(worker -> worker.deploy(request, result::complete));
-    return result.thenApply(done -> describe(done, request.mode()));
-  }
-
-  private static String describe(DeployResult result, DeployRequest.Mode mode) {
-    List<String> lines = new ArrayList<>(result.changes());
-    if (result.refusal().isPresent()) {
-      lines.addFirst(
-          result.refusal().get()
-              + (lines.isEmpty() ? "" : "\n\nNothing was deployed. The new code:"));
-      throw new Refused(String.join("\n", lines));
-    } else if (result.wasRunning()) {
-      lines.add("Every worker runs this code already.");
-    } else if (mode != DeployRequest.Mode.PREVIEW) {
-      lines.add(
-          mode == DeployRequest.Mode.DRY_RUN
-              ? "The deploy would be accepted. This dry run changed nothing."
-              : "Every worker runs the new code.");
-    }
-    return String.join("\n", lines);
+    engine.post(worker -> worker.deploy(request, result::complete, isAwaited));
+    return result;
   }
 
   @Override

@@ -6,6 +6,7 @@ import baton.abi.EntityType;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LogUnavailable;
@@ -39,6 +40,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stands in for a worker. It runs plain classes at once, or keeps call groups for the test to
@@ -123,7 +125,8 @@ class EchoBackend implements Backend, Admin, Program {
   final BlockingQueue<CallGroup> kept = new LinkedBlockingQueue<>();
   volatile List<Catalogue> earlierCatalogues = List.of();
   volatile boolean keepsCallGroups;
-  volatile CompletableFuture<String> deployOutcome = leave();
+  volatile CompletableFuture<DeployResult> deployOutcome =
+      CompletableFuture.completedFuture(new DeployResult(List.of(), Optional.of("no"), false, ""));
   volatile boolean isReady = true;
 
   /** How many more times it will say that it has room. */
@@ -246,7 +249,7 @@ class EchoBackend implements Backend, Admin, Program {
   public void refresh(MeterRegistry registry) {}
 
   @Override
-  public CompletableFuture<String> deploy(DeployRequest request) {
+  public CompletableFuture<DeployResult> deploy(DeployRequest request, BooleanSupplier isAwaited) {
     return deployOutcome;
   }
 

@@ -5,9 +5,11 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.cluster.code.DeployResult;
 import baton.server.http.backend.CallGroup;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -128,7 +130,7 @@ class HttpConnectionTest extends ServerFixture {
       assertThat(connect().ask(post(SAY, "[\"a\"]")).status()).isEqualTo(503);
     }
 
-    backend.deployOutcome.complete("done");
+    backend.deployOutcome.complete(new DeployResult(List.of(), Optional.empty(), false, ""));
 
     assertThat(operator.read().status()).isEqualTo(200);
   }

@@ -4,11 +4,13 @@ import static baton.server.http.RawClient.get;
 import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.code.DeployResult;
 import baton.server.http.exchange.Response;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,17 @@ class StaleAnswersTest extends ServerFixture {
     backend.isReady = false;
 
     assertThat(connect().ask(request).status()).isEqualTo(503);
+  }
+
+  @Test
+  void norDoesItSayThatItsCodeRunsAlready() throws Exception {
+    backend.deployOutcome =
+        CompletableFuture.completedFuture(new DeployResult(List.of(), Optional.empty(), true, "a"));
+    assertThat(connect().ask(post("/v1/admin/deploy", "jar")).body()).contains("already");
+
+    backend.isReady = false;
+
+    assertThat(connect().ask(post("/v1/admin/deploy", "jar")).status()).isEqualTo(503);
   }
 
   @Test

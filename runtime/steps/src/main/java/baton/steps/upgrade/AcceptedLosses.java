@@ -18,6 +18,11 @@ public record AcceptedLosses(
     this(dropped, leftEmpty, isEdited, Set.of());
   }
 
+  /** Whether it has any {@code --drop} or {@code --drop-wait}. */
+  public boolean dropsAnything() {
+    return !dropped.isEmpty() || !droppedWaits.isEmpty();
+  }
+
   boolean allowsDropping(String field) {
     return dropped.contains(field);
   }

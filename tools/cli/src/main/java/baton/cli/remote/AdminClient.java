@@ -84,9 +84,9 @@ final class AdminClient {
     return messageIn(post(path, body));
   }
 
-  /** The same, but it outwaits the timeout for as long as the worker shows that it is alive. */
-  String changeHoweverLong(String path, byte[] body) throws IOException, InterruptedException {
-    return messageIn(send("POST", path, body, this::exchangeWhileAlive));
+  /** It outwaits the timeout for as long as the worker shows that it is alive. */
+  String postHoweverLong(String path, byte[] body) throws InterruptedException {
+    return send("POST", path, body, this::exchangeWhileAlive);
   }
 
   private static String messageIn(String json) throws IOException {

@@ -9,7 +9,9 @@ import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Rule;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
@@ -46,35 +48,48 @@ public final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     AdminClient admin = new AdminClient(connection);
     byte[] jar = compile(admin);
-    String shown = isDryRun ? "" : preview(admin, jar);
+    JsonNode preview = isDryRun ? MissingNode.getInstance() : preview(admin, jar);
+    String shown = linesOf(preview);
     PrintWriter out = spec.commandLine().getOut();
     out.append(shown).flush();
-    String message = post(admin, isDryRun ? "dry-run" : null, jar) + "\n";
+    String message = linesOf(post(admin, isDryRun ? "dry-run" : overCodeOf(preview), jar));
     out.append(message.startsWith(shown) ? message.substring(shown.length()) : message).flush();
     return 0;
   }
 
+  private static String linesOf(JsonNode answer) {
+    String lines = answer.path("message").asText();
+    return lines.isEmpty() ? "" : lines + "\n";
+  }
+
+  /** A post may arrive late, so it names the code that it is to replace, if the preview has. */
+  private static String overCodeOf(JsonNode preview) {
+    String hash = preview.path("replaces").asText();
+    return hash.isEmpty() ? null : "replaces=" + URLEncoder.encode(hash, UTF_8);
+  }
+
   /**
-   * The lines that say what will change, and whether it can be undone. A refusal is left to the
+   * The answer that says what will change, and whether it can be undone. A refusal is left to the
    * deploy itself, which may yet join one that is under way.
    */
-  private String preview(AdminClient admin, byte[] jar) throws IOException, InterruptedException {
+  private JsonNode preview(AdminClient admin, byte[] jar) throws IOException, InterruptedException {
     try {
-      String lines = post(admin, "preview", jar);
-      return lines.isEmpty() ? "" : lines + "\n";
+      return post(admin, "preview", jar);
     } catch (UsageException failure) {
       if (failure.getCause() != null) { // No worker has answered.
         throw failure;
       }
-      return "";
+      return MissingNode.getInstance();
     }
   }
 
-  /** The mode is null for a real deploy. */
-  private String post(AdminClient admin, String mode, byte[] jar)
+  /** The query has the flags and that parameter, which may be null. */
+  private JsonNode post(AdminClient admin, String parameter, byte[] jar)
       throws IOException, InterruptedException {
     boolean hasTimeout = connection.timeoutSeconds != null;
-    return hasTimeout ? admin.change(path(mode), jar) : admin.changeHoweverLong(path(mode), jar);
+    String path = path(parameter);
+    return new ObjectMapper()
+        .readTree(hasTimeout ? admin.post(path, jar) : admin.postHoweverLong(path, jar));
   }
 
   /**
@@ -103,11 +118,11 @@ public final class DeployCommand implements Callable<Integer> {
         .asBoolean();
   }
 
-  private String path(String mode) {
+  private String path(String parameter) {
     StringJoiner path =
         new StringJoiner("&", "/v1/admin/deploy?", "").setEmptyValue("/v1/admin/deploy");
-    if (mode != null) {
-      path.add(mode);
+    if (parameter != null) {
+      path.add(parameter);
     }
     if (consent.isEdited) {
       path.add("edited");

@@ -40,8 +40,8 @@ class AdminClientTest {
     connection.urls = List.of("http://127.0.0.1:" + worker.getAddress().getPort());
     connection.timeoutSeconds = 4;
     try {
-      assertThat(new AdminClient(connection).changeHoweverLong("/deploy", new byte[0]))
-          .isEqualTo("done");
+      assertThat(new AdminClient(connection).postHoweverLong("/deploy", new byte[0]))
+          .contains("done");
       assertThat(deploys).hasSize(1);
     } finally {
       worker.stop(0);

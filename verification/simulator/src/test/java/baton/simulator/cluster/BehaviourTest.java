@@ -10,17 +10,20 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.steps.program.Program;
+import baton.steps.upgrade.AcceptedLosses;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster does beyond being right, in simulated time. */
@@ -230,6 +233,55 @@ class BehaviourTest extends ClusterFixture {
     assertThat(verdicts)
         .containsExactlyInAnyOrder(Optional.empty(), Optional.of("Another deploy came first."));
     assertThat(oracle.roster().orElseThrow().code().ancestors()).hasSize(1);
+  }
+
+  @Test
+  void aDeployReplacesOnlyTheCodeThatItNames() {
+    form(3);
+    Optional<String> first = oracle.roster().map(roster -> roster.code().hash());
+
+    assertThat(resultOf(1, AcceptedLosses.NONE, first, true).refusal()).isEmpty();
+    assertThat(resultOf(2, AcceptedLosses.NONE, first, true).refusal())
+        .contains("Another deploy came first.");
+  }
+
+  @Test
+  void aDeployThatNobodyAwaitsDoesNotSwitchOrKeepAnotherOut() {
+    form(3);
+
+    assertThat(
+            resultOf(1, new AcceptedLosses(Set.of(), Set.of(), true), Optional.empty(), false)
+                .refusal())
+        .isPresent();
+
+    assertThat(oracle.roster().orElseThrow().code().ancestors()).isEmpty();
+    assertThat(resultOf(1, AcceptedLosses.NONE, Optional.empty(), true).refusal()).isEmpty();
+  }
+
+  @Test
+  void unchangedCodeIsReviewedIfItDropsAWaitUnlessThatIsARetry() {
+    form(3);
+    Optional<String> first = oracle.roster().map(roster -> roster.code().hash());
+    AcceptedLosses consent = new AcceptedLosses(Set.of(), Set.of(), false, Set.of("Job.go"));
+
+    assertThat(resultOf(1, consent, first, true).wasRunning()).isFalse();
+    assertThat(resultOf(1, consent, first, true).wasRunning()).isTrue();
+    assertThat(resultOf(1, consent, Optional.empty(), true).wasRunning()).isFalse();
+  }
+
+  private DeployResult resultOf(
+      int release, AcceptedLosses consent, Optional<String> replaced, boolean isAwaited) {
+    DeployRequest request =
+        new DeployRequest(
+            SimulatedReleases.codeOf(release), consent, DeployRequest.Mode.SWITCH, replaced);
+    List<DeployResult> results = new ArrayList<>();
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.deploy(request, results::add, () -> isAwaited));
+    eventLoop.runFor(5 * SECOND);
+    assertThat(results).hasSize(1);
+    return results.getFirst();
   }
 
   private static void deploy(Worker worker, byte[] code, List<Optional<String>> verdicts) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -46,15 +47,23 @@ public final class Deployer {
     this.frameSender = frameSender;
   }
 
-  public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
+  public void deploy(
+      DeployRequest request, Consumer<DeployResult> callback, BooleanSupplier isAwaited) {
+    DeployCaller caller = new DeployCaller(callback, isAwaited);
     boolean isPreview = request.mode() == DeployRequest.Mode.PREVIEW;
     Deployment deployment = deployments.get(isPreview);
+    if (deployment != null && !deployment.isDone()) {
+      if (deployment.join(request, caller)) {
+        return;
+      }
+      deployment.giveUpIfAbandoned();
+    }
     if (deployment == null || deployment.isDone()) {
       deployments.put(
           isPreview,
           new Deployment(
-              clock, telemetry, newJobs, log, programLoader, frameSender, request, callback));
-    } else if (!deployment.join(request, callback)) {
+              clock, telemetry, newJobs, log, programLoader, frameSender, request, caller));
+    } else {
       callback.accept(DeployResult.refused("This worker is in the middle of another deploy."));
     }
   }

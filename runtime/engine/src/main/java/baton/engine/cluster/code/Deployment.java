@@ -35,9 +35,16 @@ import java.util.function.Supplier;
  *
  * <p>A review takes as long as it needs. The deploy is given up only once it has waited a minute,
  * for the log or for the switch, without getting any further.
+ *
+ * <p>It asks for no switch while nobody waits for it, since its sender may have deployed other code
+ * through another worker by then. Its review goes on, for a retry to join.
  */
 final class Deployment {
   private static final int MAX_SEARCHES = 3;
+
+  private static final DeployResult ABANDONED =
+      DeployResult.refused(
+          "The deploy was given up, since its connection was closed. It may still take effect.");
 
   private static final int MAX_CALLERS = 16;
   private static final long TIMEOUT_MILLIS = 60_000;
@@ -53,7 +60,7 @@ final class Deployment {
   private final Jobs jobs;
   private final Periodic reminder;
   private final DeployRequest request;
-  private final List<Consumer<DeployResult>> callbacks = new ArrayList<>();
+  private final List<DeployCaller> callers = new ArrayList<>();
   private long askedAtPosition = Long.MAX_VALUE;
 
   /** Null until the first review has begun. */
@@ -93,12 +100,12 @@ final class Deployment {
       ProgramLoader programLoader,
       FrameSender frameSender,
       DeployRequest request,
-      Consumer<DeployResult> callback) {
+      DeployCaller caller) {
     this.telemetry = telemetry;
     this.clock = clock;
     this.frameSender = frameSender;
     this.request = request;
-    callbacks.add(callback);
+    callers.add(caller);
     reviewer = new Reviewer(log, programLoader, request);
     giveUpAt = clock.now() + TIMEOUT_MILLIS;
     jobs = newJobs.get();
@@ -110,16 +117,36 @@ final class Deployment {
   }
 
   /** Whether it is the same request again, whose caller then gets this one's result. */
-  boolean join(DeployRequest other, Consumer<DeployResult> callback) {
+  boolean join(DeployRequest other, DeployCaller caller) {
+    dismissAbsentCallers();
     boolean joins =
-        callbacks.size() < MAX_CALLERS
+        callers.size() < MAX_CALLERS
             && other.mode() == request.mode()
             && other.consent().equals(request.consent())
+            && (other.replacedHash().isEmpty()
+                || other.replacedHash().equals(request.replacedHash()))
             && Arrays.equals(other.code(), request.code());
     if (joins) {
-      callbacks.add(callback);
+      callers.add(caller);
     }
     return joins;
+  }
+
+  /** Ends it if nobody waits for it, so that another may begin. */
+  void giveUpIfAbandoned() {
+    dismissAbsentCallers();
+    if (callers.isEmpty() && !done) {
+      finish(ABANDONED);
+    }
+  }
+
+  private void dismissAbsentCallers() {
+    for (DeployCaller caller : List.copyOf(callers)) {
+      if (!caller.isWaiting().getAsBoolean()) {
+        callers.remove(caller);
+        caller.callback().accept(ABANDONED);
+      }
+    }
   }
 
   Optional<TrailingSearch> searchFor(String codeHash) {
@@ -146,6 +173,7 @@ final class Deployment {
     if (done) {
       return;
     }
+    dismissAbsentCallers();
     DeployedCode present = roster.code();
     askedAtPosition = Math.min(askedAtPosition, settledPosition);
     if (roster.version() < CompilerVersion.CLUSTER_VERSION) {
@@ -164,7 +192,9 @@ final class Deployment {
       telemetry.notice(LifecycleEvent.DEPLOYED, present.hash());
       finish(accepted.result());
     } else if (!present.blobRef().equals(replaced)) {
-      finish(DeployResult.refused("Another deploy came first."));
+      finish(DeployResult.OVERTAKEN);
+    } else if (callers.isEmpty()) {
+      return;
     } else if (trailingSearch != null && trailingSearch.isRunning()) {
       return; // Another review would use the same search.
     } else if (isCatchingUp || latest.storedKinds().size() > accepted.code().storedKindCount()) {
@@ -183,7 +213,8 @@ final class Deployment {
   private void finish(DeployResult result) {
     done = true;
     jobs.close();
-    callbacks.forEach(callback -> callback.accept(result));
+    callers.forEach(caller -> caller.callback().accept(result));
+    callers.clear();
   }
 
   /** Each try pauses the cluster, so there are few. */

@@ -83,8 +83,12 @@ final class Reviewer {
   Verdict review(DeployedCode present, byte[] presentBytes, Snapshot latest) {
     BitSet storedKinds = latest.storedKinds().toBitSet();
     String hash = ProgramCache.hashOf(request.code());
-    if (hash.equals(present.givenHash())) {
-      return new Verdict(new DeployResult(List.of(), Optional.empty(), true));
+    boolean isLate = !request.replacedHash().orElse(present.hash()).equals(present.hash());
+    // What a deploy drops, it drops from unchanged code too. A late one of that code is a retry.
+    if (hash.equals(present.givenHash()) && (isLate || !request.consent().dropsAnything())) {
+      return new Verdict(new DeployResult(List.of(), Optional.empty(), true, present.hash()));
+    } else if (isLate) {
+      return new Verdict(DeployResult.OVERTAKEN);
     }
     Review review;
     try {
@@ -105,7 +109,7 @@ final class Reviewer {
     if (refusal.isEmpty()) {
       lines.addAll(review.warnings());
     }
-    DeployResult result = new DeployResult(lines, refusal, false);
+    DeployResult result = new DeployResult(lines, refusal, false, present.hash());
     if (refusal.isPresent() || request.mode() != DeployRequest.Mode.SWITCH) {
       return new Verdict(result);
     }

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
@@ -22,10 +23,12 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +44,7 @@ public final class AdminRoutes {
   private static final String LEAVE_EMPTY = "leave-empty";
   private static final String DROP_WAIT = "drop-wait";
   private static final String EDITED = "edited";
+  private static final String REPLACES = "replaces";
   private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
@@ -81,9 +85,56 @@ public final class AdminRoutes {
             query.containsKey(EDITED),
             Set.copyOf(query.getOrDefault(DROP_WAIT, List.of())));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
-    await(exchange, backend.admin().deploy(new DeployRequest(jar, consent, modeIn(query))));
+    Optional<String> replaced = query.getOrDefault(REPLACES, List.of()).stream().findFirst();
+    DeployRequest request = new DeployRequest(jar, consent, modeIn(query), replaced);
+    Program program = backend.program();
+    var _ =
+        backend
+            .admin()
+            .deploy(request, exchange::isAwaited)
+            .thenAccept(
+                result ->
+                    exchange.continueLater(
+                        () -> answer(exchange, request.mode(), result, program)));
     // A review may take long, and a deploy that is stuck ends by itself.
     exchange.onTimeout = () -> {};
+  }
+
+  /** The program is the one that this worker ran when it was asked. */
+  private void answer(
+      HttpExchange exchange, DeployRequest.Mode mode, DeployResult result, Program program) {
+    Response response =
+        json(
+            Map.of(
+                "status",
+                "done",
+                "message",
+                describe(result, mode),
+                REPLACES,
+                result.replacedHash()));
+    if (result.wasRunning()) {
+      calls.respondIfCodeIsCurrent(exchange, program, response);
+    } else {
+      exchange.respond(response);
+    }
+  }
+
+  private static String describe(DeployResult result, DeployRequest.Mode mode) {
+    List<String> lines = new ArrayList<>(result.changes());
+    if (result.refusal().isPresent()) {
+      lines.addFirst(
+          result.refusal().get()
+              + (lines.isEmpty() ? "" : "\n\nNothing was deployed. The new code:"));
+      throw new Refusal(Refusal.Kind.CONFLICT, String.join("\n", lines));
+    } else if (result.wasRunning()) {
+      lines.add("Every worker runs this code already.");
+    } else if (mode != DeployRequest.Mode.PREVIEW) {
+      lines.add(
+          mode == DeployRequest.Mode.DRY_RUN
+              ? "The deploy would be accepted. This dry run changed nothing."
+              : "Every worker runs the new code.");
+    }
+    return String.join("\n", lines);
   }
 
   private static DeployRequest.Mode modeIn(Map<String, List<String>> query) {
@@ -101,12 +152,13 @@ public final class AdminRoutes {
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    if (!Set.of(DRY_RUN, PREVIEW, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED).containsAll(query.keySet())
+    if (!Set.of(DRY_RUN, PREVIEW, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED, REPLACES)
+            .containsAll(query.keySet())
         || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(PREVIEW, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(EDITED, List.of()))) {
       throw Refusal.malformed(
-          "a deploy takes only dry-run, preview, edited, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
+          "a deploy takes only dry-run, preview, edited, replaces=HASH, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
     }
     return query;
   }

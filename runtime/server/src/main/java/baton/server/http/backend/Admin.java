@@ -1,6 +1,7 @@
 package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.Crash;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * What operators may ask of a worker. A future completes once the change has taken effect, with a
@@ -46,8 +48,8 @@ public interface Admin {
   /** Brings the worker's meters up to date, just before a scrape. */
   void refresh(MeterRegistry registry);
 
-  /** Switches to this compiled application between two batches, and says what that changes. */
-  CompletableFuture<String> deploy(DeployRequest request);
+  /** Switches to this compiled application between two batches, if it is still awaited by then. */
+  CompletableFuture<DeployResult> deploy(DeployRequest request, BooleanSupplier isAwaited);
 
   /** Raises the cluster version, after which no worker of an earlier one can join. */
   CompletableFuture<String> raiseVersion();

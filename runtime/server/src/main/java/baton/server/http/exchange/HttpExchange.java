@@ -79,7 +79,7 @@ public final class HttpExchange {
   private boolean mayHaveRun;
   private long arrivedNanos;
   private CallGroup handed;
-  private boolean isAbandoned;
+  private volatile boolean isAbandoned;
   private Response response;
 
   public HttpExchange(
@@ -275,6 +275,11 @@ public final class HttpExchange {
     }
   }
 
+  /** False once it has been abandoned, or has a response. Any thread may call this. */
+  public boolean isAwaited() {
+    return !isAbandoned;
+  }
+
   /** Some of its calls have run or may run, so it can no longer be rejected as a whole. */
   public void noteMayHaveRun() {
     mayHaveRun = true;
@@ -289,6 +294,7 @@ public final class HttpExchange {
   public void respond(Response first) {
     if (response == null) {
       response = first;
+      isAbandoned = true;
       body = NO_BODY;
       onTimeout = () -> {}; // It would keep the call group, with all its replies.
       if (handed != null) {
