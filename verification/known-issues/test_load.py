@@ -147,32 +147,6 @@ def test_changes_to_entities_of_megabytes_fill_no_small_heap(control):
     promise_enough_memory(site)
 
 
-@known_issue("core-3")
-@not_in_ci("it waits a fixed time for an answer")
-def test_a_call_that_follows_a_long_chain_is_answered(control):
-    links = 2000 if control else 30_000
-    site = Site(app("""
-      public static final class Page extends Entity {
-        private record Line(long cents, Page earlier) {}
-        private Line line;
-        Page(String key, Page earlier) { super(key); line = new Line(1, earlier); }
-        @Workflow public void correct() { line = new Line(line.cents(), line.earlier()); }
-      }
-      @Workflow public static void append(Page last, List<String> keys) { for (String key : keys) last = new Page(key, last); }
-      @Workflow public static long total(Page page) {
-        long sum = 0;
-        while (page != null) { Page.Line line = page.line; sum += line.cents(); page = line.earlier(); }
-        return sum;
-      }"""), workers=3, heap_megabytes=614).up()
-    keys = [secrets.token_hex(8) for _ in range(links)]
-    for first in range(0, links, 1000):
-        site.call("Shop/append", keys[first - 1] if first else None, keys[first:first + 1000])
-    time.sleep(5)  # The hosts give the pages back.
-    reply = Client(site.url).reply("Shop/total", keys[-1], seconds=120)
-    promise(reply, f"a call over {links} links had no answer in 120 s")
-    assert reply["result"] == links
-
-
 @known_issue("core-5")
 @not_in_ci("the call must come while a worker is away")
 def test_a_call_that_needs_the_large_worker_does_not_abort_while_that_restarts(control):

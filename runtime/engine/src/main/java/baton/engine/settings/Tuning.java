@@ -17,7 +17,7 @@ import java.util.Map;
  * @param budgetAllocatedBytes likewise for the bytes that it allocates, and for those that one
  *     visit decodes or searches.
  * @param maxUnsettledReplyBytes a host runs no further request while it has made this many bytes of
- *     large replies whose positions are not settled.
+ *     large replies whose batches are not committed.
  * @param strikesBeforeOverdue after this many strikes a request is overdue, and bars younger ones
  *     from its objects.
  */

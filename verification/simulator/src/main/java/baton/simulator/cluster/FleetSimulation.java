@@ -90,6 +90,10 @@ public final class FleetSimulation {
     }
   }
 
+  public void idle(long micros) {
+    loop.runFor(micros);
+  }
+
   /** Stops the worker of that rank for a while, after that long. */
   public void freeze(int worker, long afterMicros, long micros) {
     SimulatedProcess process = members().get(worker).process().orElseThrow();

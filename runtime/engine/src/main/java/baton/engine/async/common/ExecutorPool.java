@@ -72,12 +72,23 @@ public final class ExecutorPool {
     return totalBytes > maxBytes;
   }
 
+  /** For a stay whose memory must be free as soon as it ends. */
+  public Lease acquireUnshared() {
+    Lease lease = unused();
+    lease.openCount++;
+    return lease;
+  }
+
   public Lease acquire() {
     if (current == null || current.countSinceClear == MAX_STAYS_BETWEEN_CLEARS) {
-      current = spare.isEmpty() ? new Lease() : spare.remove();
+      current = unused();
     }
     current.openCount++;
     current.countSinceClear++;
     return current;
+  }
+
+  private Lease unused() {
+    return spare.isEmpty() ? new Lease() : spare.remove();
   }
 }

@@ -8,7 +8,7 @@ import baton.engine.async.common.AsyncCounters;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchSources;
 import baton.engine.async.common.SealPace;
-import baton.engine.async.common.UnsettledBytes;
+import baton.engine.async.common.UncommittedBytes;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.AsyncOutbox;
 import baton.engine.async.wire.Demand;
@@ -92,7 +92,7 @@ public final class BatchHost {
   private final HostRun run;
 
   /** The large replies that origins may still hold. No more are made while there are too many. */
-  private final UnsettledBytes replies = new UnsettledBytes();
+  private final UncommittedBytes replies = new UncommittedBytes();
 
   private final long maxReplyBytes;
   private final LookAhead lookAhead;
@@ -197,7 +197,7 @@ public final class BatchHost {
         case AsyncMessage.Committed committed -> {
           sealPace.heard(committed);
           run.settled(committed.settledPosition());
-          replies.settled(committed.settledPosition());
+          replies.committed(committed);
           ranks.settled(committed.settledPosition());
           timeMillis = committed.timeMillis();
         }
@@ -402,7 +402,7 @@ public final class BatchHost {
     require(parcel.missingCount >= 0, "a request misses only what it has pinned", parcel);
     int betterHost = parcel.betterHost;
     parcel.betterHost = AsyncMessage.Refused.NOWHERE;
-    int weight = parcel.missingCount == 0 ? 0 : parcel.weight();
+    int weight = parcel.missingCount == 0 || isSlow || parcel.isOverdue ? 0 : parcel.weight();
     if (betterHost != AsyncMessage.Refused.NOWHERE
         && parcel.lastRun == 0
         && weight > 0
@@ -427,9 +427,8 @@ public final class BatchHost {
       }
     } else if (remoteReads.awaitsValues(parcel)) {
       parcel.state = Parcel.State.WAITING;
-    } else if (chases.isChasing(parcel) && parcel.barrier() == null) {
-      chases.advance(parcel);
-      reconsider(parcel);
+    } else if (chases.isChasing(parcel) && !chases.isBarred(parcel)) {
+      chase(parcel);
     } else if (parcel.kept != null) {
       chases.end(parcel);
       resumable.add(parcel);
@@ -450,6 +449,15 @@ public final class BatchHost {
       seal(new HostBatch(parcel, false), 0);
     } else {
       requeue(parcel);
+    }
+  }
+
+  private void chase(Parcel parcel) {
+    if (chases.waitsForRoom(parcel)) {
+      parcel.state = Parcel.State.WAITING;
+    } else {
+      chases.advance(parcel);
+      reconsider(parcel);
     }
   }
 
@@ -684,7 +692,8 @@ public final class BatchHost {
   private void runAlone(HostBatch batch, Parcel parcel) {
     HostRun.Verdict verdict = run.run(parcel, batch, batch.batch.firstPosition());
     // A later position would mostly use some link of a long chain first.
-    boolean needsNoPosition = parcel.trail != null && !run.dependsOnItsPlace();
+    boolean needsNoPosition =
+        (parcel.trail != null && !run.dependsOnItsPlace()) || chases.needsSlowHost(parcel, run);
     if (verdict == HostRun.Verdict.MISSING && keepsPosition(parcel) && !needsNoPosition) {
       counters.increment(AsyncCounter.POSITIONS_KEPT);
       reviewChase(parcel, verdict);
@@ -761,7 +770,7 @@ public final class BatchHost {
     }
     pinNeeds(parcel);
     remoteReads.undo(parcel);
-    if (!takesRoomForFindings(parcel)) {
+    if (chases.needsSlowHost(parcel, run) || !takesRoomForFindings(parcel)) {
       forwardToSlowHost(parcel);
       return;
     }

@@ -17,6 +17,8 @@ import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.Runner;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A heuristic: fetches a chain of objects, where each key is found in the object before it.
@@ -24,6 +26,10 @@ import baton.steps.Runner;
  * <em>chase</em> runs the request on private copies instead, and its continuation waits for each
  * missing object. It only leaves pins, so it cannot change a result. Its gain is in journal page
  * 262.
+ *
+ * <p>The copies share half a room. Beyond that a chase ends, and its request goes on by strikes, or
+ * to a slow host if its chain is long. There the oldest chase may use whatever its request may, and
+ * the others wait for it.
  */
 final class Chases {
   /** What is known of a request that seems to follow a chain. */
@@ -39,6 +45,9 @@ final class Chases {
     /** Whether it has exceeded the limits of a chase. */
     private boolean isTooHeavy;
 
+    /** Whether a chase has ended, or could not begin, for lack of room. */
+    private boolean hasLackedRoom;
+
     /** Null unless one is under way. */
     private Chase chase;
   }
@@ -50,6 +59,12 @@ final class Chases {
 
   /** Wrong guesses are right by chance now and then. */
   private static final int GUESSES_FOR_A_LUCKY_ONE = 4;
+
+  /** Strikes cost the square of a chain's length, so they find only this many of its links. */
+  private static final int MAX_UNCHASED_LINKS = 1 << 10;
+
+  /** A chase checks about this many of its objects for each link, so that its cost is linear. */
+  private static final int CHECKS_FOR_A_LINK = 64;
 
   private static final class Copy extends ValueSlot {
     final HostedSlot source;
@@ -68,6 +83,10 @@ final class Chases {
   private final Residents residents;
   private final ResidentPolicy policy;
   private final AsyncCounters counters;
+  private final boolean isSlow;
+
+  /** On a slow host, the requests whose chases are under way. */
+  private final List<Parcel> chased = new ArrayList<>();
 
   Chases(
       AsyncContext context,
@@ -82,6 +101,7 @@ final class Chases {
     this.residents = residents;
     this.policy = policy;
     this.counters = counters;
+    isSlow = context.topology().isSlowHost(self);
     executors = new ExecutorPool(context, self, marker);
   }
 
@@ -105,23 +125,47 @@ final class Chases {
     }
     Trail trail = parcel.trail == null ? new Trail() : parcel.trail;
     parcel.trail = trail;
+    trail.hasLackedRoom |= executors.isFull();
     // Copying a large object costs more than a strike does.
     long dueCount =
         context.tuning().strikesBeforeChasing()
             + run.largestBytes()
                 / Math.max(AsyncContext.MAX_UNCOUNTED_BYTES, context.tuning().largeBytes());
-    if (++trail.strikeCount >= dueCount && !trail.isTooHeavy && !executors.isFull()) {
+    if (++trail.strikeCount >= dueCount && !trail.isTooHeavy && (isSlow || !executors.isFull())) {
       require(trail.chase == null, "a request does not run while it is chased", parcel);
       run.forgetGuesses();
       // What its traveller found may lie further along the chain, so that is given a chance first.
       policy.unpinIf(
           parcel, pin -> (pin.lackedInRun > 0 || parcel.isOverdue) && !run.hasUsed(pin.slot));
-      trail.chase = new Chase(parcel, run.facts());
+      trail.chase = new Chase(parcel, run.facts(), isSlow && run.allowsHeavy());
+      if (isSlow) {
+        chased.add(parcel);
+      }
     }
+  }
+
+  /** Whether the run has missed a link of a long chain that only a slow host could chase. */
+  boolean needsSlowHost(Parcel parcel, HostRun run) {
+    return !isSlow
+        && parcel.trail != null
+        && parcel.trail.hasLackedRoom
+        && !run.lacked().isEmpty()
+        && run.findingCount() - run.lacked().size() > MAX_UNCHASED_LINKS;
   }
 
   boolean isChasing(Parcel parcel) {
     return parcel.trail != null && parcel.trail.chase != null;
+  }
+
+  /** Whether an older, overdue request is in its way. A long chase may notice that late. */
+  boolean isBarred(Parcel parcel) {
+    return parcel.trail.chase.isCheckDue() && parcel.barrier() != null;
+  }
+
+  /** If so, it is woken when another chase ends. */
+  boolean waitsForRoom(Parcel parcel) {
+    return executors.isFull()
+        && chased.stream().anyMatch(other -> other.usualRank < parcel.usualRank);
   }
 
   /** Goes on until it has pinned the next missing object, or the chase has ended. */
@@ -130,10 +174,11 @@ final class Chases {
     if (trail.linkCount >= trail.maxLinkCount) {
       trail.maxLinkCount = Math.min(GROWTH * trail.maxLinkCount, context.first().limits().calls());
       end(parcel);
-    } else if (!executors.isFull() && !trail.chase.isStale() && trail.chase.step()) {
+    } else if (trail.chase.hasRoom() && !trail.chase.isStale() && trail.chase.step()) {
       counters.increment(AsyncCounter.CHASED_LINKS);
       trail.linkCount++;
     } else {
+      trail.hasLackedRoom |= executors.isFull();
       end(parcel);
     }
   }
@@ -151,6 +196,8 @@ final class Chases {
       parcel.trail.chase.parking.clear();
       parcel.trail.chase.lease.release();
       parcel.trail.chase = null;
+      chased.remove(parcel);
+      chased.forEach(residents::wake);
     }
   }
 
@@ -179,7 +226,9 @@ final class Chases {
   private final class Chase implements StepExecutor.Scope<Copy> {
     private final Parcel parcel;
     private final Facts facts;
-    private final ExecutorPool.Lease lease = executors.acquire();
+    private final boolean allowsHeavy;
+    private final ExecutorPool.Lease lease =
+        isSlow ? executors.acquireUnshared() : executors.acquire();
     private final Runner.Parking parking = lease.executor().newParking();
     private final SlotList<Copy> copies = new SlotList<>();
 
@@ -188,14 +237,35 @@ final class Chases {
 
     private long turnCount;
     private long writtenClasses;
+    private int uncheckedLinkCount;
 
-    Chase(Parcel parcel, Facts facts) {
+    // Of the copies before the last. A size is known once its object is decoded.
+    private long copiedBytes;
+    private long largestBytes;
+
+    Chase(Parcel parcel, Facts facts, boolean allowsHeavy) {
       this.parcel = parcel;
       this.facts = facts;
+      this.allowsHeavy = allowsHeavy;
+    }
+
+    boolean hasRoom() {
+      return !executors.isFull()
+          || (isSlow
+              && !waitsForRoom(parcel)
+              && copiedBytes - largestBytes <= context.budgets().budgetBytes());
+    }
+
+    boolean isCheckDue() {
+      return uncheckedLinkCount >= parcel.pins.size() / CHECKS_FOR_A_LINK;
     }
 
     /** Whether another request has written one of its objects, so that it may have lost the way. */
     boolean isStale() {
+      if (!isCheckDue()) {
+        return false;
+      }
+      uncheckedLinkCount = 0;
       for (Copy copy : copies.inOrder()) {
         if (copy.source.written > copy.written) {
           return true;
@@ -222,6 +292,7 @@ final class Chases {
         return false;
       }
       awaited = call;
+      uncheckedLinkCount++;
       if (parcel.luggage.find(call.type(), call.key()) == null) {
         HostedSlot slot = residents.open(call.type(), call.key());
         if (!slot.allows(false) && slot.residence.pins.isEmpty()) {
@@ -232,8 +303,11 @@ final class Chases {
       return true;
     }
 
-    /** Each step keeps to the budget's turns, so that none holds the thread for long. */
+    /** Each step keeps to the budget's turns, so that none holds up a batch for long. */
     private Facts nextFacts() {
+      if (isSlow) {
+        return facts;
+      }
       Limits limits = facts.limits();
       long turns = Math.min(limits.loopTurns(), turnCount + context.budget().loopTurns());
       return new Facts(
@@ -257,11 +331,16 @@ final class Chases {
       }
       HostedSlot slot = parcel.luggage.find(type, key);
       slot = slot != null ? slot : residents.find(type, key);
-      if (slot == null || executors.isFull()) {
+      if (slot == null || !hasRoom()) {
         return null;
       }
       if (slot.residence != null) {
         var _ = pin(slot, false);
+      }
+      if (!copies.inOrder().isEmpty()) {
+        int bytes = copies.inOrder().getLast().memoryBytes();
+        copiedBytes += bytes;
+        largestBytes = Math.max(largestBytes, bytes);
       }
       lease.count(AsyncContext.BYTES_FOR_A_KEY + slot.memoryBytes());
       return copies.add(new Copy(slot, hostExecutor.encode(slot)));
@@ -282,7 +361,7 @@ final class Chases {
 
     @Override
     public boolean allowsHeavy() {
-      return false;
+      return allowsHeavy;
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class Contention {
 
   /** Notes that the request begins to wait for the objects that it lacks. */
   void waits(Parcel parcel) {
-    for (ObjectPin pin : parcel.pins) {
+    for (ObjectPin pin : parcel.pins.subList(parcel.firstMissingIndex(), parcel.pins.size())) {
       if (!pin.isServed() && isEntity(pin.slot)) {
         parcel.awaitedObject = pin.slot;
         return;

@@ -73,7 +73,7 @@ final class Fetcher {
   boolean askForAll(Parcel parcel, Demand demand, int weight) {
     boolean waitsForAnother = false;
     int count = demand != Demand.INSIST && parcel.awaitsFirstObject() ? 1 : parcel.pins.size();
-    for (int i = 0; i < count; i++) {
+    for (int i = parcel.firstMissingIndex(); i < count; i++) {
       ObjectPin pin = parcel.pins.get(i);
       if (pin.isServed()) {
         continue;
@@ -206,7 +206,7 @@ final class Fetcher {
       return false;
     }
     Parcel oldest = roomless.first();
-    for (ObjectPin pin : oldest.pins) {
+    for (ObjectPin pin : oldest.pins.subList(oldest.firstMissingIndex(), oldest.pins.size())) {
       if (!pin.isServed() && !hasRoomFor(pin.slot) && !mayOverdraw(oldest)) {
         return false;
       }

@@ -134,6 +134,10 @@ final class HostRun {
     allowsHeavy = allowed;
   }
 
+  boolean allowsHeavy() {
+    return allowsHeavy;
+  }
+
   void offerSample(Loan loan) {
     standIns.offerSample(loan.type(), loan.stored());
   }

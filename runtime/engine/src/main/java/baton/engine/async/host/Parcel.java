@@ -192,6 +192,15 @@ public final class Parcel {
     return lastRun == 0 && missingCount > 0 && !hasWaited;
   }
 
+  /** Of its first pin that is not served. It looks from the end, where a long chain has that. */
+  int firstMissingIndex() {
+    int index = pins.size();
+    for (int left = missingCount; left > 0; ) {
+      left -= pins.get(--index).isServed() ? 0 : 1;
+    }
+    return index;
+  }
+
   /** Until its first object is here, it may yet go elsewhere, so it asks for no other. */
   boolean awaitsFirstObject() {
     return remote == null && !pins.isEmpty() && !pins.getFirst().isServed();

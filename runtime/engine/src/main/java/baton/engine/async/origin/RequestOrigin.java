@@ -72,8 +72,8 @@ public final class RequestOrigin {
   /** By their first positions, the placed batches that have not been reported. */
   private final TreeMap<Long, StandingBatch> unreported = new TreeMap<>();
 
-  /** The workflows that get room when the settled position rises. */
-  private final Set<WorkflowRoom> unsettled = new LinkedHashSet<>();
+  /** The workflows that get room when a batch is committed. */
+  private final Set<WorkflowRoom> uncommitted = new LinkedHashSet<>();
 
   private final ByteWriter scratch = new ByteWriter();
   private List<BatchReport> reports = new ArrayList<>();
@@ -252,11 +252,11 @@ public final class RequestOrigin {
             AsyncCounter.REQUESTS_ORDERED,
             committed.orderedCount() - counters.get(AsyncCounter.REQUESTS_ORDERED));
         answers.committed(committed);
-        for (WorkflowRoom room : unsettled) {
-          room.settled(committed.settledPosition());
+        for (WorkflowRoom room : uncommitted) {
+          room.committed(committed);
           setOutWaiting(room);
         }
-        unsettled.removeIf(room -> !room.hasUnsettled());
+        uncommitted.removeIf(room -> !room.hasUncommitted());
       }
     }
   }
@@ -446,9 +446,9 @@ public final class RequestOrigin {
     long position = arrived.ticket().position();
     counters.increment(AsyncCounter.STANDS);
     if (request.score != null) {
-      request.score.room.stood(request, position, luggage.size());
-      if (request.score.room.hasUnsettled()) {
-        unsettled.add(request.score.room);
+      request.score.room.stood(request, standing.batch.firstPosition(), luggage.size());
+      if (request.score.room.hasUncommitted()) {
+        uncommitted.add(request.score.room);
       }
     }
     for (Loan loan : luggage) {

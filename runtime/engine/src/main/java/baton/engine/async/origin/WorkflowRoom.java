@@ -1,7 +1,8 @@
 package baton.engine.async.origin;
 
 import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.UnsettledBytes;
+import baton.engine.async.common.UncommittedBytes;
+import baton.engine.async.wire.AsyncMessage;
 import java.util.ArrayDeque;
 
 /**
@@ -27,7 +28,7 @@ final class WorkflowRoom {
   private final RunningMean replyBytes = new RunningMean(MEAN_OF_THE_LAST);
   private long expectedBytes;
   private long underWayBytes;
-  private final UnsettledBytes unsettled = new UnsettledBytes();
+  private final UncommittedBytes uncommitted = new UncommittedBytes();
 
   WorkflowRoom(long roomBytes) {
     maxBytes = roomBytes * ROOM_PERCENT / 100;
@@ -44,8 +45,8 @@ final class WorkflowRoom {
     return true;
   }
 
-  boolean hasUnsettled() {
-    return unsettled.total() > 0;
+  boolean hasUncommitted() {
+    return uncommitted.total() > 0;
   }
 
   /** Returns a request that may set out now, or null. */
@@ -53,16 +54,16 @@ final class WorkflowRoom {
     return waiting.isEmpty() || !hasRoom() ? null : reserve(waiting.remove());
   }
 
-  /** Owners count what a request that stood has read until its position is settled. */
-  void stood(OpenRequest request, long position, int keyCount) {
+  /** Owners go on counting what a request that stood has read, so it keeps its room for now. */
+  void stood(OpenRequest request, long batchPosition, int keyCount) {
     foundKeys(keyCount);
     if (request.reservedBytes > 0) {
-      unsettled.add(position, request.reservedBytes);
+      uncommitted.add(batchPosition, request.reservedBytes);
     }
   }
 
-  void settled(long position) {
-    unsettled.settled(position);
+  void committed(AsyncMessage.Committed committed) {
+    uncommitted.committed(committed);
   }
 
   /** The request has run, or waits where it takes no room. */
@@ -83,7 +84,7 @@ final class WorkflowRoom {
   }
 
   private boolean hasRoom() {
-    long bytes = underWayBytes + unsettled.total();
+    long bytes = underWayBytes + uncommitted.total();
     return bytes == 0 || expectedBytes == 0 || bytes + expectedBytes <= maxBytes;
   }
 

@@ -30,6 +30,8 @@ import java.util.function.BiConsumer;
  * time.
  */
 final class HostLane {
+  private static final int MAX_WAITING_COMMITS = 256;
+
   /** A job's results wait for its end, so it runs only a few batches. */
   private static final int MAX_TURNS_IN_A_JOB = 4;
 
@@ -59,8 +61,8 @@ final class HostLane {
   private final List<Envelope> inbox = new ArrayList<>();
   private List<Envelope> urgent = new ArrayList<>();
 
-  /** Null, or the word of a manifest. It goes with the next job, since it is seldom worth one. */
-  private Envelope latestCommit;
+  /** The words of manifests. They go with the next job, since they are seldom worth one. */
+  private final List<Envelope> commits = new ArrayList<>();
 
   private volatile boolean awaitsCommit;
   private boolean hasTurn = true;
@@ -106,7 +108,7 @@ final class HostLane {
 
   void receive(Envelope envelope) {
     if (envelope.to() == Topology.EVERY_ACTOR) {
-      latestCommit = envelope;
+      commits.add(envelope);
     } else if (envelope.from() == sequencer) {
       urgent.add(envelope);
     } else if (envelope.isHurried()) {
@@ -131,7 +133,7 @@ final class HostLane {
     boolean isDue =
         takesAll
             || !urgent.isEmpty()
-            || (latestCommit != null && awaitsCommit)
+            || commits.size() > (awaitsCommit ? 0 : MAX_WAITING_COMMITS)
             || (jobCount == 0 && wakeAtNanos <= nowNanos);
     if (isDue && jobCount < (isPipelined ? MAX_PIPELINED_JOBS : 1)) {
       List<Envelope> envelopes = takeUrgent();
@@ -176,10 +178,8 @@ final class HostLane {
   private List<Envelope> takeUrgent() {
     List<Envelope> envelopes = urgent;
     urgent = new ArrayList<>();
-    if (latestCommit != null) {
-      envelopes.add(latestCommit);
-      latestCommit = null;
-    }
+    envelopes.addAll(commits);
+    commits.clear();
     return envelopes;
   }
 
