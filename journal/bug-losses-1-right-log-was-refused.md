@@ -15,5 +15,8 @@ We considered letting it wait, and ignoring losses while an objection stands. Bu
 
 **Cost.** After a loss each worker must be started again. No format changes.
 
-**What is left** was not staged on real nodes. Workers find the objection one after another, each as it wins a claim, so one may still run if the right log returns within seconds. So may one that had claimed in an old copy before a *starting* worker objected to it.
-Such a worker objects in the right log until its `store` is deleted, and so does a witness whose objection the wrong copy never took (`WitnessTest.knownIssueItRefusesTheRightLog...`). Nothing is lost by that.
+**A second pass.** A worker that had claimed in the wrong copy and still ran objected in the right log until its `store` was deleted. So did a witness whose objection the wrong copy never took.
+A loss in the control stream or the objections is now judged at the next start by [the note of what was acknowledged](350-workers-witness-every-reply.md). If the log has that, the worker withdraws by itself.
+A loss in another stream also ends if the worker's own last record there is back. The tests are `WitnessTest.itServesTheRightLogThough...`.
+
+**What is left.** The right log is still refused if the wrong one took no objection, and the loss was first seen in a stream whose last record another worker wrote.

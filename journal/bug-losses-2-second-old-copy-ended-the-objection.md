@@ -16,4 +16,4 @@ It also took any copy that was long enough and lacked its objection for the righ
 
 **Format.** `LossStamp`, which no release has written yet, has a fifth field.
 
-**What is left.** Workers that start on the second copy before the witness serve until it starts. A witness that had appended nothing in the lost part of that stream, or whose record has been trimmed, can compare only the length and its snapshot.
+**What is left.** Each member now has [its own note](350-workers-witness-every-reply.md), and refuses the second copy even if it starts before the witness. A witness that had appended nothing in the lost part of that stream, or whose record has been trimmed, can compare only the length, that note and its snapshot.

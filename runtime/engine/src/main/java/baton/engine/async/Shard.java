@@ -176,6 +176,11 @@ public final class Shard {
     return origin.settledPosition();
   }
 
+  /** How many batches it knows to be committed above the settled position. */
+  public int unsettledCount() {
+    return origin.unsettledCount();
+  }
+
   /** A snapshot at or above this position holds every request that it knows to be committed. */
   public long positionAfterCommitted() {
     return origin.positionAfterCommitted();

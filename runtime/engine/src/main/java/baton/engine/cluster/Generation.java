@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.async.AsyncScheduler;
+import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.PartitionAssignment;
@@ -359,6 +360,7 @@ final class Generation implements MemberChannel {
         answered.logs().forEach(platform::logged);
         services.telemetry().pause().answered(services.admission().queuedCount() > 0);
       }
+      case Ready.Acknowledged(Acknowledgment latest) -> services.replyGate().heardOf(latest);
       case Ready.Cut cut -> memberRole.cut(cut);
       case Ready.Time(long millis) -> heardTime(millis);
       case Ready.Ran() -> leaderRole.ran();

@@ -23,6 +23,7 @@ import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.FillLink;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.ReplyGate;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
@@ -58,6 +59,7 @@ public final class Worker {
   private final FrameSender frameSender;
   private final AdmissionQueue admission;
   private final LocalSnapshotStore localStore;
+  private final ReplyGate replyGate;
   private final ProgramCache programCache;
   private final Deployer deployer;
   private final VersionRaiser versionRaiser;
@@ -91,6 +93,7 @@ public final class Worker {
                 (address, message) -> frameSender.send(address, new WireFrame.Fill(message)),
                 platform::secretRandom),
             this::progressed);
+    replyGate = new ReplyGate(ownSettings, clock, telemetry, newJobs.get(), localStore.witness());
     programCache = new ProgramCache(newJobs, ports.log(), ports.programLoader(), this::progressed);
     deployer =
         new Deployer(clock, telemetry, newJobs, ports.log(), ports.programLoader(), frameSender);
@@ -109,6 +112,7 @@ public final class Worker {
             frameSender,
             admission,
             localStore,
+            replyGate,
             programCache,
             membership,
             new CrashReports(clock, telemetry, platform),
@@ -124,6 +128,7 @@ public final class Worker {
     clock.tick();
     admission.tick();
     localStore.tick();
+    replyGate.tick();
     programCache.tick();
     roles.tick();
     deferred.runAll();
@@ -192,7 +197,8 @@ public final class Worker {
       telemetry.count("submissions_refused", submissions.size());
       admission.shed(submissions.size(), replies, isAwaited);
     } else {
-      admission.admit(client, submissions, readWith, replies, isAwaited);
+      admission.admit(
+          client, submissions, readWith, answers -> replyGate.pass(answers, replies), isAwaited);
     }
   }
 
@@ -293,7 +299,9 @@ public final class Worker {
   }
 
   private int room() {
-    return roles.isInside() && leaveCallbacks.isEmpty() ? admission.room() : 0;
+    return roles.isInside() && leaveCallbacks.isEmpty() && !replyGate.isFull()
+        ? admission.room()
+        : 0;
   }
 
   private void route(String fromAddress, WireFrame frame) {
@@ -329,8 +337,10 @@ public final class Worker {
       return; // Nobody else could answer those calls.
     } else if (!roles.isInside() || (isLast && !generation.get().isServing())) {
       roles.retire();
-      leaveCallbacks.forEach(Runnable::run);
-      leaveCallbacks.clear();
+      if (replyGate.isEmpty()) {
+        leaveCallbacks.forEach(Runnable::run);
+        leaveCallbacks.clear();
+      }
     } else if (generation.isPresent()
         && leaveReminder.isDue(settings.current().membership().heartbeatMillis())) {
       Roster roster = generation.get().roster();

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.ReplyGate;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
@@ -33,6 +34,7 @@ record WorkerServices(
     FrameSender frameSender,
     AdmissionQueue admission,
     LocalSnapshotStore localStore,
+    ReplyGate replyGate,
     ProgramCache programCache,
     MembershipState membership,
     CrashReports crashes,

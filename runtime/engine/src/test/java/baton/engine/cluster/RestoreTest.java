@@ -304,6 +304,14 @@ class RestoreTest {
   /** Notes what is written to partition zero. */
   private final class EmptyDisk implements Disk {
     @Override
+    public void writeAcknowledgment(byte[] note) {}
+
+    @Override
+    public Optional<byte[]> acknowledgment() {
+      return Optional.empty();
+    }
+
+    @Override
     public String setAside(long clusterId, byte[] note) {
       throw new AssertionError("there is only one cluster");
     }

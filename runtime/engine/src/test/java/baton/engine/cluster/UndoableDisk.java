@@ -17,6 +17,7 @@ final class UndoableDisk implements Disk {
   private final TreeMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Change> undoings = new ArrayList<>();
   private long horizonMillis;
+  private byte[] acknowledgment;
 
   @Override
   public byte[] read(byte[] key) {
@@ -61,6 +62,16 @@ final class UndoableDisk implements Disk {
   @Override
   public void expireBefore(long millis) {
     horizonMillis = millis;
+  }
+
+  @Override
+  public void writeAcknowledgment(byte[] note) {
+    acknowledgment = note;
+  }
+
+  @Override
+  public Optional<byte[]> acknowledgment() {
+    return Optional.ofNullable(acknowledgment);
   }
 
   @Override

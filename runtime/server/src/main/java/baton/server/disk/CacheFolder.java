@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +46,15 @@ record CacheFolder(Path path) {
    * Empties the folder first if it is known to be damaged, or cannot be opened as it is.
    *
    * @param roomBytes what a store that has failed to write needs beside itself, to be tried again
+   * @param beforeEmptying is given a sound store that has no room, and throws if it must be kept
    */
-  <T extends Closeable> T openOrEmpty(Opener<T> opener, long roomBytes) throws IOException {
+  <T extends Closeable> T openOrEmpty(
+      Opener<T> opener, long roomBytes, Consumer<? super T> beforeEmptying) throws IOException {
     Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
     DurableFiles.sync(path.toAbsolutePath().getParent()); // A kept record needs its folder's name.
     if (!Files.exists(mark)) {
       try {
-        return requireRoom(opener.open(), roomBytes);
+        return requireRoom(opener.open(), roomBytes, beforeEmptying);
       } catch (IOException failure) {
         LOG.warn("Cannot open {}: {}", path, failure.getMessage());
       } catch (InternalError fault) { // How the JVM reports a mapped page that the disk refuses.
@@ -73,12 +76,15 @@ record CacheFolder(Path path) {
   }
 
   /** Erasures and compaction append too, so a store without room cannot make any. */
-  private <T extends Closeable> T requireRoom(T opened, long roomBytes) throws IOException {
-    if (Files.deleteIfExists(path.resolve(UNUSABLE_MARK))
-        && path.toFile().getUsableSpace() < roomBytes) {
-      opened.close();
+  private <T extends Closeable> T requireRoom(
+      T opened, long roomBytes, Consumer<? super T> beforeEmptying) throws IOException {
+    if (Files.exists(path.resolve(UNUSABLE_MARK)) && path.toFile().getUsableSpace() < roomBytes) {
+      try (opened) {
+        beforeEmptying.accept(opened);
+      }
       throw new IOException("its disk still has no room");
     }
+    Files.deleteIfExists(path.resolve(UNUSABLE_MARK));
     return opened;
   }
 

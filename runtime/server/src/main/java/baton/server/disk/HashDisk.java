@@ -52,6 +52,7 @@ public final class HashDisk implements Disk, Closeable {
   private final StepTracker steps = new StepTracker();
   private final CacheFolder folder;
   private final SetAsideStores setAside;
+  private final SyncedNote acknowledgment;
   private final Segments segments;
   private final EntryFormat entries;
   private final IndexTables tables;
@@ -66,6 +67,7 @@ public final class HashDisk implements Disk, Closeable {
   private HashDisk(CacheFolder folder, long heapBytes, int fileBits) throws IOException {
     this.folder = folder;
     setAside = new SetAsideStores(folder.path());
+    acknowledgment = new SyncedNote(folder.path().resolve("acknowledged"));
     fileBytes = 1L << fileBits;
     ReadLock readLock = new ReadLock();
     segments = new Segments(folder.path(), fileBits, readLock);
@@ -95,10 +97,26 @@ public final class HashDisk implements Disk, Closeable {
     return open(path, heapBytes, FILE_BITS);
   }
 
+  /**
+   * Likewise for a worker's own store, which may be the last copy of its state.
+   *
+   * @param beforeEmptying is given a store that has filled its disk, and throws if it must be kept
+   */
+  public static HashDisk open(Path path, long heapBytes, Consumer<Disk> beforeEmptying)
+      throws IOException {
+    return open(path, heapBytes, FILE_BITS, beforeEmptying);
+  }
+
   static HashDisk open(Path path, long heapBytes, int fileBits) throws IOException {
+    return open(path, heapBytes, fileBits, _ -> {});
+  }
+
+  private static HashDisk open(
+      Path path, long heapBytes, int fileBits, Consumer<Disk> beforeEmptying) throws IOException {
     CacheFolder folder = new CacheFolder(path);
     HashDisk disk =
-        folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits), 1L << fileBits);
+        folder.openOrEmpty(
+            () -> new HashDisk(folder, heapBytes, fileBits), 1L << fileBits, beforeEmptying);
     // A kept record outranks the store's copy, which a loss of power may have set back.
     disk.write(
         folder.kept().stream()
@@ -177,6 +195,20 @@ public final class HashDisk implements Disk, Closeable {
   public synchronized void writeLasting(Change change) {
     guard(() -> folder.keep(change));
     write(List.of(change));
+  }
+
+  @Override
+  public void writeAcknowledgment(byte[] note) {
+    try (var _ = steps.begin()) {
+      acknowledgment.write(note);
+    } catch (IOException problem) {
+      throw folder.unusable(problem);
+    }
+  }
+
+  @Override
+  public Optional<byte[]> acknowledgment() {
+    return acknowledgment.read();
   }
 
   @Override

@@ -1,11 +1,14 @@
 package baton.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.cluster.port.FatalException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,8 +25,30 @@ class CacheFolderTest {
           .hasMessageContaining("No space");
     }
 
-    folder.<Closeable>openOrEmpty(() -> () -> {}, hasRoom ? 1 : Long.MAX_VALUE).close();
+    folder.<Closeable>openOrEmpty(() -> () -> {}, hasRoom ? 1 : Long.MAX_VALUE, _ -> {}).close();
 
     assertThat(Files.exists(file)).isEqualTo(isKept);
+  }
+
+  @Test
+  void aFullStoreIsKeptUntilTheLogIsKnownToHaveIt(@TempDir Path path) throws IOException {
+    CacheFolder folder = new CacheFolder(path);
+    Path file = Files.createFile(path.resolve("0.entries"));
+    FatalException refusal = folder.unusable(new IOException("No space left"));
+    CacheFolder.Opener<Closeable> opener = () -> () -> {};
+
+    assertThatThrownBy(
+            () ->
+                folder.openOrEmpty(
+                    opener,
+                    Long.MAX_VALUE,
+                    _ -> {
+                      throw refusal;
+                    }))
+        .isSameAs(refusal);
+    assertThat(file).exists();
+
+    folder.openOrEmpty(opener, Long.MAX_VALUE, _ -> {}).close();
+    assertThat(file).doesNotExist();
   }
 }

@@ -87,7 +87,11 @@ public final class DevCommand implements Callable<Integer> {
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);
-      HashDisk disk = HashDisk.open(folder.resolve("store"), MemoryBounds.diskBytes());
+      HashDisk disk =
+          HashDisk.open(
+              folder.resolve("store"),
+              MemoryBounds.diskBytes(),
+              full -> Witness.requireReplaceable(full, log));
       byte[] code = codeOf(compiled);
       if (!Witness.holdsState(disk)) { // Otherwise the log was lost, and the worker says so.
         Founder.foundIfEmpty(log, code);

@@ -6,7 +6,11 @@ import baton.command.HostNames;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.Witness;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.http.HttpServer;
@@ -121,7 +125,11 @@ public final class WorkerCommand implements Callable<Integer> {
       // After a power loss the log takes longest to return, and the time until then is free.
       KafkaLog log = new KafkaLog(kafka);
       Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
-      HashDisk disk = HashDisk.open(folder.resolve("store"), MemoryBounds.diskBytes());
+      HashDisk disk =
+          HashDisk.open(
+              folder.resolve("store"),
+              MemoryBounds.diskBytes(),
+              full -> awaitReplaceable(full, kafka, log));
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       PeerIdentity identity = new PeerIdentity(address, Topic.await(kafka), tls);
@@ -165,5 +173,26 @@ public final class WorkerCommand implements Callable<Integer> {
           address + " can be reached from other hosts; give --peer-cert, or --open to go without.");
     }
     return tls;
+  }
+
+  /** Waits for as long as the log is down, since the store may then be the last copy. */
+  private static void awaitReplaceable(Disk full, KafkaSettings kafka, KafkaLog log) {
+    try {
+      Topic.await(kafka);
+      for (; ; Thread.sleep(Duration.ofSeconds(1))) {
+        try {
+          Witness.requireReplaceable(full, log);
+          return;
+        } catch (LogUnavailable failure) {
+          LoggerFactory.getLogger(WorkerCommand.class)
+              .warn(
+                  "The store has no room, but is kept until the log answers: {}",
+                  failure.getMessage());
+        }
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new FatalException("Stopped while waiting for the log.", stopped);
+    }
   }
 }

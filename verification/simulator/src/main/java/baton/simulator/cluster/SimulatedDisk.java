@@ -46,6 +46,8 @@ final class SimulatedDisk implements Disk {
   /** Whether it claims to have one step after another to do. */
   boolean isAlwaysBusy;
 
+  private byte[] acknowledgment;
+  private int acknowledgmentCount;
   private long busyStep;
   private int askedCount;
 
@@ -132,6 +134,17 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void writeAcknowledgment(byte[] note) {
+    acknowledgment = note;
+    acknowledgmentCount++;
+  }
+
+  @Override
+  public Optional<byte[]> acknowledgment() {
+    return Optional.ofNullable(acknowledgment);
+  }
+
+  @Override
   public String setAside(long clusterId, byte[] note) {
     List<Change> copied = new ArrayList<>();
     scan(0, Partitions.COUNT, copied::add);
@@ -163,7 +176,16 @@ final class SimulatedDisk implements Disk {
     return replaced.size();
   }
 
+  /** Rises with every write, of the store or of the note of what was acknowledged. */
+  int writeCount() {
+    return stepCount() + acknowledgmentCount;
+  }
+
+  /** The note of what was acknowledged is synced, so it is lost only with everything else. */
   void goBack(int steps) {
+    if (steps > 0 && steps >= replaced.size()) {
+      acknowledgment = null;
+    }
     for (int left = Math.min(steps, replaced.size()); left > 0; left--) {
       Change before = replaced.removeLast();
       contents.compute(before.key(), (_, _) -> before.value());

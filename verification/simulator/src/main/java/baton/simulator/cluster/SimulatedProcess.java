@@ -305,19 +305,19 @@ final class SimulatedProcess implements Platform {
     timedOut = false;
     hasLoaded = false;
     cluster.runningEnvironment = environment;
-    int stepsBefore = machine.disk.stepCount();
+    int writesBefore = machine.disk.writeCount();
     long appendsBefore = cluster.log.appendCount();
     try {
       Runnable result = job.run();
       long micros = timedOut ? eventLoop.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
       micros += cluster.log.appendCount() > appendsBefore ? cluster.appendMicros : 0;
-      if (machine.diskLagMicros > 0 && machine.disk.stepCount() > stepsBefore) {
+      if (machine.diskLagMicros > 0 && machine.disk.writeCount() > writesBefore) {
         micros += machine.diskLagMicros;
         cluster.disksLagUntil = Math.max(cluster.disksLagUntil, eventLoop.now() + micros);
       }
       long totalMicros = micros + cluster.takeSpentMicros();
       Runnable end = () -> eventLoop.after(totalMicros, () -> post(_ -> result.run()));
-      if (machine.disk.stepCount() > stepsBefore) {
+      if (machine.disk.writeCount() > writesBefore) {
         machine.disk.stall.pass(end);
       } else if (hasLoaded) {
         machine.loadStall.pass(end);

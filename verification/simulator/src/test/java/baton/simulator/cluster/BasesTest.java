@@ -116,7 +116,8 @@ class BasesTest {
             .with("minBytesBetweenBases", 4_096)
             .with("trimMillis", 100)
             .with("maxUncutBytes", 64 << 10)
-            .with("baseBytesPerSecond", 64 << 10);
+            .with("baseBytesPerSecond", 64 << 10)
+            .with("coldStartMillis", 0);
     SimulatedCluster cluster =
         new SimulatedCluster(
             eventLoop, settings, new SimulatedReleases(List.of(new RelayProgram(0, 0))));

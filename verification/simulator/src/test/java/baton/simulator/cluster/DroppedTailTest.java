@@ -24,7 +24,9 @@ class DroppedTailTest {
   private final EventLoop eventLoop = new EventLoop(1, null);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          eventLoop, Settings.DEFAULT, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+          eventLoop,
+          Settings.DEFAULT.with("coldStartMillis", 0),
+          new SimulatedReleases(List.of(new RelayProgram(0, 0))));
   private final Log log = cluster.log.connect(() -> false, () -> {});
   private final SimulatedMachine first = cluster.addMachine();
 

@@ -47,6 +47,8 @@ class GapRecoveryTest {
     List<LoggedBatch> ran = ControlLogState.read(log).batches();
     assertThat(ran).hasSize(4);
     takeTheBatchesOut.run();
+    // In the history that is staged below, the first call was never acknowledged.
+    cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
     Batch last = ran.getLast().batch();
     Batch next =
         last.movedTo(

@@ -24,7 +24,7 @@ class LeadersLimitTest {
   @BeforeEach
   void startTheLargeOne() {
     small.heapBytes = 512 << 20;
-    small.settings = () -> Settings.DEFAULT;
+    small.settings = () -> Settings.DEFAULT.with("coldStartMillis", 0);
     large.start();
     awaitMembers(1);
   }

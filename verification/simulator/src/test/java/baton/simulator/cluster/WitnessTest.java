@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
@@ -38,7 +39,8 @@ class WitnessTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           eventLoop,
-          Settings.DEFAULT,
+          // Most tests ask what happens once an empty worker's wait for a witness is over.
+          Settings.DEFAULT.with("coldStartMillis", 0),
           new SimulatedReleases(List.of(new RelayProgram(0, 0), new RelayProgram(1, 0))));
   private final Runnable emptyTheLog = cluster.log.copy();
   private final SimulatedMachine witness = cluster.addMachine();
@@ -268,29 +270,129 @@ class WitnessTest {
     assertOnlyANoteIsAppendedOnceTheLogIsPutBack();
   }
 
-  /**
-   * Not tolerated, by the guarantees. All that it can see is as after a real loss of every disk.
-   */
   @Test
-  void aWorkerOnAnEmptyDiskServesALogThatWasPutBackIfNoWitnessHasCome() {
+  void aWorkerOnAnEmptyDiskGivesTheWitnessTimeToObject() {
+    cluster.settings = Settings.DEFAULT;
     putTheLogBack.run();
 
     cluster.addMachine().start();
-    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
-    assertThat(serves).isTrue();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 28 * SECOND)).isFalse();
+    assertStops("gone back");
+    assertThat(eventLoop.runUntil(cluster::isWhole, 120 * SECOND)).isFalse();
   }
 
-  /** Not tolerated, by the guarantees. Its disk is the same as if that request had never come. */
   @Test
-  void itMissesTheLossOfRequestsSinceItsLastSnapshot() {
+  void theLossOfEveryWorkersDiskNeedsNoOperator() {
+    cluster.settings = Settings.DEFAULT;
+    deleteTheStore();
+    serve(witness, 1); // Nobody is missing, so it does not wait.
+
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 35 * SECOND)).isTrue();
+  }
+
+  /** In docs/known-issues.md. All that it can see is as after a real loss of every disk. */
+  @Test
+  void knownIssueAWorkerOnAnEmptyDiskServesAnOldLogIfNoWitnessComesInTime() {
+    cluster.settings = Settings.DEFAULT;
+    putTheLogBack.run();
+
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isTrue();
+  }
+
+  @Test
+  void itSeesTheLossOfRequestsSinceItsLastSnapshot() {
     Runnable loseTheRequest = commitWithoutASnapshot();
     witness.stop();
+    Runnable mendTheLog = cluster.log.copy();
     loseTheRequest.run();
     assertThat(logState().batches()).isEmpty();
 
+    assertStops("lacks requests that were acknowledged");
+    SimulatedMachine other = cluster.addMachine();
+    other.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isFalse();
+
+    other.stop();
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  @Test
+  void soItDoesAfterOtherRequestsHaveTakenTheirPositions() {
+    Runnable loseTheRequest = commitWithoutASnapshot();
+    witness.stop();
+    loseTheRequest.run();
+    serve(cluster.addMachine(), 3);
+
+    assertStops("lacks requests that were acknowledged");
+  }
+
+  @Test
+  void itSeesTheLossOfARequestThatAnotherWorkerAnswered() {
+    Runnable loseTheRequest = commitThroughALeaderThatDies();
+    witness.stop();
+    loseTheRequest.run();
+
+    assertStops("lacks requests that were acknowledged");
+  }
+
+  @Test
+  void norDoesItTakeOverWithoutThatRequest() {
+    commitThroughALeaderThatDies().run();
+
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("Requests were acknowledged up to");
+  }
+
+  @Test
+  void itsStoreMayBeEmptiedForRoomOnlyIfTheLogHasAllOfIt() {
+    Log log = cluster.log.connect(() -> false, () -> {});
+    Witness.requireReplaceable(witness.disk, log);
+
+    for (Runnable harm : List.of(putTheLogBack, emptyTheLog)) {
+      harm.run();
+      assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log))
+          .isInstanceOf(FatalException.class);
+    }
+  }
+
+  @Test
+  void noReplyLeavesBeforeItsDiskHasTheNote() {
     witness.start();
-    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
-    assertThat(serves).isTrue();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    witness.disk.stall.begin();
+
+    List<SubmissionReply> refused = send(witness);
+    eventLoop.runFor(7 * SECOND);
+    assertThat(refused).as("it is told to retry").containsOnlyNulls();
+
+    List<SubmissionReply> delayed = send(witness);
+    eventLoop.runFor(SECOND);
+    assertThat(delayed).isEmpty();
+    witness.disk.stall.end();
+    eventLoop.runFor(SECOND);
+    assertThat(delayed).hasSize(1).doesNotContainNull();
+  }
+
+  @Test
+  void itServesTheRightLogThoughThatLacksAClaimWhichItMadeInAnotherCopy() {
+    cluster.settings = Settings.DEFAULT;
+    cluster.log.showsLosses = true;
+    Runnable mendTheLog = cluster.log.copy();
+    long generation = logState().generation();
+    SimulatedMachine other = cluster.addMachine();
+    other.start();
+    assertThat(eventLoop.runUntil(() -> logState().generation() > generation, 20 * SECOND))
+        .isTrue();
+    eventLoop.runFor(SECOND);
+
+    mendTheLog.run();
+    assertThatThrownBy(() -> eventLoop.runFor(40 * SECOND)).hasMessageContaining("has gone back");
+    other.stop();
+    other.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 40 * SECOND)).isTrue();
   }
 
   @Test
@@ -357,14 +459,12 @@ class WitnessTest {
     serve(witness, 1);
   }
 
-  /** In docs/known-issues.md. Only its objection tells the wrong copy from the right one. */
   @Test
-  void knownIssueItRefusesTheRightLogIfTheWrongOneNeverTookItsObjection() {
+  void itServesTheRightLogThoughTheWrongOneNeverTookItsObjection() {
     cluster.log.lateLandingChance = 0;
     seeALossThatNoSnapshotShows(() -> cluster.log.takeDown(Streams.OBJECTIONS, 5 * SECOND)).run();
 
-    assertThatThrownBy(() -> serve(witness, 1))
-        .hasMessageContaining("saw that before it last stopped");
+    serve(witness, 1);
   }
 
   @Test
@@ -420,9 +520,28 @@ class WitnessTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
     Runnable loseTheRequest = cluster.log.copy();
     cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
-    send(witness);
-    assertThat(eventLoop.runUntil(() -> !logState().batches().isEmpty(), SECOND)).isTrue();
+    awaitReply(send(witness));
     return loseTheRequest;
+  }
+
+  /** The witness is a member, and still runs. Returns what makes the log lose the request. */
+  private Runnable commitThroughALeaderThatDies() {
+    SimulatedMachine leader = cluster.addMachine();
+    leader.start();
+    eventLoop.runFor(5 * SECOND);
+    witness.start();
+    eventLoop.runFor(20 * SECOND);
+    Runnable loseTheRequest = cluster.log.copy();
+    cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
+    awaitReply(send(leader));
+    eventLoop.runFor(SECOND / 20);
+    leader.stop();
+    return loseTheRequest;
+  }
+
+  private void awaitReply(List<SubmissionReply> replies) {
+    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), SECOND)).isTrue();
+    assertThat(replies).doesNotContainNull();
   }
 
   private Runnable seeALossThatNoSnapshotShows() {
@@ -674,10 +793,16 @@ class WitnessTest {
     }
   }
 
-  private void send(SimulatedMachine machine) {
+  /** Returns the list that gets the reply. */
+  private List<SubmissionReply> send(SimulatedMachine machine) {
     byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 3));
     Submission call = new Submission.Call("call-" + sentCount++, message);
-    machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    List<SubmissionReply> replies = new ArrayList<>();
+    machine
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.submit(0, List.of(call), answers -> replies.add(answers[0])));
+    return replies;
   }
 
   private void assertStops(String why) {

@@ -70,6 +70,10 @@ final class HeldAnswers {
     return committedAboveSettled.isEmpty() ? settledPosition : committedAboveSettled.lastLong() + 1;
   }
 
+  int unsettledCount() {
+    return committedAboveSettled.size();
+  }
+
   int count() {
     return count;
   }

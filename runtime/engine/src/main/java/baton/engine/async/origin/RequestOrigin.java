@@ -134,6 +134,10 @@ public final class RequestOrigin {
     return answers.positionAfterCommitted();
   }
 
+  public int unsettledCount() {
+    return answers.unsettledCount();
+  }
+
   public long settledPosition() {
     return answers.settledPosition();
   }

@@ -7,6 +7,7 @@ import baton.engine.async.host.HostEncoder;
 import baton.engine.async.owner.ColdReads;
 import baton.engine.async.wire.Envelope;
 import baton.engine.async.wire.Topology;
+import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
@@ -46,6 +47,7 @@ final class MemberActors implements HostLane.Results {
   private final HostLane slowHost;
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
   private final List<Envelope> urgent = new ArrayList<>();
+  private Acknowledgment told = new Acknowledgment(0, 0, 0, 0, 0);
   private long shardNanos = AsyncContext.NEVER;
   private long hostsNanos = AsyncContext.NEVER;
   private long hurriedUntilNanos = Long.MIN_VALUE;
@@ -111,6 +113,7 @@ final class MemberActors implements HostLane.Results {
     urgent.clear();
     Shard.Output output = shard.advance(context.clock().monotonicNanos());
     shardNanos = output.wakeAtNanos();
+    tellOfManifests();
     packets.send(output.envelopes());
     output.reports().forEach(appender::add);
     while (shard.nextFetch() instanceof ColdReads.Fetch fetch) {
@@ -182,6 +185,21 @@ final class MemberActors implements HostLane.Results {
   @Override
   public void failed(VisitFailure failure) {
     failed.accept(failure);
+  }
+
+  private void tellOfManifests() {
+    long settled = shard.settledPosition();
+    int unsettledCount = shard.unsettledCount();
+    if (settled != told.settledPosition() || unsettledCount != told.unsettledCount()) {
+      told =
+          new Acknowledgment(
+              context.snapshot().clusterId(),
+              settled,
+              unsettledCount,
+              shard.positionAfterCommitted(),
+              shard.timeMillis());
+      context.ready().accept(new Ready.Acknowledged(told));
+    }
   }
 
   private void deliverToShard() {

@@ -151,6 +151,16 @@ public final class ControlLogState {
     return lastCommitted;
   }
 
+  /** Every position before it is committed, void, or skipped by a restore. */
+  public long settledPosition() {
+    return timeline.nextPosition(Math.max(snapshot.position(), unsettledBatches.settledPosition()));
+  }
+
+  /** How many batches are committed above the settled position. */
+  int unsettledCount() {
+    return unsettledBatches.count();
+  }
+
   public long nextOffset() {
     return nextOffset;
   }

@@ -52,6 +52,10 @@ public final class UnsettledBatches {
     return inOrder;
   }
 
+  int count() {
+    return byPosition.size();
+  }
+
   /** Zero before the first manifest. */
   long settledPosition() {
     return latest == null ? 0 : latest.settledPosition();

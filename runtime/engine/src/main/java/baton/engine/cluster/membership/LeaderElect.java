@@ -11,6 +11,7 @@ import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
@@ -57,6 +58,7 @@ public final class LeaderElect {
   private final MembershipSettings settings;
   private final SortedMap<String, String> proposedSettings;
   private final WorkerClock clock;
+  private final Telemetry telemetry;
   private final LongSupplier secretRandom;
   private final FrameSender frameSender;
   private final Jobs jobs;
@@ -72,6 +74,8 @@ public final class LeaderElect {
   private final Set<String> arrivedNames = new HashSet<>();
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private boolean hasServed;
+  private boolean hasSaidWhomItAwaits;
+  private long gatheringSince;
   private boolean gathering;
   private long gatheringTimeoutMillis;
   private long lastArrivalAt;
@@ -97,6 +101,7 @@ public final class LeaderElect {
     this.settings = settings;
     this.proposedSettings = proposedSettings;
     this.clock = clock;
+    this.telemetry = telemetry;
     this.log = log;
     this.secretRandom = secretRandom;
     this.frameSender = frameSender;
@@ -211,6 +216,7 @@ public final class LeaderElect {
   private void gather(long timeoutMillis) {
     gatheringTimeoutMillis = timeoutMillis;
     gathering = true;
+    gatheringSince = clock.now();
     lastArrivalAt = clock.now();
   }
 
@@ -221,8 +227,41 @@ public final class LeaderElect {
         .toList();
   }
 
+  /**
+   * After an outage of all workers, only their disks can tell that the log has gone back. If none
+   * that is here holds any state, the missing members get time to come, or to object.
+   */
+  private boolean awaitsWitnesses() {
+    long waitedMillis = clock.now() - gatheringSince;
+    if (missing().isEmpty() || waitedMillis >= settings.coldStartMillis() || hasWitness()) {
+      return false;
+    }
+    if (!hasSaidWhomItAwaits && waitedMillis >= gatheringTimeoutMillis) {
+      hasSaidWhomItAwaits = true;
+      telemetry.notice(
+          LifecycleEvent.AWAITING_WORKERS,
+          "%s may know of requests that the log lacks, so they have %d ms to start (coldStartMillis)"
+              .formatted(
+                  missing().stream().map(ClusterMember::name).toList(),
+                  settings.coldStartMillis()));
+    }
+    return true;
+  }
+
+  /** A disk counts only if its worker was a member, since others missed the last manifests. */
+  private boolean hasWitness() {
+    return hasServed
+        || lastMembers.stream().map(ClusterMember::name).anyMatch(this::isHereWithState);
+  }
+
+  private boolean isHereWithState(String name) {
+    return name.equals(self.name())
+        ? localStore.witness().hasNoteOf(logState) || !localStore.recoverable().isEmpty()
+        : onDisks.get(gathered.get(name)) instanceof BitSet onDisk && !onDisk.isEmpty();
+  }
+
   private void finishGathering() {
-    if (!gathering) {
+    if (!gathering || awaitsWitnesses()) {
       return;
     }
     boolean allHere = gathered.size() + 1 >= settings.expectedWorkers() && missing().isEmpty();
@@ -243,9 +282,10 @@ public final class LeaderElect {
 
   /** A worker that is missing may have stopped because the log has lost records. */
   private void recordAfter(Runnable furtherCheck, List<PartitionAssignment> assignments) {
+    Runnable witnessCheck = localStore.witness().checkBeforeLeading(logState, self.name());
     jobs.insist(
         _ -> {
-          localStore.witness().requireNoObjection(logState, self.name());
+          witnessCheck.run();
           furtherCheck.run();
           return assignments;
         },

@@ -53,6 +53,15 @@ public interface Disk extends Store {
     write(List.of(change));
   }
 
+  /**
+   * Replaces the note of what was last acknowledged, which lasts as with {@link #writeLasting}.
+   * Every reply waits for this, so it must wait for no other write.
+   */
+  void writeAcknowledgment(byte[] note);
+
+  /** Does not block. */
+  Optional<byte[]> acknowledgment();
+
   /** Does not block. Several scans may be under way at once. */
   Scan scan(BitSet partitions);
 

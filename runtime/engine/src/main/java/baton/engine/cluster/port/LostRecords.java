@@ -15,6 +15,11 @@ public record LostRecords(int stream, long endOffset, List<Sample> samples) {
     this(stream, endOffset, List.of());
   }
 
+  /** If so, a stream that has the samples has all that was lost. */
+  public boolean hasSampleOfLastRecord() {
+    return samples.stream().anyMatch(sample -> sample.offset() == endOffset - 1);
+  }
+
   /** For the operator. */
   public String describe() {
     return "The log has lost acknowledged records: stream %d had reached offset %d, and has gone back."

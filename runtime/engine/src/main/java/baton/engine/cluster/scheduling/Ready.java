@@ -1,6 +1,7 @@
 package baton.engine.cluster.scheduling;
 
 import baton.engine.batch.RequestAnswer;
+import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.VisitFailure;
 import baton.engine.state.Change;
@@ -28,6 +29,9 @@ public sealed interface Ready {
 
   /** A reading of the leader's clock has arrived. */
   record Time(long millis) implements Ready {}
+
+  /** This member has heard of a manifest. It is told before that manifest's answers. */
+  record Acknowledged(Acknowledgment latest) implements Ready {}
 
   /** More requests have run, so a snapshot may be due. Only the leader is told. */
   record Ran() implements Ready {}

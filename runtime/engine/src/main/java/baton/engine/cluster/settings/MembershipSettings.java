@@ -49,7 +49,12 @@ public record MembershipSettings(
         int stuckMillis,
     @Help("A worker that cannot use the log for this long leaves its generation.")
         @Range(min = 1_000)
-        int logTimeoutMillis) {
+        int logTimeoutMillis,
+    @Help(
+            "After an outage of all workers, those on empty disks wait up to this long for one "
+                + "that kept its disk, which would show if the log had lost requests.")
+        @Range(min = 0)
+        int coldStartMillis) {
   public static final MembershipSettings DEFAULT =
       new MembershipSettings(
           /* expectedWorkers= */ 1,
@@ -62,7 +67,8 @@ public record MembershipSettings(
           /* silenceMarginMillis= */ 300,
           /* slownessMillis= */ 10_000,
           /* stuckMillis= */ 60_000,
-          /* logTimeoutMillis= */ 6_000);
+          /* logTimeoutMillis= */ 6_000,
+          /* coldStartMillis= */ 30_000);
 
   public MembershipSettings {
     RangeCheck.require(
@@ -77,7 +83,8 @@ public record MembershipSettings(
         silenceMarginMillis,
         slownessMillis,
         stuckMillis,
-        logTimeoutMillis);
+        logTimeoutMillis,
+        coldStartMillis);
     if (silenceMillis < 2L * heartbeatMillis) {
       throw new InvalidSetting("silenceMillis must be at least twice heartbeatMillis.");
     }

@@ -1,10 +1,13 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.Acknowledgment;
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
+import baton.engine.cluster.port.Streams;
 import baton.engine.state.Change;
 import java.util.List;
 import java.util.Optional;
@@ -23,13 +26,16 @@ final class SeenLoss {
 
   private final Log log;
   private final Disk disk;
+  private final AcknowledgmentNotes notes;
 
-  SeenLoss(Log log, Disk disk) {
+  SeenLoss(Log log, Disk disk, AcknowledgmentNotes notes) {
+    this.notes = notes;
     this.log = log;
     this.disk = disk;
   }
 
   void keep(long clusterId, LostRecords lost, String worker) {
+    notes.sync();
     write(clusterId, lost, List.of());
     disk.noteObjection(true);
     for (int attempt = 0; attempt < RAISE_ATTEMPTS; attempt++) {
@@ -44,8 +50,8 @@ final class SeenLoss {
 
   /**
    * The loss that was seen in that cluster's log, unless the records are back. A log that lacks the
-   * objection is another copy than the one that lost them. If it lacks them too, this objects anew
-   * and throws.
+   * objection is another copy than the one that lost them. If it lacks them too, this objects anew,
+   * and may throw.
    */
   Optional<LostRecords> standingIn(long clusterId, String worker) {
     Optional<LossStamp> found = Optional.ofNullable(disk.read(KEY)).map(LossStamp.CODEC::decode);
@@ -54,14 +60,33 @@ final class SeenLoss {
     }
     LostRecords lost = found.get().lost();
     List<Long> raised = found.get().objectionOffsets();
-    if (raised.isEmpty()) {
-      keep(clusterId, lost, worker);
-    } else if (Objections.lacksOneForLoss(clusterId, worker, raised.getFirst(), log)) {
+    boolean isAnotherCopy =
+        !raised.isEmpty() && Objections.lacksOneForLoss(clusterId, worker, raised.getFirst(), log);
+    boolean isBack = false;
+    if (lost.stream() == Streams.CONTROL || lost.stream() == Streams.OBJECTIONS) {
+      isBack = hasAllThatWasAcknowledged();
+    } else if (isAnotherCopy || lost.hasSampleOfLastRecord()) {
       requireBackOrObject(clusterId, lost, worker);
+      isBack = true;
+    }
+    if (isBack) {
       disk.writeLasting(new Change(KEY, null));
       return Optional.empty();
+    } else if (raised.isEmpty() || isAnotherCopy) {
+      keep(clusterId, lost, worker);
     }
     return Optional.of(lost);
+  }
+
+  /**
+   * No reply rests on a claim, a probe, an objection or a record that was only read. The right log
+   * may lack those, as when they went to a wrong copy.
+   */
+  private boolean hasAllThatWasAcknowledged() {
+    Optional<Acknowledgment> acknowledged = notes.latest();
+    log.confirmEnd(Streams.CONTROL);
+    ControlLogState logState = ControlLogState.read(log);
+    return acknowledged.filter(each -> AcknowledgmentNotes.lacks(logState, each)).isEmpty();
   }
 
   /** Only the listener may append to a log that is found to lack records. */

@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
@@ -38,17 +39,32 @@ public final class Witness {
   private static final String LOST_DEPLOY =
       "the log has gone back, and lacks a deploy that this worker ran";
 
+  private static final String LOST_REQUESTS =
+      "the log has gone back, and lacks requests that were acknowledged after it";
+
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
           + " address, topic and folders, or fill a new log with `baton restore`. To give up this"
           + " disk's data instead, delete the folder `store` in the worker's data folder, and any"
           + " `store-set-aside-*`.";
 
-  /** Why the log cannot be that of some state. */
-  private record Objection(HeldState lacked, String reason) {}
+  /**
+   * Why the log cannot be that of some state.
+   *
+   * @param isInTime whether the others should be told. Once another history has been acknowledged,
+   *     to stop that would save nothing.
+   */
+  private record Objection(HeldState lacked, String reason, boolean isInTime) {
+    FatalException toException() {
+      return new FatalException(
+          "This worker's disk holds snapshot %d, but %s.%s"
+              .formatted(lacked.number(), reason, ADVICE));
+    }
+  }
 
   private final Log log;
   private final Disk disk;
+  private final AcknowledgmentNotes notes;
   private final SeenLoss seenLoss;
 
   /** Not this object's own lock, which is held while the disk writes. */
@@ -69,12 +85,30 @@ public final class Witness {
   Witness(Log log, Disk disk) {
     this.log = log;
     this.disk = disk;
-    seenLoss = new SeenLoss(log, disk);
+    notes = new AcknowledgmentNotes(disk);
+    seenLoss = new SeenLoss(log, disk, notes);
   }
 
   /** Whether that disk holds some cluster's state, which an empty log would lack. */
   public static boolean holdsState(Disk disk) {
-    return held(disk).isPresent();
+    return held(disk).isPresent() || disk.acknowledgment().isPresent();
+  }
+
+  /**
+   * Call it before a sound store is emptied. Throws {@link FatalException} if the log lacks
+   * anything that the store holds, and {@link LogUnavailable} if that is not known yet.
+   */
+  public static void requireReplaceable(Disk disk, Log log) {
+    Witness witness = new Witness(log, disk);
+    log.confirmEnd(Streams.CONTROL);
+    ControlLogState logState = ControlLogState.read(log);
+    Optional<Objection> objection =
+        witness.objection(held(disk), witness.lastDeploy(), witness.notes.latest(), logState);
+    if (objection.isPresent()) {
+      throw objection.get().toException();
+    } else if (logState.snapshot().isPresent()) {
+      new StreamEndsCheck(log, logState).run();
+    }
   }
 
   /**
@@ -84,27 +118,29 @@ public final class Witness {
   public ControlLogState readLog(String worker) {
     Optional<HeldState> held = held(disk); // First, since the disk goes on following the log.
     Optional<DeployStamp> known = lastDeploy();
+    Optional<Acknowledgment> acknowledged = notes.latest();
     ControlLogState logState = readUnlessLossWasSeen(worker);
-    if (objection(held, known, logState).isEmpty()) {
+    if (objection(held, known, acknowledged, logState).isEmpty()) {
       return accepted(logState, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
     logState = readUnlessLossWasSeen(worker);
-    Optional<Objection> objection = objection(held, known, logState);
+    Optional<Objection> objection = objection(held, known, acknowledged, logState);
     if (objection.isEmpty()) {
       return accepted(logState, worker);
     }
     HeldState lacked = objection.get().lacked();
     if (logState.snapshot().orElse(null) instanceof Snapshot latest
         && latest.clusterId() == lacked.clusterId()) {
-      disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
-      if (mayObjectTo(logState, lacked, known)) {
+      notes.sync();
+      if (!objection.get().reason().equals(LOST_REQUESTS)) {
+        disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
+      }
+      if (objection.get().isInTime()) {
         Objections.to(latest, log).raise(worker);
       }
     }
-    throw new FatalException(
-        "This worker's disk holds snapshot %d, but %s.%s"
-            .formatted(lacked.number(), objection.get().reason(), ADVICE));
+    throw objection.get().toException();
   }
 
   private ControlLogState readUnlessLossWasSeen(String worker) {
@@ -116,6 +152,16 @@ public final class Witness {
           lost.get().describe() + " This worker saw that before it last stopped." + ADVICE);
     }
     return logState;
+  }
+
+  /** Does not block. Whether it knows of any acknowledgment in that log's cluster. */
+  public boolean hasNoteOf(ControlLogState logState) {
+    long clusterId = logState.snapshot().orElseThrow().clusterId();
+    return notes.latest().filter(note -> note.clusterId() == clusterId).isPresent();
+  }
+
+  AcknowledgmentNotes notes() {
+    return notes;
   }
 
   /** Does not block. Call it with the code of each generation. */
@@ -165,19 +211,19 @@ public final class Witness {
     return logState;
   }
 
-  /**
-   * Not once another history has been acknowledged, since to stop that would save nothing. Nor if
-   * only 0.2.0 has used this disk, since the note could then outrank input that the log has lost.
-   */
+  /** Not if only 0.2.0 has used this disk, since a note could outrank input that the log lost. */
   private boolean mayObjectTo(
       ControlLogState logState, HeldState lacked, Optional<DeployStamp> known) {
-    List<Timeline.Epoch> epochs = logState.timeline().epochs();
     boolean hasMovedOn =
         logState.snapshot().orElseThrow().number() >= lacked.number()
-            || (!epochs.isEmpty()
-                && lacked.stamps().stream()
-                    .anyMatch(stamp -> stamp.timeMillis() < epochs.getLast().firstTimeMillis()));
+            || lacked.stamps().stream()
+                .anyMatch(stamp -> hasEpochAfter(stamp.timeMillis(), logState));
     return !hasMovedOn && known.isPresent();
+  }
+
+  private static boolean hasEpochAfter(long timeMillis, ControlLogState logState) {
+    List<Timeline.Epoch> epochs = logState.timeline().epochs();
+    return !epochs.isEmpty() && timeMillis < epochs.getLast().firstTimeMillis();
   }
 
   /**
@@ -194,11 +240,33 @@ public final class Witness {
   }
 
   /**
-   * Call it before a generation that was not planned. Throws {@link LogUnavailable} while another
-   * worker objects, or {@link FatalException} if one has seen a loss in a log that this process had
-   * accepted. An objection of this one is withdrawn, since it has given up its disk's state.
+   * Does not block, and returns what a job must run before a generation that was not planned. That
+   * throws {@link FatalException} if the log lacks what this worker knows to be acknowledged, and
+   * else as {@link #requireNoObjection} does.
    */
-  public void requireNoObjection(ControlLogState logState, String worker) {
+  public Runnable checkBeforeLeading(ControlLogState logState, String worker) {
+    Optional<Acknowledgment> acknowledged = notes.latest();
+    return () -> {
+      if (acknowledged.filter(each -> AcknowledgmentNotes.lacks(logState, each)).orElse(null)
+          instanceof Acknowledgment lacked) {
+        Snapshot latest = logState.snapshot().orElseThrow();
+        notes.sync();
+        Objections.to(latest, log).raise(worker);
+        throw new FatalException(
+            "Requests were acknowledged up to position %d, but the log ends at snapshot %d and position %d without some of them.%s"
+                .formatted(
+                    lacked.endPosition(), latest.number(), logState.settledPosition(), ADVICE));
+      }
+      requireNoObjection(logState, worker);
+    };
+  }
+
+  /**
+   * Throws {@link LogUnavailable} while another worker objects, or {@link FatalException} if one
+   * has seen a loss in a log that this process had accepted. An objection of this one is withdrawn,
+   * since it has given up its disk's state.
+   */
+  private void requireNoObjection(ControlLogState logState, String worker) {
     Snapshot latest = logState.snapshot().orElseThrow();
     Objections objections = Objections.to(latest, log);
     SortedSet<String> objectors = objections.read();
@@ -260,10 +328,29 @@ public final class Witness {
   }
 
   private Optional<Objection> objection(
-      Optional<HeldState> held, Optional<DeployStamp> known, ControlLogState logState) {
+      Optional<HeldState> held,
+      Optional<DeployStamp> known,
+      Optional<Acknowledgment> acknowledged,
+      ControlLogState logState) {
+    // A new cluster acknowledges requests before its first snapshot.
+    Optional<HeldState> state =
+        held.or(() -> acknowledged.map(first -> new HeldState(first.clusterId(), 0, List.of())));
     if (logState.snapshot().isEmpty()) {
-      return held.map(state -> new Objection(state, "the log is empty"));
+      return state.map(lacked -> new Objection(lacked, "the log is empty", false));
     }
+    Optional<Objection> objection = objectionOfState(held, known, logState);
+    if (objection.isEmpty()
+        && acknowledged.filter(each -> AcknowledgmentNotes.lacks(logState, each)).orElse(null)
+            instanceof Acknowledgment lacked) {
+      HeldState before = new HeldState(lacked.clusterId(), state.orElseThrow().number(), List.of());
+      return Optional.of(
+          new Objection(before, LOST_REQUESTS, !hasEpochAfter(lacked.timeMillis(), logState)));
+    }
+    return objection;
+  }
+
+  private Optional<Objection> objectionOfState(
+      Optional<HeldState> held, Optional<DeployStamp> known, ControlLogState logState) {
     Snapshot latest = logState.snapshot().get();
     List<HeldState> judged = new ArrayList<>();
     held.filter(state -> state.clusterId() == latest.clusterId()).ifPresent(judged::add);
@@ -283,7 +370,8 @@ public final class Witness {
             state ->
                 whyNotOf(state, latest, logState.timeline())
                     .or(() -> Optional.of(LOST_DEPLOY).filter(_ -> lacksDeploy))
-                    .map(reason -> new Objection(state, reason))
+                    .map(
+                        reason -> new Objection(state, reason, mayObjectTo(logState, state, known)))
                     .stream())
         .findFirst();
   }
