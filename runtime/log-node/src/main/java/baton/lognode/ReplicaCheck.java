@@ -84,13 +84,35 @@ record ReplicaCheck(List<Holdings> nodes) {
             .map(node -> node.of(stream))
             .filter(heldMore.negate())
             .count();
-    return copies.stream().anyMatch(heldMore) && (shorterCount < 2 || hasACopyGoneBack(copies));
+    return copies.stream().anyMatch(heldMore)
+        && (shorterCount < 2 || hasACopyGoneBack(copies))
+        && !doesAPowerLossExplain(stream, heldMore);
+  }
+
+  /**
+   * Whether all three copies are there, none lags behind any note of what is committed, and all
+   * that is hidden is one bad batch at the end of some. A power loss leaves that of an unfinished
+   * append. If it was instead acknowledged in the last moment, and then damaged on every disk that
+   * had it, the workers' notes show that, and they refuse the log.
+   */
+  private boolean doesAPowerLossExplain(StreamId stream, Predicate<Replica> heldMore) {
+    long committedOffset = committedOffset(copies(stream));
+    return nodes.stream()
+            .filter(node -> node.wasInSync() && !mayHaveLostItsCopy(node, stream))
+            .map(node -> node.of(stream))
+            .filter(copy -> copy.endOffset() >= committedOffset)
+            .filter(copy -> !heldMore.test(copy) || copy.cut().heldOffset() <= copy.endOffset() + 1)
+            .count()
+        > ACKNOWLEDGED_COPIES;
+  }
+
+  private static long committedOffset(List<Replica> copies) {
+    return copies.stream().mapToLong(copy -> copy.cut().committedOffset()).max().orElse(0);
   }
 
   /** A committed record was on two copies. If only one has come so far, another is an old one. */
   private static boolean hasACopyGoneBack(List<Replica> copies) {
-    long committedOffset =
-        copies.stream().mapToLong(copy -> copy.cut().committedOffset()).max().orElse(0);
+    long committedOffset = committedOffset(copies);
     return copies.stream()
             .filter(copy -> Math.max(copy.endOffset(), copy.cut().heldOffset()) >= committedOffset)
             .count()

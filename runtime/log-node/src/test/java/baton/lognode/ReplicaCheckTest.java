@@ -83,21 +83,38 @@ class ReplicaCheckTest {
    * leader that died under load looks the same.
    */
   @Test
-  void anOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
+  void knownIssueAnOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
     Replica cut = whole(3, 60).with(new Cut(60, 3, 90));
     List<Integer> leaders = check(cut, whole(3, 60), whole(3, 60)).longest(STREAM);
-    assertThat(leaders).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  /**
-   * In docs/guarantees.md. A power loss left garbage after record 90 on two disks, which looks the
-   * same as an acknowledged record that is damaged on both.
-   */
   @Test
-  void nobodyLeadsIfTwoCopiesEndInGarbage() {
+  void garbageThatAPowerLossLeavesAtTheEndOfTheCopiesStopsNobody() {
     Replica torn = whole(3, 90).with(new Cut(80, 3, 91));
-    List<Integer> leaders = check(torn, torn, whole(3, 90)).longest(STREAM);
-    assertThat(leaders).isEmpty();
+    assertThat(onDisksThatWereInSync(torn, torn, whole(3, 90)).longest(STREAM))
+        .containsExactly(0, 1, 2);
+    assertThat(onDisksThatWereInSync(torn, torn, torn).longest(STREAM)).containsExactly(0, 1, 2);
+    assertThat(onDisksThatWereInSync(torn, torn, whole(3, 89)).longest(STREAM))
+        .containsExactly(0, 1);
+  }
+
+  @Test
+  void twoBadEndsStopTheStreamIfMoreIsAmiss() {
+    Replica torn = whole(3, 90).with(new Cut(80, 3, 91));
+    Replica committed = whole(3, 90).with(new Cut(91, 3, 91));
+    Replica longer = whole(3, 90).with(new Cut(80, 3, 92));
+    assertThat(onDisksThatWereInSync(torn, torn, whole(3, 70)).longest(STREAM)).isEmpty();
+    assertThat(onDisksThatWereInSync(torn, committed, whole(3, 90)).longest(STREAM)).isEmpty();
+    assertThat(onDisksThatWereInSync(torn, longer, whole(3, 90)).longest(STREAM)).isEmpty();
+    assertThat(check(torn, torn, whole(3, 90)).longest(STREAM)).as("on new disks").isEmpty();
+  }
+
+  private static ReplicaCheck onDisksThatWereInSync(Replica... copies) {
+    return new ReplicaCheck(
+        Stream.of(copies)
+            .map(copy -> new Holdings(Map.of(STREAM, copy), Set.of(), 0, true))
+            .toList());
   }
 
   /**
