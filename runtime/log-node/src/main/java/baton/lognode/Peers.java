@@ -6,12 +6,15 @@ import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
 import baton.server.net.PeerTls;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,7 @@ record Peers(
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int OWN_STATUS_TRIES = 600;
   static final int PATIENT_MILLIS = 2_000;
 
   Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Source own) {
@@ -71,9 +75,23 @@ record Peers(
   List<Optional<NodeStatus>> askAll(int timeoutMillis) throws IOException {
     List<Optional<NodeStatus>> nodes = new ArrayList<>();
     for (int node = 0; node < settings.nodes().size(); node++) {
-      nodes.add(node == settings.self() ? Optional.of(own.status()) : ask(node, timeoutMillis));
+      nodes.add(node == settings.self() ? Optional.of(ownStatus()) : ask(node, timeoutMillis));
     }
     return nodes;
+  }
+
+  /** While Kafka installs a snapshot of the controller's log, it deletes the files being read. */
+  private NodeStatus ownStatus() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return own.status();
+      } catch (NoSuchFileException | KafkaException changing) {
+        if (tries == OWN_STATUS_TRIES) {
+          throw changing;
+        }
+        LockSupport.parkNanos(Duration.ofMillis(POLL_MILLIS).toNanos());
+      }
+    }
   }
 
   boolean refuses(int node, int timeoutMillis) {
