@@ -47,7 +47,6 @@ def next_count(site, nodes, seconds):
     return wait(count, seconds)
 
 
-@known_issue("lognode-5")
 @not_in_ci("the power must fail before the next snapshot")
 def test_a_worker_does_not_serve_a_log_that_lacks_its_last_reply(control):
     site = counted_once(Site(app(COUNTER), workers=1))
@@ -75,7 +74,6 @@ def test_an_empty_worker_does_not_serve_a_log_that_has_gone_back(control):
     promise(count in (None, 3), f"after two acknowledged counts, the next is {count}")
 
 
-@known_issue("lognode-9")
 @not_in_ci("it waits a fixed time for an answer")
 def test_the_log_starts_after_a_power_loss_that_leaves_garbage_on_two_disks(control):
     site = counted_once(Site(app(COUNTER), workers=1))
@@ -102,7 +100,6 @@ def test_two_log_nodes_serve_if_one_crashes_soon_after_the_third_fell_silent(con
     promise(count, f"nothing is served: {waits[-1:]}")
 
 
-@known_issue("lognode-10")
 @not_in_ci("it is a race")
 def test_an_empty_log_node_joins_a_cluster_whose_controller_has_trimmed_its_log(control):
     site = Site(app(COUNTER), workers=1)
@@ -122,7 +119,6 @@ def test_an_empty_log_node_joins_a_cluster_whose_controller_has_trimmed_its_log(
         promise(log.is_alive(), f"it ended by itself: {site.lines('^baton:|ERROR', [log])[-1:]}")
 
 
-@known_issue("lognode-12")
 @not_in_ci("it waits a fixed time for an answer")
 def test_four_log_nodes_have_a_way_back_from_two_lost_disks(control):
     site = Site(app(COUNTER), workers=1)

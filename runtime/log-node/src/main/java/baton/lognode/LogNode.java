@@ -120,7 +120,7 @@ public final class LogNode {
     if (trustDisk) {
       pledges.trusted();
       admission.forgetCuts();
-      voteAloneIfNoOtherCan();
+      voteAloneIfTheMajorityIsLost();
     } else {
       admission.awaitVote();
       times.ended("waiting for peers");
@@ -254,22 +254,19 @@ public final class LogNode {
     }
   }
 
-  /** The way back from the loss of every other disk. A node that is down may still have its own. */
-  private void voteAloneIfNoOtherCan() throws IOException {
-    RaftPosition own = folder.position();
+  /**
+   * The way back from the loss of half the disks or more. A node that is down may still have its
+   * own.
+   */
+  private void voteAloneIfTheMajorityIsLost() throws IOException {
     List<NodeStatus> heard =
         peers.askAll(Peers.PATIENT_MILLIS).stream().flatMap(Optional::stream).toList();
     if (heard.size() < settings.nodes().size()) {
       return;
     }
-    List<NodeStatus> nodes = RejoinCheck.withListedVotes(heard);
-    List<NodeStatus> others = settings.others().stream().map(nodes::get).toList();
-    boolean isLastVoter =
-        !own.equals(RaftPosition.NONE)
-            && others.stream().noneMatch(NodeStatus::voting)
-            && heard.stream().allMatch(node -> own.reaches(node.position()));
-    if (isLastVoter) {
-      LOG.warn("Every other log node has lost its disk; the log goes on from this one");
+    List<NodeStatus> others = settings.others().stream().map(heard::get).toList();
+    if (RejoinCheck.soleVoterAmong(heard).equals(OptionalInt.of(settings.self()))) {
+      LOG.warn("Too few log nodes have kept their disks; the log goes on from this one");
       SoleVoter.appoint(
           folder,
           LogNodeSettings.CONTROLLER_LISTENER,

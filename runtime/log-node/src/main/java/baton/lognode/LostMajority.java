@@ -1,11 +1,10 @@
 package baton.lognode;
 
 import baton.server.kafka.status.NodeStatus;
-import baton.server.net.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +37,14 @@ final class LostMajority {
     long lostCount = counted.stream().filter(n -> !n.voting()).count();
     lostPolls = 2 * lostCount >= nodes.size() ? lostPolls + 1 : 0;
     if (lostPolls % POLLS_BETWEEN_REMINDERS == 2) {
-      List<Address> whole =
-          IntStream.range(0, counted.size())
-              .filter(node -> heard.size() == nodes.size() && counted.get(node).voting())
-              .mapToObj(peers::addressOf)
-              .toList();
+      OptionalInt chosen =
+          heard.size() == nodes.size() ? RejoinCheck.soleVoterAmong(heard) : OptionalInt.empty();
       LOG.warn(
           "{}{}",
           ADVICE,
-          whole.size() == 1 ? " That is the node at " + whole.getFirst() + "." : "");
+          chosen.isPresent()
+              ? " That is the node at " + peers.addressOf(chosen.getAsInt()) + "."
+              : "");
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -85,6 +86,26 @@ public record RejoinCheck(int self, RaftPosition mark) {
   /** No controller can be elected, because too few of the disks that had a vote are left. */
   public static boolean hasLostItsMajority(List<NodeStatus> nodes) {
     return 2 * nodes.stream().filter(NodeStatus::voting).count() <= nodes.size();
+  }
+
+  /**
+   * The one node from which the log may go on, if its majority is lost. No controller's log is
+   * further than its own. Only one may, since two that were trusted together would each begin a
+   * history.
+   *
+   * @param heard every node's status
+   */
+  static OptionalInt soleVoterAmong(List<NodeStatus> heard) {
+    List<NodeStatus> nodes = withListedVotes(heard);
+    RaftPosition furthest = after(0, heard).mark();
+    if (!hasLostItsMajority(nodes) || furthest.equals(RaftPosition.NONE)) {
+      return OptionalInt.empty();
+    }
+    boolean hasVoter = nodes.stream().anyMatch(NodeStatus::voting);
+    return IntStream.range(0, heard.size())
+        .filter(node -> heard.get(node).position().reaches(furthest))
+        .filter(node -> nodes.get(node).voting() || !hasVoter)
+        .findFirst();
   }
 
   /**

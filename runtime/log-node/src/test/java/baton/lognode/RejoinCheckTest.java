@@ -107,6 +107,18 @@ class RejoinCheckTest {
   }
 
   @Test
+  void onlyOneSurvivorMayGoOnOnceTheMajorityIsLost() {
+    NodeStatus lost = waiting(3, 90).withVote(false, RaftPosition.NONE);
+    NodeStatus whole = running(3, 90);
+    assertThat(RejoinCheck.soleVoterAmong(List.of(lost, lost, whole))).hasValue(2);
+    assertThat(RejoinCheck.soleVoterAmong(List.of(lost, lost, whole, whole))).hasValue(2);
+    assertThat(RejoinCheck.soleVoterAmong(List.of(lost, running(3, 80), lost, whole, lost)))
+        .hasValue(3);
+    assertThat(RejoinCheck.soleVoterAmong(List.of(lost, whole, whole))).isEmpty();
+    assertThat(RejoinCheck.soleVoterAmong(List.of(lost, lost, lost))).isEmpty();
+  }
+
+  @Test
   void aNodeWithNoVoteHoldsNobodyUp() {
     NodeStatus wiped =
         new NodeStatus(
