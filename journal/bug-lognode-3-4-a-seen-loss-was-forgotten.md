@@ -24,5 +24,7 @@ If the log drops [a record that was read but never acknowledged](bug-log-read-bu
 
 **Format.** A `LossStamp` in the store, an empty file `baton-objection` beside it, and a new text in the stream of objections, each only after a loss. 0.3.0 ignores all three, so they do not wait for the cluster version.
 
-**What is left.** The audit runs beside the appends, so if other records have filled the lost offsets, a worker may answer for about a second before it stops. A hole that was filled while no witness ran is found only by a restore.
+**A second pass.** The audit ran beside the appends, so if other records had filled the lost offsets, a leader could answer for about a second. Its first append to the control stream after an outage now waits until its last record is read back (`OutageAuditTest.theFirstAppendAfterTheOutage...`).
+
+**What is left.** The other streams are still audited beside the appends. A hole that was filled while no witness ran is found only by a restore.
 The workers' disks may hold all that a stream of state has lost, but nothing writes a new base from them.

@@ -2,8 +2,13 @@ package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
+import baton.server.kafka.Topic;
 import baton.server.kafka.status.RaftPosition;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Properties;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -137,6 +143,36 @@ class LostDiskTest {
     nodes.trustDisk(0);
     nodes.start(0);
     nodes.awaitReady(0, 1, 2);
+  }
+
+  @Test
+  @Timeout(300)
+  void anEndOfAnEarlierEpochIsSecuredByAnAppend() throws Exception {
+    KafkaSettings quiet = nodes.settings("quiet", new Properties());
+    Topic.prepare(quiet);
+    try (KafkaLog log = new KafkaLog(quiet)) {
+      insist(() -> log.append(Streams.CONTROL, List.of(new byte[] {1})));
+    }
+    nodes.kill(0, 1, 2);
+    nodes.startAll();
+    nodes.awaitReady(0, 1, 2);
+
+    try (KafkaLog log = new KafkaLog(quiet)) {
+      insist(() -> log.secureEnd(Streams.CONTROL, new byte[] {2}));
+      insist(
+          () -> assertThat(log.readFrom(Streams.CONTROL, 0).getLast().bytes()).containsExactly(2));
+    }
+  }
+
+  private static void insist(Runnable call) throws InterruptedException {
+    for (; ; Thread.sleep(100)) {
+      try {
+        call.run();
+        return;
+      } catch (LogUnavailable _) {
+        // A leader is still being elected.
+      }
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package baton.server.archive;
 
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
@@ -93,6 +94,15 @@ public final class LogReader {
    */
   public synchronized boolean isWritingBaseBefore(long number) {
     return logState.unfinishedBase().filter(base -> base.start().number() < number).isPresent();
+  }
+
+  /** Keeps the log from dropping a record of the last head whose append was never acknowledged. */
+  public void secureHead() {
+    try {
+      log.secureEnd(Streams.CONTROL, new ControlRecord.LeaderProbe().toBytes());
+    } catch (LogUnavailable _) {
+      // A log that takes no appends must still be readable. Nothing acknowledged is at stake.
+    }
   }
 
   /** See {@link ControlLogState#tailOfCheckedSnapshot}. It is as of the last head that was read. */

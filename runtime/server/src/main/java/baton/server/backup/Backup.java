@@ -107,6 +107,9 @@ public final class Backup {
                 && new HistoryCheck(log, head, folder, settled).passes()
             ? UnsettledCheck.of(log, head, folder, before)
             : UnsettledCheck.Verdict.LOST;
+    if (verdict != UnsettledCheck.Verdict.LOST) {
+      log.secureHead(); // Or the next run could take this very log for another history.
+    }
     return switch (verdict) {
       case IN_LOG -> new Backup(log, folder, head, settled, bytesPerSecond);
       case UNKNOWN -> new Backup(log, folder, head, before, bytesPerSecond);

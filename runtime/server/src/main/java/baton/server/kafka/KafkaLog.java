@@ -132,6 +132,9 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
       knownEnds.requireNoLoss(stream, known, offset);
       knownEnds.reached(stream, offset + 1);
     }
+    if (stream == Streams.CONTROL) {
+      audit.requireLastRecord(stream); // Replies rest on these appends alone.
+    }
     if (!records.isEmpty()) {
       audit.appended(stream, offsets[offsets.length - 1], records.getLast());
     }
@@ -192,6 +195,13 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   @Override
   public void confirmEnd(int stream) {
     knownEnds.confirm(stream, () -> replicas.trueEnd(stream));
+  }
+
+  @Override
+  public void secureEnd(int stream, byte[] filler) {
+    if (replicas.mayDropItsEnd(stream)) {
+      append(stream, List.of(filler));
+    }
   }
 
   @Override

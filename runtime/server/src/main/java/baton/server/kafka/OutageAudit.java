@@ -78,6 +78,17 @@ final class OutageAudit {
     doubted.remove(stream);
   }
 
+  /**
+   * The part of {@link #check} for which an append must wait, since a reply may follow at once. It
+   * blocks only for the first append after an outage, and needs only the stream's leader.
+   */
+  void requireLastRecord(int stream) {
+    Sample last = doubted.getOrDefault(stream, NOTHING);
+    if (last.equals(lastByStream.get(stream))) {
+      requireUnchanged(stream, last);
+    }
+  }
+
   /** Blocks. Throws {@link FatalException} if another record has taken that one's place. */
   void requireUnchanged(int stream, Sample sample) {
     if (source

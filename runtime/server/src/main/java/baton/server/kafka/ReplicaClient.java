@@ -28,6 +28,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,6 +47,8 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -84,6 +89,21 @@ final class ReplicaClient implements AutoCloseable {
           // may be too low. But that answer shows that the check has passed before the second.
           var _ = endAtLeader(view);
           return endAtLeader(view);
+        });
+  }
+
+  /**
+   * Whether the stream's leader has no committed record of its own epoch. Copies are ranked by the
+   * epoch of their last record, so a deposed leader's could then still outrank it, as in figure 8
+   * of the Raft paper.
+   */
+  boolean mayDropItsEnd(int stream) {
+    return inTurn(
+        () -> {
+          PartitionMetadata view = latestView(stream);
+          return view.replicaIds.size() > 1
+              && view.leaderEpoch.orElse(0) > 0
+              && endOfEarlierEpochs(view) >= endAtLeader(view);
         });
   }
 
@@ -249,8 +269,6 @@ final class ReplicaClient implements AutoCloseable {
 
   /** A broker refuses this unless it leads in that very epoch, and has all earlier records. */
   private long endAtLeader(PartitionMetadata view) {
-    String failure = "the leader of stream " + view.partition() + " does not confirm its end";
-    Node leader = view.leaderId.map(brokers::get).orElseThrow(() -> new LogUnavailable(failure));
     var partition =
         new ListOffsetsPartition()
             .setPartitionIndex(view.partition())
@@ -260,6 +278,39 @@ final class ReplicaClient implements AutoCloseable {
     var request =
         ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
             .setTargetTimes(List.of(topic));
+    if (askLeader(view, request) instanceof ListOffsetsResponse response) {
+      ListOffsetsPartitionResponse end = response.topics().getFirst().partitions().getFirst();
+      if (end.errorCode() == Errors.NONE.code() && end.offset() >= 0) {
+        return end.offset();
+      }
+    }
+    throw new LogUnavailable(unconfirmed(view));
+  }
+
+  private long endOfEarlierEpochs(PartitionMetadata view) {
+    int epoch = view.leaderEpoch.orElseThrow();
+    var partition =
+        new OffsetForLeaderPartition()
+            .setPartition(view.partition())
+            .setCurrentLeaderEpoch(epoch)
+            .setLeaderEpoch(epoch - 1);
+    var topics = new OffsetForLeaderTopicCollection();
+    topics.add(
+        new OffsetForLeaderTopic().setTopic(settings.topic()).setPartitions(List.of(partition)));
+    if (askLeader(view, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics))
+        instanceof OffsetsForLeaderEpochResponse response) {
+      var end = response.data().topics().iterator().next().partitions().getFirst();
+      if (end.errorCode() == Errors.NONE.code()) {
+        return end.endOffset();
+      }
+    }
+    throw new LogUnavailable(unconfirmed(view));
+  }
+
+  /** Null if the leader gives no response. */
+  private AbstractResponse askLeader(PartitionMetadata view, AbstractRequest.Builder<?> request) {
+    String failure = unconfirmed(view);
+    Node leader = view.leaderId.map(brokers::get).orElseThrow(() -> new LogUnavailable(failure));
     Optional<Answer> answer = Optional.empty();
     while (answer.filter(sent -> sent.isOver).isEmpty()) {
       answer = answer.or(() -> send(leader, request));
@@ -268,13 +319,11 @@ final class ReplicaClient implements AutoCloseable {
         throw new LogUnavailable(failure);
       }
     }
-    if (answer.get().response instanceof ListOffsetsResponse response) {
-      ListOffsetsPartitionResponse end = response.topics().getFirst().partitions().getFirst();
-      if (end.errorCode() == Errors.NONE.code() && end.offset() >= 0) {
-        return end.offset();
-      }
-    }
-    throw new LogUnavailable(failure);
+    return answer.get().response;
+  }
+
+  private static String unconfirmed(PartitionMetadata view) {
+    return "the leader of stream " + view.partition() + " does not confirm its end";
   }
 
   /** A follower serves this too, as far as it knows records to be committed. */

@@ -38,6 +38,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public void secureEnd(int stream, byte[] filler) {
+    log.secureEnd(stream, filler);
+  }
+
+  @Override
   public void requireEnd(int stream, long endOffset) {
     log.requireEnd(stream, endOffset);
   }

@@ -47,6 +47,13 @@ class OutageAuditTest implements OutageAudit.Source {
   }
 
   @Test
+  void theFirstAppendAfterTheOutageShowsThatToo() {
+    audit.requireLastRecord(STREAM);
+    records.set(0, new byte[] {2});
+    assertThatThrownBy(() -> audit.requireLastRecord(STREAM)).isInstanceOf(FatalException.class);
+  }
+
+  @Test
   void aLaterProcessTellsTheLostRecordFromAnotherAtItsOffset() {
     LostRecords.Sample sample = audit.withSample(new LostRecords(STREAM, 1)).samples().getFirst();
     OutageAudit later = new OutageAudit(new KnownEnds(), this);

@@ -46,6 +46,12 @@ public interface Log {
   default void confirmEnd(int stream) {}
 
   /**
+   * Makes all that has been read of that stream as safe as an acknowledged append, if need be by
+   * appending the filler. A log that has only one copy need do nothing.
+   */
+  default void secureEnd(int stream, byte[] filler) {}
+
+  /**
    * Throws {@link FatalException} if the stream ends before that offset, which it is known to have
    * reached. A log that has only one copy need do nothing, since no stream of it can go back alone.
    */
