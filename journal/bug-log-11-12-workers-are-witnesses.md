@@ -33,7 +33,7 @@ It appends nothing to the control stream, so an empty log can still be restored 
 - A damaged store is emptied before the log is read. Its stamp has a second copy in a small file, so it is still a witness.
 - `KafkaLog` stops a running worker once an append, or the confirmed end of a stream, lies below an offset that it knows to be committed.
 
-**What nothing can see.** Take two runs. In one, the power fails, every worker loses its disk or stays down, and a worker starts on an empty one. In the other, the cluster had gone on, and copies from that moment were put back.
+**What nothing can see.** [Most of this is now seen](350-workers-witness-every-reply.md). Take two runs. In one, the power fails, every worker loses its disk or stays down, and a worker starts on an empty one. In the other, the cluster had gone on, and copies from that moment were put back.
 Until a worker that kept its disk has started, every byte that any running node can read is the same in both. The contract makes it serve in the first, so it serves in the second.
 An emptied log and a new one are alike in the same way, unless the worker is told which to expect: `--set resumeOnly=true`, or no `--app`.
 A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.

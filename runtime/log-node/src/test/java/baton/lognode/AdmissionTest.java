@@ -232,7 +232,7 @@ class AdmissionTest {
    * pledge.
    */
   @Test
-  void aNodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
+  void knownIssueANodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
     AtomicInteger questions = new AtomicInteger();
     StatusServer.serve(
         settings.statusServer(1),
@@ -242,7 +242,7 @@ class AdmissionTest {
           return status(true, false);
         });
     boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 5);
-    assertThat(isAdmitted).isFalse();
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   private boolean isAdmittedBefore(BooleanSupplier isOver) throws Exception {

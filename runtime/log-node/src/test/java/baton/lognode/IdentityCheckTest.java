@@ -96,7 +96,7 @@ class IdentityCheckTest {
 
   /** Not tolerated, by the guarantees. The clocks were set back between the two logs. */
   @Test
-  void twoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
+  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
     NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
     NodeStatus latest = node(ClusterIds.draw(500), "topic", 2, 600, false);
     assertThatThrownBy(() -> assertNoneStarts(earlier, latest)).isInstanceOf(AssertionError.class);

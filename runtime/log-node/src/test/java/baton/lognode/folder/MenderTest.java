@@ -170,11 +170,12 @@ class MenderTest {
    * them.
    */
   @Test
-  void recordsBehindAGapAreGivenUpIfNothingSaysInWhichEpochItWas() throws Exception {
+  void knownIssueRecordsBehindAGapAreGivenUpIfNothingSaysInWhichEpochItWas() throws Exception {
     Files.delete(LeaderEpochs.fileOf(replica));
     Files.write(file(0), Arrays.copyOf(batches(4, 0, 4), 100));
     Replica repaired = repair(donor(4, 4));
-    assertThat(repaired).isNotEqualTo(WHOLE);
+    assertThatThrownBy(() -> assertThat(repaired).isEqualTo(WHOLE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -280,13 +280,14 @@ class ScrubberTest {
 
   /** In docs/guarantees.md. Committed records that were zeroed look the same. */
   @Test
-  void aWrongDigitIsBelievedIfOurNoteIsLostAndDamageHidesTheEnd() throws Exception {
+  void knownIssueAWrongDigitIsBelievedIfOurNoteIsLostAndDamageHidesTheEnd() throws Exception {
     write(0, Arrays.copyOf(twoBatchesFrom(0), 4096));
     new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
     Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 14\n");
     repairAlone();
     Cut cut = folder.survey().values().iterator().next().cut();
-    assertThat(cut.committedOffset()).isGreaterThan(4);
+    assertThatThrownBy(() -> assertThat(cut.committedOffset()).isLessThanOrEqualTo(4))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
