@@ -31,4 +31,4 @@ It still only stays out. To stop the cluster would make the requests unreadable 
 
 ## Cost
 
-COST
+Each reply waits for one sync of a page, and under load for the one in flight too.

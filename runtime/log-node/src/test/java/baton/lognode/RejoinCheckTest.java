@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
@@ -116,6 +117,16 @@ class RejoinCheckTest {
         .hasValue(3);
     assertThat(RejoinCheck.soleVoterAmong(List.of(lost, whole, whole))).isEmpty();
     assertThat(RejoinCheck.soleVoterAmong(List.of(lost, lost, lost))).isEmpty();
+  }
+
+  /** In docs/known-issues.md. Only the workers could say that the third disk lacks nothing. */
+  @Test
+  void knownIssueTwoLostDisksBesideAWholeOneWaitForAnOperator() {
+    NodeStatus lost = waiting(3, 90).withVote(false, RaftPosition.NONE);
+    List<Integer> admitted = admitted(waiting(3, 90), lost, lost);
+    assertThat(admitted).contains(0);
+    assertThatThrownBy(() -> assertThat(admitted).contains(1, 2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -82,6 +82,18 @@ class OneHistoryTest {
     assertThat(Commands.run("restore", backup, "--log", data).status()).isZero();
   }
 
+  /** Damage that destroys the last records and their seal leaves just such a log. */
+  @Test
+  void devRefusesALogThatLacksOnlyItsLastRequest() throws Exception {
+    try (DevProcess dev = new DevProcess(application, data, SELDOM)) {
+      add(dev, "last");
+    }
+    swapLog(Files.createDirectory(folder.resolve("own")), folder.resolve("copy"));
+
+    assertThatThrownBy(() -> new DevProcess(application, data).close())
+        .hasMessageContaining("the log has gone back");
+  }
+
   @Test
   void requestsThatNoSnapshotHoldsCountForBackupsAndExports() throws Exception {
     Path copy = folder.resolve("copy");
