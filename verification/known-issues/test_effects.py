@@ -2,7 +2,7 @@
 import time
 
 from harness.network import connections, dropping
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -16,7 +16,6 @@ MAILER = """
   }"""
 
 
-@known_issue("outside-8")
 @not_in_ci("a delivery that times out would look the same")
 def test_any_2xx_answers_a_void_effect(control):
     responses = {"204-with-a-body": response(204, "{}"),
@@ -35,7 +34,6 @@ def test_any_2xx_answers_a_void_effect(control):
     promise(not repeated, f"these are still pending after four deliveries: {repeated}")
 
 
-@known_issue("check-5")
 @not_in_ci("the deploy must come within the wait")
 def test_retry_after_outlasts_a_deploy(control):
     times = []
@@ -50,7 +48,6 @@ def test_retry_after_outlasts_a_deploy(control):
     promise(seconds > 49, f"told to wait 50 s, it came again after {seconds:.0f} s")
 
 
-@known_issue("fleet-6")
 @not_in_ci("it counts calls by the second")
 def test_a_deposed_generation_does_not_add_to_the_rate(control):
     times = []

@@ -194,6 +194,13 @@ final class Generation implements MemberChannel {
     return !closed && memberRole.isServing() && !failover.isTroubled();
   }
 
+  /** An outsider claims the next generation once its probe has gone unanswered for that long. */
+  private boolean mayBeDeposed() {
+    return leaderRole != null
+        && leaderRole.controlLog().doubtMillis()
+            >= Timeouts.of(settings.membership(), roster.size()).timeoutMillis();
+  }
+
   void tick() {
     jobs.tick();
     noteProgress();
@@ -205,7 +212,7 @@ final class Generation implements MemberChannel {
     }
     checkAwaitedPaths();
     links.tick();
-    memberRole.effectPermits().tick(isServing());
+    memberRole.effectPermits().tick(isServing() && !mayBeDeposed());
     memberRole.tick(failover);
     monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0, memberRole.stalledPercent());
     asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));

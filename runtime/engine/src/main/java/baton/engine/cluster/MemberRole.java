@@ -202,6 +202,7 @@ final class MemberRole {
 
   void flush() {
     dispatcher.ifPresent(PendingDispatcher::flush);
+    services.askedWaits().tell(channel);
     scheduler.submit();
   }
 
@@ -225,6 +226,7 @@ final class MemberRole {
       case Message.PermitUse use -> effectPermits.receive(from, use);
       case Message.Permits(String effectName, int count) ->
           dispatcher.ifPresent(running -> running.granted(effectName, count));
+      case Message.EffectWaits waits -> services.askedWaits().heard(waits);
       case Message.StartBatches() -> go();
       case Message.SnapshotCommitted(Snapshot snapshot) -> {
         latestSnapshot = snapshot;
@@ -257,6 +259,7 @@ final class MemberRole {
       services.admission().codeChanged(code.program().catalogue());
       services.admission().takeCalls(!code.program().isOutdated());
       services.programListener().programChanged(code.program(), roster.code());
+      services.askedWaits().tellAll(channel); // Before the report, and so before any delivery.
       reports.add(
           channel.self(),
           new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));
@@ -290,6 +293,7 @@ final class MemberRole {
             services.admission(),
             leaderClock,
             effectPermits,
+            services.askedWaits(),
             scheduler,
             firstSnapshot.fingerprintKey(),
             code.program(),

@@ -13,6 +13,7 @@ import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.MembershipState;
 import baton.engine.cluster.membership.VersionRaiser;
+import baton.engine.cluster.pending.AskedWaits;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -116,6 +117,7 @@ public final class Worker {
             programCache,
             membership,
             new CrashReports(clock, telemetry, platform),
+            new AskedWaits(clock),
             programListener);
     statusBuilder = new StatusBuilder(clock, telemetry, admission, localStore);
     roles = new RoleStateMachine(services, deployer, statusBuilder::ended);

@@ -4,6 +4,7 @@ import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.code.ProgramListener;
 import baton.engine.cluster.membership.MembershipState;
+import baton.engine.cluster.pending.AskedWaits;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.quarantine.CrashReports;
@@ -38,4 +39,5 @@ record WorkerServices(
     ProgramCache programCache,
     MembershipState membership,
     CrashReports crashes,
+    AskedWaits askedWaits,
     ProgramListener programListener) {}

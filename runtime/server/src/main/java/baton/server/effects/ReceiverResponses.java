@@ -30,20 +30,27 @@ final class ReceiverResponses {
       int status,
       Function<String, Optional<String>> header,
       byte[] bytes) {
-    ResponseText decoded = ResponseText.of(bytes, header);
+    return read(destination, status, header, ResponseText.of(bytes, header));
+  }
+
+  static EffectReceivers.Response read(
+      Destination destination,
+      int status,
+      Function<String, Optional<String>> header,
+      ResponseText decoded) {
+    long waitMillis = retryAfterMillis(header);
     String body = decoded.text();
     if (status / 100 == 2 || destination.answerStatuses().contains(status)) {
       boolean isIgnored = status / 100 != 2 && ERROR_PAGE.matcher(body).lookingAt();
       return decoded.fault() != null && isIgnored
-          ? new EffectReceivers.Accepted(status, "")
-          : new EffectReceivers.Accepted(status, body, decoded.fault());
+          ? new EffectReceivers.Accepted(status, "", null, waitMillis)
+          : new EffectReceivers.Accepted(status, body, decoded.fault(), waitMillis);
     }
     String reason = "status " + status;
     // Following it would hand the secret headers to whatever the response names.
     if (status / 100 == 3 && header.apply("Location").orElse(null) instanceof String location) {
       reason += ", a redirect, which is not followed. Point --effect at " + location;
     }
-    long waitMillis = retryAfterMillis(header);
     if (waitMillis > 0) {
       reason += " (retry after " + Math.ceilDiv(waitMillis, 1_000) + " s)";
     }

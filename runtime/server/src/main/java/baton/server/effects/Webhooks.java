@@ -12,7 +12,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,11 @@ public final class Webhooks {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_ANSWER_BYTES = 256 << 10;
+
+  /**
+   * The JDK's client fails such a response before it shows the status, and only this text tells.
+   */
+  private static final String BODY_IN_A_204 = "unexpected content length header with 204 response";
 
   /** Standard Webhooks asks for this much, since a shorter secret could be guessed. */
   private static final int MIN_SECRET_BYTES = 24;
@@ -144,11 +150,15 @@ public final class Webhooks {
   private EffectReceivers.Response exchange(
       StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
     Future<HttpResponse<byte[]>> exchange = null;
+    AtomicReference<HttpResponse.ResponseInfo> head = new AtomicReference<>();
     try {
       exchange =
           http.sendAsync(
               requestFor(sender, effect, traceHeaders),
-              BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_ANSWER_BYTES));
+              info -> {
+                head.set(info);
+                return BodySubscribers.limiting(BodySubscribers.ofByteArray(), MAX_ANSWER_BYTES);
+              });
       HttpResponse<byte[]> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return ReceiverResponses.read(
           destinations.get(effect.name()),
@@ -157,12 +167,30 @@ public final class Webhooks {
           response.body());
     } catch (TimeoutException | InterruptedException e) {
       exchange.cancel(true);
-      return new EffectReceivers.Failed("no answer within " + timeout.toMillis() + " ms");
+      return withoutBody(effect, head.get(), "no answer within " + timeout.toMillis() + " ms");
     } catch (ExecutionException e) {
-      return new EffectReceivers.Failed(e.getCause().toString());
+      return BODY_IN_A_204.equals(e.getCause().getMessage())
+          ? new EffectReceivers.Accepted(204, "")
+          : withoutBody(effect, head.get(), e.getCause().toString());
     } catch (WebhookSigningException | RuntimeException e) {
       return new EffectReceivers.Failed(e.toString());
     }
+  }
+
+  /**
+   * The status and the headers count even if the body is lost, since the effect may need none.
+   *
+   * @param head null if not even those came
+   */
+  private EffectReceivers.Response withoutBody(
+      PendingEffect effect, HttpResponse.ResponseInfo head, String cause) {
+    return head == null
+        ? new EffectReceivers.Failed(cause)
+        : ReceiverResponses.read(
+            destinations.get(effect.name()),
+            head.statusCode(),
+            head.headers()::firstValue,
+            new ResponseText("", cause));
   }
 
   private HttpRequest requestFor(

@@ -14,6 +14,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class WebhookExchangesTest {
@@ -42,9 +46,13 @@ class WebhookExchangesTest {
   void start() throws IOException {
     provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     provider.start();
+    aimAt(provider.getAddress().getPort());
+  }
+
+  private void aimAt(int port) {
     Destination destination =
         new Destination(
-            URI.create("http://127.0.0.1:" + provider.getAddress().getPort()),
+            URI.create("http://127.0.0.1:" + port),
             Map.of("Request-Id", "shop-{idempotencyKey}"),
             true,
             Set.of(402),
@@ -92,6 +100,39 @@ class WebhookExchangesTest {
     respondWith(402, "Content-Type", "text/html", "<p>Refusé".getBytes(ISO_8859_1));
 
     assertThat(post(1)).containsExactly(new Accepted(402, ""));
+  }
+
+  @Test
+  void theStatusOfAnOverlongResponseStillCounts() throws Exception {
+    respondWith(200, "Content-Type", "text/html", new byte[300_000]);
+
+    assertThat(post(1).getFirst())
+        .isInstanceOfSatisfying(
+            Accepted.class, answer -> assertThat(answer.bodyFault()).isNotNull());
+  }
+
+  @Test
+  void soDoesItsRetryAfter() throws Exception {
+    respondWith(429, "Retry-After", "7", new byte[300_000]);
+
+    assertThat(((EffectReceivers.Failed) post(1).getFirst()).retryAfterMillis()).isEqualTo(7_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Content-Length: 2\r\n\r\nok", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"})
+  void a204CountsThoughItHasABody(String end) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      aimAt(server.getLocalPort());
+      FutureTask<List<Response>> responses = new FutureTask<>(() -> post(1));
+      Thread.ofVirtual().start(responses);
+      try (Socket socket = server.accept()) {
+        assertThat(socket.getInputStream().read()).isEqualTo('P');
+        socket.getOutputStream().write(("HTTP/1.1 204 No Content\r\n" + end).getBytes(ISO_8859_1));
+
+        assertThat(responses.get()).containsExactly(new Accepted(204, ""));
+      }
+    }
   }
 
   @Test

@@ -42,6 +42,9 @@ public final class ControlLogWriter {
   private boolean looking;
   private long lookAt;
 
+  /** When the last read or append began that showed neither a claim nor an unanswered probe. */
+  private long unchallengedMillis;
+
   /** The log must end with this worker's claim. */
   public ControlLogWriter(
       WorkerClock clock,
@@ -62,6 +65,7 @@ public final class ControlLogWriter {
             logState.hasUnansweredLeaderProbe(),
             false);
     lookAt = clock.now() + QUIET_MILLIS;
+    unchallengedMillis = clock.realMillis();
   }
 
   /** Records the entries together, and calls back if and when they are committed. */
@@ -84,6 +88,11 @@ public final class ControlLogWriter {
 
   public long lastCommitted() {
     return view.lastCommitted();
+  }
+
+  /** For how long a rival may have been waiting for an answer to its probe. */
+  public long doubtMillis() {
+    return clock.realMillis() - unchallengedMillis;
   }
 
   public long troubleMillis() {
@@ -114,10 +123,11 @@ public final class ControlLogWriter {
     listeners.clear();
     appending = true;
     int allowedVersion = version;
+    long beganMillis = clock.realMillis();
     jobs.insist(
         _ -> land(append, allowedVersion, before),
         after -> {
-          learn(after);
+          learn(after, beganMillis);
           if (after.lastCommitted() != before.lastCommitted()) {
             waiting.forEach(Runnable::run);
           }
@@ -130,17 +140,21 @@ public final class ControlLogWriter {
   private void look() {
     View before = view;
     looking = true;
+    long beganMillis = clock.realMillis();
     jobs.insist(
         _ -> readOn(before, before.nextOffset()),
         after -> {
           looking = false;
           if (!appending && view.equals(before)) {
-            learn(after);
+            learn(after, beganMillis);
           }
         });
   }
 
-  private void learn(View after) {
+  private void learn(View after, long beganMillis) {
+    if (!after.ended() && !after.probedLeader()) {
+      unchallengedMillis = beganMillis;
+    }
     view = after;
     lookAt = clock.now() + QUIET_MILLIS;
     if (after.ended()) {

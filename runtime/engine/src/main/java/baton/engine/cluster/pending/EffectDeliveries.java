@@ -69,6 +69,7 @@ final class EffectDeliveries {
   private final PendingIndex index;
   private final InternalCallSubmitter submitter;
   private final EffectPermits permits;
+  private final AskedWaits askedWaits;
   private final EffectReceivers receivers;
   private final Program program;
   private final Runner decoder;
@@ -115,6 +116,7 @@ final class EffectDeliveries {
       PendingIndex index,
       InternalCallSubmitter submitter,
       EffectPermits permits,
+      AskedWaits askedWaits,
       Program program,
       int[] owned,
       int mostAnswering,
@@ -128,6 +130,7 @@ final class EffectDeliveries {
     this.index = index;
     this.submitter = submitter;
     this.permits = permits;
+    this.askedWaits = askedWaits;
     this.program = program;
     this.owned = owned;
     this.leaderClock = leaderClock;
@@ -392,7 +395,12 @@ final class EffectDeliveries {
       if (delivery.isReleased) {
         continue;
       }
-      if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.lane.isClogged()) {
+      long askedMillis = askedWaits.millisLeft(delivery.effect.id());
+      if (askedMillis > 0 && delivery.failures == 0) {
+        long waitMillis =
+            Backoff.withJitter(1, askedMillis + Settings.TICK_MILLIS, random.nextDouble());
+        its.lane.failed(delivery, "its receiver has asked it to wait", 0, clock.now() + waitMillis);
+      } else if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.lane.isClogged()) {
         // It has served its wait, so a sweep may bring it back at any time.
         release(delivery);
         rememberedPosition =
@@ -408,13 +416,20 @@ final class EffectDeliveries {
   }
 
   private void responded(EffectClass its, Delivery delivery, EffectReceivers.Response response) {
+    EffectReceivers.Response meant =
+        response instanceof Accepted accepted
+                && accepted.isProvisional()
+                && (isClosed || !isFirstWithItsKey(delivery))
+            ? accepted.asProvisionalFailure()
+            : response;
+    if (meant instanceof Failed failure && failure.retryAfterMillis() > 0) {
+      askedWaits.asked(delivery.effect.id(), failure.retryAfterMillis());
+    }
     if (isClosed) {
       return;
     }
-    switch (response) {
+    switch (meant) {
       case Failed failure -> failed(its, delivery, failure);
-      case Accepted accepted when accepted.isProvisional() && !isFirstWithItsKey(delivery) ->
-          failed(its, delivery, accepted.asProvisionalFailure());
       case Accepted accepted -> submitAnswer(its, delivery, accepted);
     }
   }

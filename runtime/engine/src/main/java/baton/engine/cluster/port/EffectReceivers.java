@@ -41,10 +41,12 @@ public interface EffectReceivers {
    * The status counts as an answer. Nobody has checked that the body fits the effect.
    *
    * @param bodyFault why the body could not be decoded, or null
+   * @param retryAfterMillis the wait that applies if the status turns out to be no answer, or zero
    */
-  record Accepted(int status, String body, String bodyFault) implements Response {
+  record Accepted(int status, String body, String bodyFault, long retryAfterMillis)
+      implements Response {
     public Accepted(int status, String body) {
-      this(status, body, null);
+      this(status, body, null, 0);
     }
 
     /**
@@ -60,7 +62,7 @@ public interface EffectReceivers {
 
     public Failed asProvisionalFailure() {
       String reason = "status %d, which is no answer if its key may have been sent before: %s";
-      return new Failed(reason.formatted(status, body), status, 0, false);
+      return new Failed(reason.formatted(status, body), status, retryAfterMillis, false);
     }
   }
 

@@ -4,6 +4,7 @@ import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -120,6 +121,13 @@ public sealed interface Message {
   /** The leader lets a member make that many calls, at once or not at all. */
   @Tag(14)
   record Permits(@Tag(1) String effectName, @Tag(2) int count) implements Message {}
+
+  /** A receiver has asked that this effect wait so much longer. */
+  record EffectWait(@Tag(1) String effectId, @Tag(2) long millis) {}
+
+  /** For every member, since any may own these effects' senders in a later generation. */
+  @Tag(value = 20, since = ClusterVersion.V0_3_1)
+  record EffectWaits(@Tag(1) List<EffectWait> waits) implements Broadcast {}
 
   /** A planned change waits for the snapshots from now on, so no delta waits for its turn. */
   @Tag(15)

@@ -39,6 +39,7 @@ class EffectDeliveriesTest implements EffectReceivers {
   private Overlay overlay;
   private PendingIndex index;
   private WorkerClock clock;
+  private AskedWaits askedWaits;
   private EffectDeliveries deliveries;
   private Failed failure = new Failed("refused");
   private long nanos;
@@ -71,6 +72,7 @@ class EffectDeliveriesTest implements EffectReceivers {
     overlay.write(MAILER, new PendingSummary(PendingSummary.NONE, 1, 1).appendTo(new byte[1]));
     index = new PendingIndex(overlay);
     clock = new WorkerClock(platform);
+    askedWaits = askedWaits == null ? new AskedWaits(clock) : askedWaits;
     deliveries =
         new EffectDeliveries(
             MAILS,
@@ -80,6 +82,7 @@ class EffectDeliveriesTest implements EffectReceivers {
             index,
             null,
             null,
+            askedWaits,
             fake(Program.class, name -> name.equals("newRunner") ? decoder : List.of()),
             owned,
             MAILS,
@@ -159,6 +162,22 @@ class EffectDeliveriesTest implements EffectReceivers {
     assertThat(posted).hasSizeBetween(MAILS + MAILS / 4, 2 * MAILS - MAILS / 4);
     failEverythingFor(9_000);
     assertThat(posted).hasSize(2 * MAILS);
+  }
+
+  @Test
+  void theNextGenerationWaitsAsLongAsTheLastWasAskedTo() {
+    failure = new Failed("busy", 429, 60_000, false);
+    failEverythingFor(2_000);
+    posted.clear();
+
+    deliveries.close();
+    start(new int[0]);
+    deliveries.sent(MAILER, 1);
+
+    failEverythingFor(57_000);
+    assertThat(posted).isEmpty();
+    failEverythingFor(20_000);
+    assertThat(posted).hasSize(MAILS);
   }
 
   @Test

@@ -51,6 +51,7 @@ class UnreadableSenderTest {
             index,
             null,
             null,
+            new AskedWaits(new WorkerClock(platform)),
             program,
             owned,
             1,
