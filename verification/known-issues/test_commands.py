@@ -24,7 +24,6 @@ def each(site, workflow, name, text, *flags):
     return attempt("each", workflow, "--job", name, "--from", write(name, text), "--url", site.url, *flags)
 
 
-@known_issue("reports-8")
 def test_each_runs_with_a_token_for_its_workflow_or_says_that_it_needs_another(control):
     token = secrets.token_hex(16)
     site = Site(app(MEMBERS), "--call-token-file", write("tokens", ("" if control else "[Member.join] ") + token)).up()
@@ -33,7 +32,6 @@ def test_each_runs_with_a_token_for_its_workflow_or_says_that_it_needs_another(c
     promise(succeeded or re.search(r"\b(each|job)\b", output), output)
 
 
-@known_issue("reports-11")
 def test_each_reads_a_spreadsheets_file_or_names_the_cause(control):
     site = Site(app(MEMBERS)).up()
     for key in "ada", "bob", "two\nlines":
@@ -60,7 +58,6 @@ def test_call_keeps_the_sign_of_zero(control):
     promise(f'"{number}"' in output, f"{number} arrived as {output}")
 
 
-@known_issue("reports-13")
 def test_faults_run_sends_both_requests_of_a_line_or_refuses_the_file(control):
     sources = app("@Workflow public static void ping() {}")
     site = Site(sources).up()
@@ -96,7 +93,6 @@ def test_a_copy_of_a_clusters_folder_sends_no_effects(control):
     promise(not wait(lambda: {"order": "test"} in orders, 15), "the copy sent a test order's charge to the real provider")
 
 
-@known_issue("operator-3")
 @not_in_ci("`cluster up` and `cluster down` have deadlines")
 def test_cluster_down_stops_a_worker_with_a_long_command_line(control):
     names, url = [f"NotifyPartnerOfOrder{i}" for i in range(4 if control else 30)], receiver(lambda _: response(200))
@@ -106,7 +102,6 @@ def test_cluster_down_stops_a_worker_with_a_long_command_line(control):
     promise(wait(lambda: "ConnectionRefused" in send(CLUSTER_URL, "/readyz")[1], 10), f"the worker still answers after: {output}")
 
 
-@known_issue("outside-2")
 @not_in_ci("it needs qemu-user, and a processor with AVX")
 def test_a_worker_starts_with_an_aot_cache_from_a_newer_processor(control):
     assert shutil.which("qemu-x86_64") and " avx " in Path("/proc/cpuinfo").read_text()
@@ -127,7 +122,6 @@ def test_a_worker_starts_with_an_aot_cache_from_a_newer_processor(control):
     assert worker.poll() is None, output.read_text()
 
 
-@known_issue("outside-15")
 @downloads(maven("kafka.path", "org.apache.kafka:kafka_2.13:3.9.1"))
 def test_init_works_on_a_kafka_3_that_bounds_timestamps_or_names_that_setting(control):
     java = ["-Xmx300m", "-XX:TieredStopAtLevel=1", "-cp", Path("kafka.path").read_text()]

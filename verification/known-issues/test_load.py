@@ -79,7 +79,6 @@ def test_large_calls_that_pile_up_at_a_hot_object_fill_no_heap(control):
     promise_enough_memory(site)
 
 
-@known_issue("stress-3")
 @not_in_ci("it waits a fixed time for an answer")
 def test_a_job_with_long_replies_can_be_resumed(control):
     site = Site(app('@Workflow public static String statement(int size) { return "x".repeat(size); }'), workers=3, heap_megabytes=614).up()

@@ -4,6 +4,7 @@ import baton.command.TextFiles;
 import baton.command.UsageException;
 import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,17 @@ import java.util.stream.Stream;
 public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double atSeconds) {
   /** Millions of lines are held at once, and name a few classes and methods. */
   private static final Map<String, String> NAMES = new ConcurrentHashMap<>();
+
+  private static final Map<String, Predicate<JsonNode>> MEMBERS =
+      Map.of(
+          "id", id -> id.isTextual() || id.isNumber(),
+          "class", JsonNode::isTextual,
+          "key", key -> key.isTextual() || key.isNull(),
+          "method", JsonNode::isTextual,
+          "args", JsonNode::isContainerNode,
+          "phase", JsonNode::isInt,
+          "load", JsonNode::isBoolean,
+          "at", JsonNode::isNumber);
 
   public static List<RequestLine> readAll(Path file) throws IOException {
     List<RequestLine> lines;
@@ -67,13 +80,24 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
   private static RequestLine parse(String text) {
     JsonNode entry;
     try {
-      entry = HttpEncoding.JSON.readTree(text);
+      entry =
+          HttpEncoding.JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
     } catch (JsonProcessingException malformed) {
-      throw new UsageException("This request is not JSON that ends on its line: " + text);
+      throw new UsageException(
+          "This request is not one JSON object that ends on its line: " + text);
     }
     if (!entry.has("id") || !entry.has("class") || !entry.has("method")) {
       throw new UsageException(
           "Each request needs a class, a method and an id of its own, on one line: " + text);
+    }
+    for (Map.Entry<String, JsonNode> member : entry.properties()) {
+      Predicate<JsonNode> fits = MEMBERS.get(member.getKey());
+      if (fits == null) {
+        throw new UsageException("A request has no member " + member.getKey() + ": " + text);
+      } else if (!fits.test(member.getValue())) {
+        throw new UsageException(
+            "In this request, its " + member.getKey() + " has the wrong type: " + text);
+      }
     }
     WorkloadCall call =
         new WorkloadCall(

@@ -18,8 +18,17 @@ public sealed interface Submission {
     }
   }
 
-  /** Asks for the stored reply of an earlier call. */
-  record Lookup(String requestId) implements Submission {}
+  /**
+   * Asks for the stored reply of an earlier call.
+   *
+   * @param wantsBody if false, the worker that admitted it drops the reply's body on arrival, so
+   *     that a group of any size has room. No other worker is told.
+   */
+  record Lookup(String requestId, boolean wantsBody) implements Submission {
+    public Lookup(String requestId) {
+      this(requestId, true);
+    }
+  }
 
   /** Asks for an entity's stored form, as the batch finds it. */
   record Inspect(String typeName, String key) implements Submission {}

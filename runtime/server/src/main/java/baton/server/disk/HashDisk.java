@@ -281,9 +281,13 @@ public final class HashDisk implements Disk, Closeable {
     return folder.hasNotedObjection();
   }
 
+  /** What was set aside may be the last copy of a cluster, so only an operator's command may. */
+  public void emptySetAside() {
+    guard(setAside::emptyAll);
+  }
+
   /**
-   * Blocks until no file holds what was outdated, deleted or expired before this call. That
-   * includes whatever was set aside.
+   * Blocks until none of its files holds what was outdated, deleted or expired before this call.
    */
   public void compactAll() throws InterruptedException {
     Instant began = Instant.now();
@@ -295,7 +299,6 @@ public final class HashDisk implements Disk, Closeable {
     while (compactAStepTowards(end)) {
       Thread.sleep(1); // The lock is not fair, and snapshots must not wait for all of this.
     }
-    guard(setAside::emptyAll);
     guard(() -> folder.noteFullCompaction(began));
     lastFullCompaction = began;
   }

@@ -43,11 +43,14 @@ final class RecordDates {
   private static final String TYPE = "message.timestamp.type";
   private static final String UNLIMITED = Long.toString(Long.MAX_VALUE);
 
+  /** Kafka 3 takes the largest value for none, and then applies its brokers' older limit. */
+  private static final String ANY_LEAD = Long.toString(Long.MAX_VALUE - 1);
+
   /** Brokers learn of a new setting a moment after Kafka has accepted it. */
   private static final long SPREAD_MILLIS = 1_000;
 
   private static final Map<String, String> REQUIRED =
-      Map.of(MAX_AHEAD, UNLIMITED, TYPE, "CreateTime");
+      Map.of(MAX_AHEAD, ANY_LEAD, TYPE, "CreateTime");
 
   private RecordDates() {}
 
@@ -61,7 +64,8 @@ final class RecordDates {
         .filter(
             required ->
                 config.get(required.getKey()) instanceof ConfigEntry entry
-                    && !required.getValue().equals(entry.value()))
+                    && !required.getValue().equals(entry.value())
+                    && !UNLIMITED.equals(entry.value()))
         .map(required -> required.getKey() + " must be " + required.getValue())
         .sorted()
         .toList();

@@ -81,6 +81,7 @@ final class Purger {
                     includesLog ? droppedValues.findSender() : Optional.empty();
                 String aboutLog = includesLog ? purgeLog() : "";
                 purgeStore();
+                disk.emptySetAside();
                 if (sender.isPresent()) {
                   throw new IllegalStateException(
                       sender.get()

@@ -55,6 +55,10 @@ class SetAsideTest {
       Path mine = Files.createFile(Path.of(disk.setAside(-1, NOTE)).resolve("mine"));
 
       disk.compactAll();
+      assertThat(CacheFolder.filesIn(folder, "store-.*"))
+          .allSatisfy(copy -> assertThat(copy.resolve("0.entries")).isNotEmptyFile());
+
+      disk.emptySetAside();
       for (Path copy : CacheFolder.filesIn(folder, "store-.*")) {
         assertThat(CacheFolder.filesIn(copy, ".*")).isSubsetOf(mine, copy.resolve("set-aside"));
       }

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.File;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -94,12 +93,9 @@ record NodeEntry(
     return "-Dbaton.node=" + data;
   }
 
+  /** Of a long command line the JDK gives no arguments, and only the start, where the marker is. */
   Optional<ProcessHandle> process() {
     return ProcessHandle.of(pid)
-        .filter(
-            process ->
-                process.info().arguments().stream()
-                    .flatMap(Arrays::stream)
-                    .anyMatch(marker()::equals));
+        .filter(process -> process.info().commandLine().orElse("").contains(" " + marker() + " "));
   }
 }

@@ -120,6 +120,14 @@ record NodeProcesses(ClusterFolder folder) {
     victims.forEach(ProcessHandle::destroyForcibly);
     // A container may have nobody to reap them.
     await(() -> victims.stream().noneMatch(ProcessHandle::isAlive), REAPING);
+    await(() -> processesOf(nodes).isEmpty(), LEAVING);
+    for (NodeEntry node : nodes) {
+      if (node.process().isPresent()) {
+        throw new UsageException(
+            "%s (process %d) has not stopped. It may be another user's, or be stuck on its disk."
+                .formatted(node.name(), node.pid()));
+      }
+    }
   }
 
   private static List<ProcessHandle> processesOf(List<NodeEntry> nodes) {

@@ -273,6 +273,7 @@ final class AdminClient {
               "Aborted with " + json.at("/error/type").asText() + ": " + problem + ".");
       case 404 ->
           throw new UsageException("Refused: " + problem + ".", new NoSuchElementException());
+      case 403 -> throw new UsageException("Refused: " + problem + ".", new SecurityException());
       default -> throw new UsageException("Refused: " + problem + ".");
     };
   }

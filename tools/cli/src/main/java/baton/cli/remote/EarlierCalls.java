@@ -26,7 +26,7 @@ final class EarlierCalls {
         ids.add(job.idAt(index));
       }
       byte[] body = ids.toString().getBytes(StandardCharsets.UTF_8);
-      for (JsonNode hasRun : ArgumentText.read(cluster.post("/v1/requests", body))) {
+      for (JsonNode hasRun : lookUp(body, cluster)) {
         ran.set(next++, hasRun.asBoolean());
       }
     }
@@ -35,5 +35,19 @@ final class EarlierCalls {
           "Nothing was run. The file has lost lines since this job ran, so others may have moved. Put them back, or use another --job for what is left.");
     }
     return ran.get(0, size);
+  }
+
+  private static JsonNode lookUp(byte[] ids, AdminClient cluster) throws InterruptedException {
+    try {
+      return ArgumentText.read(cluster.post("/v1/requests", ids));
+    } catch (UsageException refusal) {
+      if (refusal.getCause() instanceof SecurityException) {
+        throw new UsageException(
+            "Nothing was run. A job looks up its earlier calls, so it needs a call token without a list of workflows. "
+                + refusal.getMessage(),
+            refusal);
+      }
+      throw refusal;
+    }
   }
 }

@@ -22,6 +22,8 @@ import java.util.regex.Pattern;
  */
 final class JobFile {
   private static final Pattern SEPARATOR = Pattern.compile("[,;]");
+  private static final Pattern SEPARATOR_HINT = Pattern.compile("sep=.?");
+  private static final String IS_A_HINT = "it is a spreadsheet's sep= hint; delete that line";
 
   private final Path file;
   private int number;
@@ -73,7 +75,14 @@ final class JobFile {
             "its backslash may be an escape or not; give the file a name without .csv or .tsv, and write the key as a JSON string, with \\u002C for a comma and \\u003B for a semicolon");
       }
       return json.or(() -> cell)
-          .orElseThrow(() -> refusal("it begins with a quote, but is not one quoted key"));
+          .orElseThrow(
+              () ->
+                  refusal(
+                      isQuoteOpen(line)
+                          ? "its quote is not closed on that line; write a key that has a line break as a JSON string, with \\n"
+                          : "it begins with a quote, but is not one quoted key"));
+    } else if (isCsv && SEPARATOR_HINT.matcher(line).matches()) {
+      throw refusal(IS_A_HINT);
     } else if (line.indexOf('\t') >= 0 || (isCsv && SEPARATOR.matcher(line).find())) {
       throw refusal(
           "it has several columns; keep only the keys, and quote one that has a separator");
@@ -85,7 +94,9 @@ final class JobFile {
 
   private String argumentsIn(String line) {
     String json = quotedCell(line).orElse(line);
-    if (!json.startsWith("[") && !json.startsWith("{")) {
+    if (SEPARATOR_HINT.matcher(json).matches()) {
+      throw refusal(IS_A_HINT);
+    } else if (!json.startsWith("[") && !json.startsWith("{")) {
       throw refusal(
           "it is not JSON arguments, such as [\"ada\", 5] or {\"name\": \"ada\", \"age\": 5}");
     }
@@ -96,12 +107,16 @@ final class JobFile {
       if (e.getOriginalMessage().contains("end-of-input")) {
         throw refusal("its JSON does not end on that line; put each call's arguments on one");
       }
-      String reason = e.getOriginalMessage().split("[:(\n]", 2)[0].strip();
+      String reason = e.getOriginalMessage().split("\n| \\(for |: enable `", 2)[0].strip();
       String place = e.getLocation() == null ? "" : " at column " + e.getLocation().getColumnNr();
       throw refusal("its JSON is broken" + place + " (" + reason + ")");
     } catch (NumberFormatException e) {
       throw refusal("it has a number that is out of range");
     }
+  }
+
+  private static boolean isQuoteOpen(String line) {
+    return !line.substring(1).replace("\"\"", "").contains("\"");
   }
 
   private static Optional<String> jsonString(String line) {

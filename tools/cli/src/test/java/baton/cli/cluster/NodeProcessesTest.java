@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,25 @@ class NodeProcessesTest {
     assertThat(processes.startAndList(List.of(node))).isEqualTo(folder.nodes());
     awaitChildrenOtherThan(before);
     assertThat(folder.outputOf(node)).content().contains("Runtime Environment");
+  }
+
+  /** The JDK lists no arguments for a command line of over 4,096 bytes. */
+  @Test
+  void aNodeWithAVeryLongCommandLineIsStopped() throws Exception {
+    NodeEntry node =
+        new NodeEntry("w", NodeEntry.WORKER, 0, path + "/w", null, "", List.of(), List.of());
+    Process process =
+        new ProcessBuilder("sh", "-c", "echo; read line", node.marker(), "x".repeat(10_000))
+            .start();
+    try {
+      assertThat(process.getInputStream().read()).isEqualTo('\n');
+
+      new NodeProcesses(ClusterFolder.create(path)).stop(List.of(node.withPid(process.pid())));
+
+      assertThat(process.waitFor(30, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   private static void awaitChildrenOtherThan(List<ProcessHandle> before) {

@@ -88,6 +88,7 @@ class JobFileTest {
           [“ann”]              ¦ its JSON is broken at column 2
           ["ann"],             ¦ its JSON is broken
           {"n": 1, "n": 2}     ¦ its JSON is broken
+          ["ann", 007]         ¦ its JSON is broken at column 10 (Invalid numeric value: Leading zeroes
           [1e9999999999]       ¦ it has a number that is out of range
           """)
   void aLineThatIsNoArgumentsIsRefused(String line, String cause) throws IOException {
@@ -102,6 +103,8 @@ class JobFileTest {
       value = {
         "keys.txt ¦ ann\tAnn ¦ it has several columns",
         "keys.CSV ¦ ann;Ann ¦ it has several columns",
+        "keys.csv ¦ sep=; ¦ it is a spreadsheet's sep= hint",
+        "keys.csv ¦ \"two ¦ its quote is not closed on that line",
         "keys.csv ¦ ann, ¦ it has several columns",
         "keys.csv ¦ \"ann\",\"Ann\" ¦ it begins with a quote",
         "keys.csv ¦ \"a,\\n\" ¦ its backslash",

@@ -201,11 +201,11 @@ public final class SerialRun {
               "another call with the ID " + call.requestId() + " was not refused");
         }
       }
-      case Submission.Lookup(String id) when reply.status() == SubmissionReply.Status.UNKNOWN ->
+      case Submission.Lookup(String id, _) when reply.status() == SubmissionReply.Status.UNKNOWN ->
           require(
               !expected.containsKey(id) || expected.get(id).position > reply.position(),
               "a look-up missed " + id);
-      case Submission.Lookup(String id) -> {
+      case Submission.Lookup(String id, _) -> {
         require(expected.containsKey(id), "a look-up found " + id + ", which is not in the log");
         requireSame(id, expected.get(id), reply);
       }

@@ -29,7 +29,7 @@ public final class RequestRules {
     return switch (submission) {
       case Submission.Call call ->
           call.isRead() ? null : new Need(types.record(), call.requestId(), true);
-      case Submission.Lookup(String id) -> new Need(types.record(), id, false);
+      case Submission.Lookup(String id, _) -> new Need(types.record(), id, false);
       // An entity of an unknown class is as absent as the record of an empty ID.
       case Submission.Inspect(String typeName, String key) ->
           types

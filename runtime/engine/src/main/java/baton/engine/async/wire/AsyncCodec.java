@@ -515,7 +515,7 @@ public final class AsyncCodec {
     switch (submission) {
       case Submission.Call(String id, byte[] call) ->
           out.writeByte(CALL).writeString(id).writeBytes(call);
-      case Submission.Lookup(String id) -> out.writeByte(LOOKUP).writeString(id);
+      case Submission.Lookup(String id, _) -> out.writeByte(LOOKUP).writeString(id);
       case Submission.Inspect(String typeName, String key) ->
           out.writeByte(INSPECT).writeString(typeName).writeString(key);
     }

@@ -152,8 +152,16 @@ final class SubmissionGroup {
       throw new IllegalStateException("a submission was answered twice");
     }
     lines[queued.index] = null;
-    replies[queued.index] = reply;
-    replyBytes += reply == null ? 0 : reply.body().length;
+    if (reply != null) {
+      boolean wantsBody =
+          !(queued.submission instanceof Submission.Lookup lookup) || lookup.wantsBody();
+      replies[queued.index] =
+          wantsBody
+              ? reply
+              : new SubmissionReply(
+                  reply.status(), reply.position(), reply.timeMillis(), new byte[0]);
+      replyBytes += replies[queued.index].body().length;
+    }
     return --unresolvedCount == 0;
   }
 

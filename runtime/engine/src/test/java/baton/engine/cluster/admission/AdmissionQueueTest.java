@@ -287,6 +287,19 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void lookUpsThatWantNoBodiesAreAllAnsweredHoweverLongTheReplies() {
+    List<SubmissionReply> replies = new ArrayList<>();
+    List<Submission> lookups = Collections.nCopies(100, new Submission.Lookup("id", false));
+    admission.admit(0, lookups, null, all -> Collections.addAll(replies, all), () -> true);
+    var reply = new SubmissionReply(SubmissionReply.Status.COMMITTED, 1, 1, new byte[3 << 20]);
+
+    admission.answer(
+        admission.take(100).stream().map(each -> new RequestAnswer(each, reply)).toList());
+
+    assertThat(replies).hasSize(100).doesNotContainNull();
+  }
+
+  @Test
   void aSingleCallDoesNotWaitForTheTurnsOfAllPosts() {
     for (int client = 0; client < 10; client++) {
       admit(600);

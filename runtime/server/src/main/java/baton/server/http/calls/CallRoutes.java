@@ -128,7 +128,10 @@ public final class CallRoutes {
       throw NO_LOOKUPS;
     }
     exchange.parse(
-        () -> RequestIds.allIn(exchange).stream().<Submission>map(Submission.Lookup::new).toList(),
+        () ->
+            RequestIds.allIn(exchange).stream()
+                .<Submission>map(id -> new Submission.Lookup(id, /* wantsBody= */ false))
+                .toList(),
         lookups -> submit(exchange, lookups, callGroup -> areAnswered(callGroup.replies())));
   }
 
