@@ -64,6 +64,32 @@ class ExportedFieldsTest {
   }
 
   @Test
+  void aViewOfAListThatHasSinceChangedIsMarkedAndHidesNothingElse(@TempDir Path folder)
+      throws IOException {
+    Files.writeString(
+        folder.resolve("Board.java"),
+        """
+        import java.util.*;
+
+        public class Board extends baton.Entity {
+          List<Integer> scores = new ArrayList<>(List.of(9, 8, 7));
+          List<Integer> top = scores.subList(0, 2);
+          Collection<Integer> shown = Collections.unmodifiableCollection(top.reversed());
+
+          Board(String key) { super(key); scores.add(10); }
+
+          @baton.Workflow public static void open() { new Board("a"); }
+        }
+        """);
+    CompiledTestkit testkit = (CompiledTestkit) Testkit.compiled(folder);
+    testkit.run(Call.of("Board", "open")).result();
+
+    assertThat(testkit.exported("Board/a"))
+        .contains("\"scores\":[9,8,7,10]", "\"top\":\"$stale\"", "\"shown\":\"$stale\"");
+    assertThat(testkit.state()).containsKey("Board/a");
+  }
+
+  @Test
   void soDoDatesExceptionsAndEnumsOfAnyOpenType(@TempDir Path folder) throws IOException {
     Files.writeString(
         folder.resolve("Job.java"),

@@ -9,7 +9,9 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The last resort for the few JDK exceptions that keep private details, such as a bad pattern and
@@ -21,9 +23,13 @@ final class SerialisedThrowables {
 
   private SerialisedThrowables() {}
 
-  static byte[] write(Throwable thrown) {
+  /**
+   * @param isCanonical whether equal strings count as one. Otherwise the bytes show which of them
+   *     are one object.
+   */
+  static byte[] write(Throwable thrown, boolean isCanonical) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new Bare(bytes, thrown)) {
+    try (ObjectOutputStream out = new Bare(bytes, thrown, isCanonical)) {
       out.writeObject(thrown);
       out.flush();
       // One that refers to a class of the application's cannot be read back. One that keeps its
@@ -49,10 +55,13 @@ final class SerialisedThrowables {
 
   private static final class Bare extends ObjectOutputStream {
     private final Throwable root;
+    private final boolean isCanonical;
+    private final Map<String, String> strings = new HashMap<>();
 
-    Bare(OutputStream out, Throwable root) throws IOException {
+    Bare(OutputStream out, Throwable root, boolean isCanonical) throws IOException {
       super(out);
       this.root = root;
+      this.isCanonical = isCanonical;
       enableReplaceObject(true);
     }
 
@@ -63,6 +72,7 @@ final class SerialisedThrowables {
         case List<?> _ -> Collections.emptyList();
         // A cause that is the exception itself means that none has been set.
         case Throwable _ -> root;
+        case String text when isCanonical -> strings.computeIfAbsent(text, String::new);
         default -> value;
       };
     }

@@ -56,7 +56,7 @@ final class ThrowableCodec extends TypeCodec {
       out.writeClass(thrown.getClass());
       out.writeValue(thrown.getMessage());
     } else {
-      byte[] serialised = SerialisedThrowables.write(thrown);
+      byte[] serialised = SerialisedThrowables.write(thrown, out.isCanonical());
       out.writeByte(SERIALISED);
       out.count(serialised.length);
       out.bytes.writeBytes(serialised);

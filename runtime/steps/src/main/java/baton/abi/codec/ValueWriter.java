@@ -6,6 +6,7 @@ import baton.abi.journal.Aliases;
 import baton.abi.journal.LostIdentities;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteWriter;
+import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 
 /**
@@ -125,7 +126,8 @@ public final class ValueWriter {
 
   /**
    * Says that what is written next is only compared, and never read. It leaves out the names of
-   * frozen objects and the hashes of keys, which may depend on when a state was last encoded.
+   * frozen objects, the hashes of keys and the identity of empty arrays, which may depend on when a
+   * state was last encoded.
    */
   public ValueWriter canonically() {
     isCanonical = true;
@@ -331,6 +333,9 @@ public final class ValueWriter {
       writeUnknown(value);
     } else if (!codec.hasIdentity) {
       writeWithoutIdentity(codec, value);
+    } else if (isCanonical && value.getClass().isArray() && Array.getLength(value) == 0) {
+      // The JDK gives out the same empty array again and again, and decoding makes another.
+      writeWhole(codec, value);
     } else if (walk.meet(value, holder)) {
       writeOnce(codec, value);
     }

@@ -367,7 +367,12 @@ final class StepRunner implements Runner {
   String json(EntityType type, String key, byte[] state, StateJson.Length length) {
     execution.meter.begin(Limits.DEFAULT);
     Entity entity = decode(type, key, state, null);
-    return asCurrent(() -> StateJson.of(entity, length, execution.program.isOutdated()));
+    try {
+      return asCurrent(() -> StateJson.of(entity, length, execution.program.isOutdated()));
+    } catch (RuntimeException problem) {
+      // Its readers go on with the next entity, where any other failure would end them for good.
+      throw new UnreadableState(type.name() + "/" + key, problem);
+    }
   }
 
   Optional<String> waitOf(EntityType type, String key, byte[] state) {

@@ -30,6 +30,7 @@ import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -78,6 +79,7 @@ public final class StateJson {
         }
       };
   private static final String CUT = "…";
+  private static final String STALE = "$stale";
 
   /** Stands for a declared type that could not be worked out. No value is of it. */
   private static final Type UNKNOWN = Void.class;
@@ -184,6 +186,8 @@ public final class StateJson {
       writeElements(
           IntStream.range(0, Array.getLength(value)).mapToObj(i -> Array.get(value, i)).iterator(),
           argumentOf(declared, 0));
+    } else if (value instanceof Collection<?> elements && isStale(elements)) {
+      json.writeString(STALE);
     } else if (value instanceof Collection<?> elements) {
       writeElements(elements.iterator(), argumentOf(declared, 0));
     } else if (value instanceof Map<?, ?> map) {
@@ -197,6 +201,16 @@ public final class StateJson {
       writeBits(value, value.getClass());
     } else {
       json.writeString(TextForms.write(value));
+    }
+  }
+
+  /** Whether it is a view of a list that has since changed, so that Java lets nobody read it. */
+  public static boolean isStale(Collection<?> elements) {
+    try {
+      var _ = elements.iterator().hasNext();
+      return false;
+    } catch (ConcurrentModificationException _) {
+      return true;
     }
   }
 

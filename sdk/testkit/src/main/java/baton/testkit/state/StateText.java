@@ -10,6 +10,7 @@ import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
+import baton.steps.calls.StateJson;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -189,6 +190,7 @@ public final class StateText {
               this::value);
       case Queue<?> queue when descendsFrom(queue.getClass(), "PriorityQueue") ->
           listed("queue", queue, false, this::value);
+      case Collection<?> view when StateJson.isStale(view) -> text.append("stale view");
       case Collection<?> sequence -> listed("", sequence, true, this::value);
       case Map<?, ?> map ->
           listed(

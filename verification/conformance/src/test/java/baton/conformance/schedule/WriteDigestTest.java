@@ -50,6 +50,8 @@ class WriteDigestTest {
           final long[] hours = new long[2];
           final Map<Seat, Integer> prices = new HashMap<>(Map.of(new Seat(1), 1));
           final List<Map<Seat, Integer>> shared = new ArrayList<>();
+          final List<Object> kept = new ArrayList<>();
+          String last = "";
           /* more */
           Booking(String key) { super(key); }
           @Workflow public void field() { hour += hour(); }
@@ -66,6 +68,11 @@ class WriteDigestTest {
           @Workflow public void scratch() {
             int[] temporary = new int[1];
             temporary[0] = get(Booking.class, "other").prices().size();
+          }
+          @Workflow public void emptyArray() { kept.add(HexFormat.of().parseHex("")); }
+          @Workflow public void exception() {
+            kept.add(new MissingResourceException(last, "Prices", "adult"));
+            last = "adult";
           }
           Map<Seat, Integer> prices() { return prices; }
         }
@@ -152,6 +159,17 @@ class WriteDigestTest {
       run(callCount, "Booking", method);
     }
     assertThat(replayedDigests(program)).containsOnly(loggedDigest());
+  }
+
+  /** The JDK gives out one empty array, and serialises one string once. Decoding parts both. */
+  @ParameterizedTest
+  @ValueSource(strings = {"emptyArray", "exception"})
+  void theDigestDoesNotShowWhatTheJdkHappensToShare(String method) {
+    open(true);
+    for (int callCount : List.of(1, 1, 1, 40, 1)) {
+      run(callCount, "Booking", method);
+    }
+    assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
   }
 
   /** Only the JDK is known to cause such a difference, and another JDK does not replay this. */
