@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.LogOracle.require;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.ClusterMember;
@@ -80,7 +81,10 @@ final class DiskAudit {
               Partitions.COUNT,
               change -> {
                 if (role.apply(assignment).get(change.partition())) {
-                  contents.put(StateKey.decode(change.key()), change.value());
+                  // Only the disks that were restored from a base have lost those calls.
+                  contents.put(
+                      StateKey.decode(change.key()),
+                      RequestRecord.withoutInternalCall(change).value());
                 }
               });
     }

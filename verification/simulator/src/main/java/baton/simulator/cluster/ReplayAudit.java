@@ -3,10 +3,12 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.replay.ReplayCoordinator;
+import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -66,7 +68,14 @@ final class ReplayAudit {
     require(stored.keySet().equals(disks.keySet()), "a serial replay leaves other keys");
     stored.forEach(
         (key, value) ->
-            require(Arrays.equals(value, disks.get(key)), "a serial replay differs on " + key));
+            require(
+                Arrays.equals(asCompacted(key, value), disks.get(key)),
+                "a serial replay differs on " + key));
+  }
+
+  /** The form in which {@link DiskAudit} reads the disks. */
+  private static byte[] asCompacted(StateKey key, byte[] value) {
+    return RequestRecord.withoutInternalCall(new Change(key.encode(), value)).value();
   }
 
   /**
