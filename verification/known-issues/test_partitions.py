@@ -4,7 +4,7 @@ import random
 import time
 
 from harness.network import connections, dropping
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import Client, Site, app, entry, settings, wait
 
 SHEETS = """
@@ -34,7 +34,6 @@ def cut(some, others):
     return dropping(connections(some, others) + connections(others, some))
 
 
-@known_issue("fleet-2")
 @not_in_ci(THIRTY_WORKERS)
 def test_the_majority_goes_on_when_the_leaders_row_is_cut_off(control):
     site, roster = thirty_workers()
@@ -57,7 +56,6 @@ def partition_of(key):
     return mixed % 4096
 
 
-@known_issue("fleet-5")
 @not_in_ci(THIRTY_WORKERS)
 def test_a_cut_between_an_owner_and_its_standbys_fills_no_heap(control):
     site, roster = thirty_workers()

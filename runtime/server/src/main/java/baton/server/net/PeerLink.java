@@ -2,8 +2,8 @@ package baton.server.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,10 +21,16 @@ final class PeerLink {
   /** One attempt may time out just because this thread was busy. */
   private static final int FAILURES_UNTIL_UNREACHABLE = 2;
 
+  private record Waiting(byte[] frame, long sinceNanos) {
+    long sizeBytes() {
+      return (long) FrameDecoder.HEADER_BYTES + frame.length;
+    }
+  }
+
   private final PeerTransport transport;
   private final String peer;
   private final boolean makesConnection;
-  private final List<byte[]> waiting = new ArrayList<>();
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private Channel channel;
   private boolean heardOnChannel;
@@ -46,11 +52,32 @@ final class PeerLink {
       write(frame);
       return;
     }
+    Waiting next = new Waiting(frame, System.nanoTime());
+    while (!waiting.isEmpty()
+        && next.sinceNanos - waiting.element().sinceNanos
+            > Math.max(WANTED_NANOS, transport.maxWaitNanos())) {
+      waitingBytes -= waiting.remove().sizeBytes();
+    }
     if (waitingBytes < Sockets.MAX_UNSENT_BYTES) {
-      waiting.add(frame);
-      waitingBytes += FrameDecoder.HEADER_BYTES + frame.length;
+      waiting.add(next);
+      waitingBytes += next.sizeBytes();
     }
     want();
+  }
+
+  long unsentBytes() {
+    return channel != null && channel.isActive()
+        ? Math.max(0, Sockets.MAX_UNSENT_BYTES - channel.bytesBeforeUnwritable())
+        : waitingBytes;
+  }
+
+  /** The peer sees the loss as it would that of a broken connection. */
+  void dropUnsent() {
+    waiting.clear();
+    waitingBytes = 0;
+    if (channel != null) {
+      channel.close();
+    }
   }
 
   void received(Channel from, byte[] frame) {
@@ -158,7 +185,7 @@ final class PeerLink {
       previous.close();
     }
     waiting.forEach(
-        frame -> next.write(FrameDecoder.encode(next.alloc(), frame), next.voidPromise()));
+        each -> next.write(FrameDecoder.encode(next.alloc(), each.frame), next.voidPromise()));
     next.flush();
     giveUp();
   }

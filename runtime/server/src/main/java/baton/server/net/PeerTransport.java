@@ -8,6 +8,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,13 @@ public final class PeerTransport {
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final int SWEEP_SECONDS = 10;
   private static final int MAX_IDLE_SWEEPS = 4;
+  private static final long SILENCES_IN_A_WAIT = 4;
+
+  /** What may wait to be sent to all workers together. */
+  private static final long BUDGET_BYTES = 2L * Sockets.MAX_UNSENT_BYTES;
+
+  /** Adding up all links for each frame would cost more than sending it. */
+  private static final int CHECKS_IN_A_BUDGET = 256;
 
   /** Called on the event loop, perhaps from within {@link #send}. */
   public interface Listener {
@@ -43,6 +52,7 @@ public final class PeerTransport {
   private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
   private final UnidentifiedCallers unidentified = new UnidentifiedCallers();
   private boolean warnedSinceSweep;
+  private long uncheckedBytes;
 
   /** Workers are named by their address, and this transport is that many ports above it. */
   public PeerTransport(
@@ -69,7 +79,24 @@ public final class PeerTransport {
       listener.received(self, frame);
     } else {
       linkTo(address).send(frame);
+      uncheckedBytes += frame.length;
+      if (uncheckedBytes >= BUDGET_BYTES / CHECKS_IN_A_BUDGET) {
+        uncheckedBytes = 0;
+        keepWithinBudget();
+      }
     }
+  }
+
+  /** The link that holds the most is the likeliest to be stalled. */
+  private void keepWithinBudget() {
+    if (unsentBytes() > BUDGET_BYTES) {
+      Collections.max(links.values(), Comparator.comparingLong(PeerLink::unsentBytes)).dropUnsent();
+    }
+  }
+
+  /** How long a frame may wait for its connection. A member would be suspected well before. */
+  long maxWaitNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(SILENCES_IN_A_WAIT * silenceMillis);
   }
 
   /**
@@ -78,6 +105,10 @@ public final class PeerTransport {
    */
   public boolean isUnreachable(String address) {
     return unreachable.contains(address);
+  }
+
+  long unsentBytes() {
+    return links.values().stream().mapToLong(PeerLink::unsentBytes).sum();
   }
 
   void setUnreachable(String address, boolean isUnreachable) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +83,39 @@ class PeerTransportTest {
   @AfterEach
   void stop() {
     parties.forEach(Party::die);
+  }
+
+  @Test
+  void theFramesForAllAbsentPeersShareOneBudget() throws Exception {
+    Party caller = new Party();
+    byte[] frame = new byte[1 << 20];
+    List<Address> absent = List.of(freeAddress(), freeAddress(), freeAddress(), freeAddress());
+    Callable<Long> flood =
+        () -> {
+          for (long bytes = 0; bytes < Sockets.MAX_UNSENT_BYTES; bytes += frame.length) {
+            absent.forEach(address -> caller.transport.send(address.toString(), frame));
+          }
+          return caller.transport.unsentBytes();
+        };
+
+    assertThat(caller.loop.submit(flood).get()).isLessThan(3L * Sockets.MAX_UNSENT_BYTES);
+  }
+
+  @Test
+  void aFrameThatHasWaitedTooLongIsDroppedThoughOthersFollow() throws Exception {
+    Party caller = new Party();
+    String absent = freeAddress().toString();
+    Callable<Long> trickle =
+        () -> {
+          caller.transport.send(absent, new byte[1 << 20]);
+          for (int second = 0; second < 4; second++) {
+            Thread.sleep(1_000);
+            caller.transport.send(absent, new byte[1]);
+          }
+          return caller.transport.unsentBytes();
+        };
+
+    assertThat(caller.loop.submit(trickle).get()).isLessThan(100);
   }
 
   /** The kernel drops further attempts to connect to a port whose backlog is full. */

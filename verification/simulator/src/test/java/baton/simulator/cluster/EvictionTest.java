@@ -414,6 +414,20 @@ class EvictionTest extends ClusterFixture {
     assertThat(count(LifecycleEvent.CLAIM_WON)).isLessThanOrEqualTo(2);
   }
 
+  /** Such a side has half of the leader's neighbours or more. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12})
+  void theLeadersRowsLeaveALiveMajorityAlone(int fewCount) {
+    form(30);
+    List<String> many = memberNames().subList(fewCount, 30);
+    cut(
+        IntStream.range(0, fewCount).boxed().toList(),
+        IntStream.range(fewCount, 30).boxed().toList());
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(memberNames()).containsExactlyInAnyOrderElementsOf(many);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,true", "3,true", "0,false", "3,false"})
   void aThrottledWorkerGoesSoonAndStaysOutUntilItIsWell(int worker, boolean isWholeProcess) {

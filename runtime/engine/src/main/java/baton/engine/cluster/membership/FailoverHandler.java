@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -40,8 +41,8 @@ import java.util.stream.IntStream;
  * leader, which claims the next generation in the control log. A member that suspects the leader
  * makes the claim itself.
  *
- * <p>A worker claims at once only if half of its neighbours answer its pings, so that one which is
- * cut off does not take over from a healthy majority. If only a quarter answer, it claims once the
+ * <p>A worker claims at once only if half of the members answer its pings, so that one which is cut
+ * off does not take over from a healthy majority. If only a quarter answer, it claims once the
  * others have shown no sign of life in the log. These rules affect only availability. Safety comes
  * from the order of the control log.
  */
@@ -49,6 +50,9 @@ public final class FailoverHandler implements Links.Trouble {
   private static final long STAGGER_MILLIS = 60;
   private static final int LAST_RANK = 8;
   private static final long TIE_MILLIS = 200;
+
+  /** Each ping may need a new connection, so in a larger cluster a random sample stands for all. */
+  private static final int MAX_CANVASSED = 128;
 
   public interface Outcomes {
     void won(WonClaim wonClaim);
@@ -84,6 +88,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private Links links;
   private List<Integer> neighbours;
+  private final List<Integer> electorate;
   private long troubledSince = NEVER;
   private long canvassedAt = NEVER;
 
@@ -127,7 +132,15 @@ public final class FailoverHandler implements Links.Trouble {
     this.outcomes = outcomes;
     self = roster.indexOf(ownMember);
     timeouts = Timeouts.of(settings, roster.size());
+    electorate = electorateOf(self, roster);
     reminder = new Periodic(clock);
+  }
+
+  private static List<Integer> electorateOf(int self, Roster roster) {
+    List<Integer> others = new ArrayList<>(IntStream.range(0, roster.size()).boxed().toList());
+    others.remove(Integer.valueOf(self));
+    Collections.shuffle(others, new SplittableRandom(roster.generation()));
+    return others.stream().limit(MAX_CANVASSED).sorted().toList();
   }
 
   /**
@@ -255,7 +268,7 @@ public final class FailoverHandler implements Links.Trouble {
     if (canvassedAt == NEVER || claiming) {
       return;
     }
-    long margin = 2 * supporterCount() - (neighbours.size() + 1);
+    long margin = 2 * supporterCount() - (electorate.size() + 1);
     long delayMillis = STAGGER_MILLIS * rank() + (margin == 0 ? TIE_MILLIS : 0);
     if (hasHeardSilence && hasHubs()) {
       // Others may have failed at the same time. Few workers watch each of them, so allow those one
@@ -302,9 +315,12 @@ public final class FailoverHandler implements Links.Trouble {
     wasLeaderLate = isLate;
   }
 
-  /** This worker, and the neighbours that answer it. */
+  /**
+   * This worker, and those that answer it. Its neighbours alone would not do, since half of them
+   * are its own row, which is often cut off with it.
+   */
   private long supporterCount() {
-    return 1 + neighbours.stream().filter(this::answers).count();
+    return 1 + electorate.stream().filter(this::answers).count();
   }
 
   private boolean answers(int neighbour) {
@@ -378,7 +394,7 @@ public final class FailoverHandler implements Links.Trouble {
     unopposedSince = isUnopposed ? Math.min(unopposedSince, clock.now()) : NEVER;
     if (!claimed
         && clock.now() - unopposedSince >= timeouts.silenceMillis() * 3 / 4
-        && 4 * supporterCount() >= neighbours.size() + 1) {
+        && 4 * supporterCount() >= electorate.size() + 1) {
       telemetry.count("claims_by_a_minority", 1);
       claim();
     }
@@ -422,6 +438,7 @@ public final class FailoverHandler implements Links.Trouble {
       canvassedAt = clock.now();
 
       neighbours.forEach(links::watch);
+      electorate.stream().filter(worker -> !neighbours.contains(worker)).forEach(links::pingOnce);
     }
     report();
     claimIfSupported();
