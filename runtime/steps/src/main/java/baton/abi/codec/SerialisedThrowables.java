@@ -72,7 +72,7 @@ final class SerialisedThrowables {
         case List<?> _ -> Collections.emptyList();
         // A cause that is the exception itself means that none has been set.
         case Throwable _ -> root;
-        case String text when isCanonical -> strings.computeIfAbsent(text, String::new);
+        case String text when isCanonical -> strings.computeIfAbsent(text, first -> first);
         default -> value;
       };
     }
