@@ -94,7 +94,6 @@ def test_drop_wait_with_unchanged_code_cancels_the_runs_or_fails(control):
     promise(state == ("cancelled" if succeeded else "waiting"), f"the run is {state} after: {output}")
 
 
-@known_issue("user-7")
 def test_a_run_that_is_kept_for_ever_ends(control):
     kept = "Duration.ofDays(365_000_000)" if control else "java.time.temporal.ChronoUnit.FOREVER.getDuration()"
     site = site_with_a_waiting_order(order("""
@@ -105,7 +104,6 @@ def test_a_run_that_is_kept_for_ever_ends(control):
     promise(end == "paid", f"each wake aborts: {end}")
 
 
-@known_issue("user-8")
 def test_an_answer_can_be_added_to_a_boxed_local(control):
     compiled, output = attempt("compile", "-o", "app.jar", order("""
       record Fee() implements Effect<Long> {}

@@ -104,7 +104,7 @@ final class PlainRun<R> {
 
   void sleep(String name, Duration time) {
     requireOwnThread();
-    Instant deadline = world.time().plus(Objects.requireNonNull(time, "time"));
+    Instant deadline = World.dueAfter(world.time(), Objects.requireNonNull(time, "time"));
     suspend(new Wait(name, rounded(deadline), () -> false));
   }
 
@@ -194,7 +194,7 @@ final class PlainRun<R> {
   /** Null if the run is to stay. */
   private Instant timeOfDeletion() {
     return run instanceof Deletable
-        ? rounded(world.time().plus(Objects.requireNonNull(run.keepFor(), "keepFor()")))
+        ? rounded(World.dueAfter(world.time(), Objects.requireNonNull(run.keepFor(), "keepFor()")))
         : null;
   }
 

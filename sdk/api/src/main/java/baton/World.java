@@ -1,5 +1,6 @@
 package baton;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -144,6 +145,16 @@ public final class World {
   /** What {@link Request#id} answers in a wake or an answer. No client's ID is like it. */
   public static String internalRequestId(long position) {
     return "§" + position;
+  }
+
+  /**
+   * The time at which a wait of that length ends. No length overflows, since timers are clamped.
+   */
+  public static Instant dueAfter(Instant start, Duration length) {
+    long mostSeconds = LATEST_DUE_TIME.getEpochSecond() + 1;
+    return start
+        .plusSeconds(Math.max(-mostSeconds, Math.min(length.getSeconds(), mostSeconds)))
+        .plusNanos(length.getNano());
   }
 
   /** What a timer keeps of a due time. */

@@ -8,6 +8,7 @@ import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.ResultTooLarge;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 
@@ -25,6 +26,10 @@ public final class TimersAndEffects {
   public static long timerFor(Instant due) {
     requireAlive();
     return World.dueMillis(due) + 1;
+  }
+
+  public static long timerAfter(Instant start, Duration length) {
+    return timerFor(World.dueAfter(start, length));
   }
 
   public static long noTimer() {

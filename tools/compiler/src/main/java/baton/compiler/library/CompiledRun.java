@@ -151,7 +151,8 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   protected final void batonBeginSleep(Duration time) {
-    batonBeginWait(Request.time().plus(Objects.requireNonNull(time, "time")));
+    $runDeadline =
+        TimersAndEffects.timerAfter(Request.time(), Objects.requireNonNull(time, "time"));
   }
 
   protected final void batonBeginWait(Instant deadline) {
@@ -333,8 +334,8 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   private long timeOfDeletion() {
     return this instanceof Deletable
-        ? TimersAndEffects.timerFor(
-            Request.time().plus(Objects.requireNonNull(keepFor(), "keepFor()")))
+        ? TimersAndEffects.timerAfter(
+            Request.time(), Objects.requireNonNull(keepFor(), "keepFor()"))
         : NEVER;
   }
 

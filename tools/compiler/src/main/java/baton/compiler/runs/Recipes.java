@@ -134,9 +134,12 @@ final class Recipes extends Interpreter<Recipe> {
 
   @Override
   public Recipe naryOperation(AbstractInsnNode instruction, List<? extends Recipe> values) {
-    return isBoxing(instruction) || (isKey(instruction) && values.getFirst().isThis())
-        ? values.getFirst().then(instruction, 1)
-        : Recipe.none(SIZES.naryOperation(instruction, List.of()).size);
+    int size = SIZES.naryOperation(instruction, List.of()).size;
+    return isBoxing(instruction)
+            || isUnboxing(instruction)
+            || (isKey(instruction) && values.getFirst().isThis())
+        ? values.getFirst().then(instruction, size)
+        : Recipe.none(size);
   }
 
   @Override
@@ -166,6 +169,12 @@ final class Recipes extends Interpreter<Recipe> {
         && call.name.equals("valueOf")
         && Types.primitiveOf(Type.getObjectType(call.owner)) instanceof Type primitive
         && call.desc.startsWith("(" + primitive + ")");
+  }
+
+  private static boolean isUnboxing(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && Types.primitiveOf(Type.getObjectType(call.owner)) instanceof Type primitive
+        && call.name.equals(primitive.getClassName() + "Value");
   }
 
   /** Forgets each recipe that reads a variable, once that variable is assigned. */

@@ -325,6 +325,30 @@ class RunDeploysTest {
         .contains("The result of Job was String and is now Integer");
   }
 
+  @Test
+  void aBoxedVariableMayBeAddedToAcrossAWait() {
+    waitIn(
+        "Long total = 5L; total += pause(); return \"\" + total; } private int pause() { await(\"go\", () -> signals > 0); return 2;");
+
+    assertThat(signalAndLook("a")).endsWith(" 7");
+  }
+
+  @Test
+  void aRunMaySleepOrBeKeptForEver() {
+    String forEver = "java.time.temporal.ChronoUnit.FOREVER.getDuration()";
+    waitIn("sleep(\"rest\", %s); return null;".formatted(forEver));
+    assertThat(signalAndLook("a")).contains("rest");
+
+    String keepFor = "protected Duration keepFor() { return %s; }".formatted(forEver);
+    deploys =
+        new Deploys(
+            SOURCE
+                .formatted("", FIRST, keepFor)
+                .replace("Run<String>", "Run<String> implements Deletable"));
+    deploys.write("begin", "[\"a\"]");
+    assertThat(signalAndLook("a")).endsWith(" a7");
+  }
+
   private void waitIn(String body) {
     deploys = new Deploys(source(body));
     deploys.write("begin", "[\"a\"]");
