@@ -40,6 +40,16 @@ class IndexDeploysTest {
     assertThat(deploys.read("last", "[]")).isEqualTo("[Note[number=199, text=n, more=0]]");
   }
 
+  @Test
+  void theValuesOfAnIndexThatComesBackInAMethodHaveTheirMethods() {
+    String reading =
+        "@Workflow public static String text() { return Index.<Note>named(\"notes\").find(7).get().text(); }";
+    assertThat(deploys.deploy(without(NOTE))).isEmpty();
+    assertThat(deploys.deploy(program(reading, NOTE))).isEmpty();
+
+    assertThat(deploys.read("text", "[]")).isEqualTo("n");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '¦',

@@ -20,6 +20,7 @@ import baton.compiler.application.Substitutes;
 import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
+import baton.compiler.digests.FindIndexUses;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -452,6 +453,10 @@ public final class Reachability {
         .flatMap(field -> TypeUse.of(field).arguments().stream())
         .filter(value -> application.contains(value.name()))
         .forEach(types::add);
+    FindIndexUses.of(application).stream()
+        .map(use -> use.className().replace('.', '/'))
+        .filter(application::contains)
+        .forEach(name -> types.add(new TypeUse(name, List.of())));
     while (!types.isEmpty()) {
       TypeUse use = types.remove();
       types.addAll(use.arguments());
