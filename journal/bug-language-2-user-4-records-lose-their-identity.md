@@ -12,9 +12,7 @@ A deploy that makes the class changeable is refused if an entity holds copies th
 
 **Tests.** `RecordIdentityTest`, which failed before with the wrong answers above.
 
-**Still open.** If two *entities* held one value record and a deploy makes it a changeable class, each owns its copy. A change then commits to one, where it would abort for a shared object.
-`knownIssueAChangeToARecordThatTwoEntitiesHeldReachesOnlyOne` shows that. And copies that 0.3.0 has already stored again with an identity cannot be told from other objects.
-Nor can the copy of a constant that has since been edited or has gained a component, so `==` with that constant is false (`reviews-7`). Aborting there would abort the comparison of every old object with a constant, and was not built.
+**Still open.** Copies that 0.3.0 has already stored again with an identity cannot be told from other objects. [A later fix](bug-reviews-7-copies-of-records.md) covers copies in two entities, and those of an edited constant.
 
 **Cost.** Each such object takes a byte more in storage, and about 72 in a weak table while it is in memory. Time was not measured.
 Stored state has the new tag 69, and the dictionary a new sort. Only jars from 0.3.1 on write either.

@@ -63,7 +63,6 @@ def test_a_field_that_is_added_to_a_shared_object_is_the_same_for_all_holders(co
     promise(buyer == seller == expected, f"the buyer has {buyer}, and the seller {seller}")
 
 
-@known_issue("language-7")
 def test_an_index_that_comes_back_can_be_read(control):
     record, named = 'record Wish(String item) { String text() { return "a wish for " + item; } }', 'Index.<Wish>named("wishes")'
     drain = """%s @Workflow public static List<String> drain() {
@@ -99,7 +98,6 @@ def test_a_large_added_field_does_not_end_the_process(control):
     promise(not site.lines("OutOfMemoryError"), site.lines("OutOfMemoryError"))
 
 
-@known_issue("user-10")
 def test_unedited_sources_are_accepted_when_compiled_as_their_pom_says(control):
     baton("new", "shop")
     shutil.rmtree("shop/src")
@@ -128,7 +126,6 @@ def test_unedited_sources_are_accepted_when_compiled_as_their_pom_says(control):
     assert site.call("Jobs/j/add", "PRO", "b") == "ba"
 
 
-@known_issue("user-11")
 def test_a_stored_inner_class_may_begin_to_use_its_entity(control):
     source = """public static class Invoice extends Entity {
         private final class Line { private long cents = 300; long total() { return %s; } }

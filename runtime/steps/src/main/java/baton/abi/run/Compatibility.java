@@ -14,6 +14,7 @@ import baton.steps.upgrade.CodeGraph;
 import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.FieldRetirement;
+import baton.steps.upgrade.FieldUses;
 import baton.steps.upgrade.HashChanges;
 import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
@@ -50,7 +51,8 @@ public final class Compatibility {
 
   /** The same for a version before the present one, and the code that a review gave. */
   public static List<String> checkEarlier(Program earlier, Program reviewed) {
-    return Upgrade.obstaclesFromEarlier(versionOf(earlier), versionOf(reviewed));
+    return metered(
+        reviewed, () -> Upgrade.obstaclesFromEarlier(versionOf(earlier), versionOf(reviewed)));
   }
 
   /** Comparing two constants may run the application's code, such as a list's own iterator. */
@@ -197,6 +199,7 @@ public final class Compatibility {
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
         new KotlinClasses(program.resource(Jars.INPUT)),
         InferredType.fromBytes(program.resource(InferredType.RESOURCE)),
-        Literals.fromBytes(program.resource(Literals.RESOURCE)));
+        Literals.fromBytes(program.resource(Literals.RESOURCE)),
+        FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)));
   }
 }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import baton.Abort;
 import baton.abi.JdkNames;
+import baton.abi.codec.HasInitialiser;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.abi.codec.ValueRecord;
 import baton.abi.journal.Tracked;
 import baton.abi.util.PriorityQueue;
 import baton.abi.values.Context;
@@ -25,6 +27,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -194,6 +197,23 @@ final class ConstantChanges {
     } catch (RuntimeException | Abort incomparable) {
       return drain(false);
     }
+  }
+
+  /** Whether a stored copy of the old constant is read as an object that is like the new one. */
+  boolean isReadAs(Object was, Object now) {
+    return areSurelyAlike(was, now)
+        && paired.entrySet().stream()
+            .filter(pair -> pair.getKey() instanceof ValueRecord)
+            .allMatch(
+                pair ->
+                    newFields(pair.getKey(), pair.getValue()).stream()
+                        .allMatch(field -> isAsInACopy(field, pair.getValue())));
+  }
+
+  private static boolean isAsInACopy(Field added, Object constant) {
+    Object empty = Array.get(Array.newInstance(added.getType(), 1), 0);
+    return added.isAnnotationPresent(HasInitialiser.class)
+        || Objects.equals(empty, StoredClasses.read(added, constant));
   }
 
   private boolean areAlike(Object was, Object now) {

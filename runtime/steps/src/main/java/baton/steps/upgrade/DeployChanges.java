@@ -203,6 +203,8 @@ public final class DeployChanges {
               Field newField = newFields.get(name);
               if (HiddenMembers.isField(name)) {
                 return; // Upgrade refuses the loss of its interface.
+              } else if (newField == null && FieldUses.isOuter(field.getName())) {
+                return; // The edit of a method, or another target release, has removed it.
               } else if (newField == null) {
                 removed(type, nameFor(type, name));
               } else if (sources.putIfAbsent(newField, name) instanceof String other) {
@@ -214,7 +216,9 @@ public final class DeployChanges {
     StoredClasses.fieldsOf(successor)
         .forEach(
             (name, field) -> {
-              if (!sources.containsKey(field) && !HiddenMembers.isField(name)) {
+              if (!sources.containsKey(field)
+                  && !HiddenMembers.isField(name)
+                  && !FieldUses.isOuter(field.getName())) {
                 added(type, successor, name, field);
               }
             });
@@ -262,7 +266,7 @@ public final class DeployChanges {
       sentences.add("Adds %s.".formatted(fullName));
       return;
     } else if (field.isSynthetic()
-        && name.matches("(this|val)?\\$.*")
+        && name.matches("(val)?\\$.*")
         && !field.isAnnotationPresent(HasInitialiser.class)) {
       obstacles.add(
           "%s now uses an enclosing object or a variable (%s), which the stored ones do not have. Leave it as it was, and add another class."

@@ -10,23 +10,34 @@ import baton.abi.codec.StoredTypes;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.codec.ValueRecord;
 import baton.abi.journal.LostIdentities;
+import baton.abi.journal.MarkWord;
 import baton.abi.util.Lookalikes;
 import baton.steps.upgrade.CodeGraph.Ref;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * The records that were stored as copies, and that the next version can tell apart. A comparison of
  * two that may be one aborts as it runs ({@link Lookalikes}). But a change to one would silently
- * miss the other, so they may become changeable only if no entity holds one that may be shared.
+ * miss the other, so they may become changeable only if no copy may be shared, within an entity or
+ * between two.
  */
 public final class IdentityChanges {
+  /** Bounds what a search keeps of the copies that it has seen. */
+  private static final int MOST_PARTS = 1_000_000;
+
   private final CodecTable next;
+  private final ClassMapping mapping;
 
   /**
    * The old classes whose objects may lack their identity in the next version, and their
@@ -37,9 +48,14 @@ public final class IdentityChanges {
   private final Set<Class<?>> newlyChangeable = new HashSet<>();
   private final Set<List<Object>> contentsOfConstants;
 
+  /** By the contents of each copy that the search has seen, the entity that holds it. */
+  private final Map<List<Object>, String> holders = new HashMap<>();
+
+  private int partCount;
+
   public IdentityChanges(CodecTable old, CodecTable next) {
     this.next = next;
-    ClassMapping mapping = new ClassMapping(old, next);
+    mapping = new ClassMapping(old, next);
     for (Class<?> type : old.classes()) {
       if ((ValueRecord.class.isAssignableFrom(type) || old.mayLackIdentity(type))
           && mapping.successor(type) instanceof Class<?> successor
@@ -89,6 +105,41 @@ public final class IdentityChanges {
         .toList();
   }
 
+  /**
+   * A comparison aborts only if a copy is like the constant. So one with a constant that has
+   * changed since it was copied would be false, although the code had stored that constant.
+   */
+  List<String> obstaclesToComparisons(
+      StoredTypes stored, FieldUses uses, BiPredicate<Object, Object> isReadAs) {
+    List<String> obstacles = new ArrayList<>();
+    for (String name : uses.comparedStatics()) {
+      if (next.constantNamed(name) instanceof Object now
+          && next.mayLackIdentity(now.getClass())
+          && oldValueOf(name) instanceof ValueRecord was
+          && stored.hasInstances(was.getClass())
+          && !mapping.old().isConstant(was)
+          && !isReadAs.test(was, now)) {
+        obstacles.add(
+            "The code compares %s with ==, but it was stored as copies and has changed since, so none of them would match. Compare their contents. If no copy is to match, deploy with --drop %s."
+                .formatted(name, consentFor(now.getClass())));
+      }
+    }
+    return obstacles;
+  }
+
+  /** Of the static that has that name in the next version. Null if there was none. */
+  private Object oldValueOf(String name) {
+    for (Class<?> type : mapping.old().classes()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers())
+            && name.equals(mapping.successorName(type.getName()) + "." + field.getName())) {
+          return StoredClasses.read(field, null);
+        }
+      }
+    }
+    return null;
+  }
+
   /** A {@link SearchPlan} that has one of these has every entity checked. */
   List<Ref> searchedClasses(StoredTypes stored) {
     return successors.keySet().stream()
@@ -109,7 +160,9 @@ public final class IdentityChanges {
         .filter(
             copy -> {
               List<Object> content = contentOf(copy);
-              return !seen.add(content) || contentsOfConstants.contains(content);
+              return !seen.add(content)
+                  || contentsOfConstants.contains(content)
+                  || mayLieElsewhere(copy, content, typeName + "/" + key);
             })
         .findFirst()
         .map(
@@ -117,6 +170,22 @@ public final class IdentityChanges {
                 "Objects of %s can now change, but were stored as copies, and %s/%s holds one that may also lie in another place, which a change would not reach. Keep it unchangeable, and add a new class. If each place may have an object of its own, deploy with --drop %s."
                     .formatted(
                         nameOf(copy.getClass()), typeName, key, consentFor(copy.getClass())));
+  }
+
+  /**
+   * Whether another entity may hold the same record. That does no harm if the copy is frozen, since
+   * a change then aborts. And it cannot be so if a part belongs to this entity alone. A copy that
+   * there is no room to remember may lie anywhere.
+   */
+  private boolean mayLieElsewhere(Object copy, List<Object> content, String entity) {
+    if (MarkWord.isFrozen(MarkWord.of(copy))
+        || content.stream().anyMatch(MarkWord.Key.class::isInstance)) {
+      return false;
+    } else if (holders.putIfAbsent(content, entity) instanceof String first) {
+      return !first.equals(entity);
+    }
+    partCount += content.size();
+    return partCount > MOST_PARTS;
   }
 
   private List<Object> contentOf(Object value) {

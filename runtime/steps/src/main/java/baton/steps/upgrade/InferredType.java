@@ -11,13 +11,32 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What the compiler has inferred of a run's variable whose type its class file does not give.
+ * What the compiler has inferred of a run's variable, or one that a local class captures, whose
+ * type its class file does not give.
  *
  * @param names the binary name of the class, and then of its supertypes. It is empty if nothing is
  *     known.
  * @param isDeclared false if it is only the type of a value, which may be narrower than its place
+ * @param mayBe what the stored value may be
+ * @param mustNotBe what the code after the wait relies on it not to be
  */
-public record InferredType(List<String> names, boolean isDeclared, List<InferredType> arguments) {
+public record InferredType(
+    List<String> names,
+    boolean isDeclared,
+    List<InferredType> arguments,
+    List<Trait> mayBe,
+    List<Trait> mustNotBe) {
+  /** What Kotlin's type says of a value, and the JVM's does not. Written as its ordinal. */
+  public enum Trait {
+    NULL,
+    READ_ONLY;
+
+    @Override
+    public String toString() {
+      return this == NULL ? "null" : "read-only";
+    }
+  }
+
   /** Holds each under its {@link #keyOf key}. */
   public static final String RESOURCE = "META-INF/baton/inferred-types";
 
@@ -29,6 +48,10 @@ public record InferredType(List<String> names, boolean isDeclared, List<Inferred
       Pattern.compile(
           "java\\.(lang\\.(Object|Record|Enum|Number|Comparable|Cloneable|constant\\..*)|io\\.Serializable)");
 
+  public InferredType(List<String> names, boolean isDeclared, List<InferredType> arguments) {
+    this(names, isDeclared, arguments, List.of(), List.of());
+  }
+
   public static String keyOf(String waitClass, String field) {
     return waitClass + " " + field;
   }
@@ -37,6 +60,8 @@ public record InferredType(List<String> names, boolean isDeclared, List<Inferred
   boolean mayFit(InferredType now, UnaryOperator<String> successors) {
     if (names.isEmpty() || now.names.isEmpty()) {
       return true;
+    } else if (isPerhapsUnwrapped() && now.isPerhapsUnwrapped()) {
+      return successors.apply(names.getLast()).equals(now.names.getLast());
     } else if (!now.isDeclared && COMMON.matcher(names.getFirst()).matches()) {
       return now.names.contains(names.getFirst());
     }
@@ -53,6 +78,11 @@ public record InferredType(List<String> names, boolean isDeclared, List<Inferred
         && (arguments.size() != now.arguments.size()
             || IntStream.range(0, arguments.size())
                 .allMatch(i -> arguments.get(i).mayFit(now.arguments.get(i), successors)));
+  }
+
+  /** Whether it is one of the application's value classes, or else the value inside that. */
+  private boolean isPerhapsUnwrapped() {
+    return !isDeclared && names.getFirst().equals(PLAIN) && !names.getLast().startsWith("kotlin.");
   }
 
   public static byte[] toBytes(Map<String, InferredType> types) {
@@ -76,13 +106,25 @@ public record InferredType(List<String> names, boolean isDeclared, List<Inferred
     names.forEach(out::writeString);
     out.writeBoolean(isDeclared).writeUnsigned(arguments.size());
     arguments.forEach(argument -> argument.write(out));
+    for (List<Trait> traits : List.of(mayBe, mustNotBe)) {
+      out.writeUnsigned(traits.size());
+      traits.forEach(trait -> out.writeUnsigned(trait.ordinal()));
+    }
   }
 
   private static InferredType read(ByteReader in) {
     return new InferredType(
         IntStream.range(0, in.readCount()).mapToObj(_ -> in.readString()).toList(),
         in.readBoolean(),
-        IntStream.range(0, in.readCount()).mapToObj(_ -> read(in)).toList());
+        IntStream.range(0, in.readCount()).mapToObj(_ -> read(in)).toList(),
+        readTraits(in),
+        readTraits(in));
+  }
+
+  private static List<Trait> readTraits(ByteReader in) {
+    return IntStream.range(0, in.readCount())
+        .mapToObj(_ -> Trait.values()[in.readBelow(Trait.values().length)])
+        .toList();
   }
 
   @Override
@@ -91,6 +133,7 @@ public record InferredType(List<String> names, boolean isDeclared, List<Inferred
         arguments.stream().map(Object::toString).collect(Collectors.joining(", ", "<", ">"));
     return names.isEmpty()
         ? "?"
-        : names.getFirst().replaceFirst(".*\\.", "") + (arguments.isEmpty() ? "" : applied);
+        : (isPerhapsUnwrapped() ? names.getLast() : names.getFirst()).replaceFirst(".*\\.", "")
+            + (arguments.isEmpty() ? "" : applied);
   }
 }

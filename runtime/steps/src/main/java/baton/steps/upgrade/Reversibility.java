@@ -6,12 +6,14 @@ import baton.abi.codec.StoredTypes;
 import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -71,7 +73,9 @@ public final class Reversibility {
           && mapping.successor(type) instanceof Class<?> successor
           && codeChanges.isSameClass(type, successor)) {
         Set<String> known = StoredClasses.fieldsByAnyName(successor).keySet();
-        StoredClasses.fieldsOf(type).keySet().stream()
+        Map<String, Field> had = StoredClasses.fieldsOf(type);
+        had.keySet().stream()
+            .filter(name -> !from.fieldUses().isUnreadOuter(had.get(name)))
             .filter(name -> !known.contains(name) && !HiddenMembers.isField(name))
             .forEach(name -> fields.add(DeployChanges.nameFor(type, name)));
       }

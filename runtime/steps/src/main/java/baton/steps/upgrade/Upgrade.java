@@ -103,6 +103,7 @@ public final class Upgrade {
         stored.classes().stream().filter(type -> !WaitChanges.isOfAWait(type)).toList();
     classes.forEach(this::checkClass);
     classes.forEach(this::checkBoxing);
+    classes.stream().filter(stored::hasInstances).forEach(this::checkCaptures);
     if (!codeChanges.isSameBuild()) {
       classes.stream()
           .filter(type -> stored.hasInstances(type) && successors.containsKey(type))
@@ -313,6 +314,24 @@ public final class Upgrade {
             });
   }
 
+  /** Kotlin declares no type for what a local class captures. */
+  private void checkCaptures(Class<?> type) {
+    for (Field field : StoredClasses.fieldsOf(type).values()) {
+      String owner = field.getDeclaringClass().getName();
+      if (old.inferredTypes().get(InferredType.keyOf(owner, field.getName()))
+              instanceof InferredType was
+          && nextVersion
+                  .inferredTypes()
+                  .get(InferredType.keyOf(mapping.successorName(owner), field.getName()))
+              instanceof InferredType now
+          && !was.mayFit(now, mapping::successorName)) {
+        obstacles.add(
+            "%s captured %s with the type %s and now with %s, which does not fit what is stored. Keep its type, or add another class."
+                .formatted(nameOf(type), field.getName().substring(1), was, now));
+      }
+    }
+  }
+
   /** The entity class is reported, and keeping it keeps its lambdas. */
   private boolean goesWithItsEntity(Class<?> type) {
     Class<?> host = old.codecs().classNamed(type.getName().split("\\$\\$Lambda")[0]);
@@ -352,10 +371,17 @@ public final class Upgrade {
                 .formatted(describe(type)));
       } else if (stored.hasInstances(type)) {
         checkFields(type, successor);
+        checkOuters(type, successor);
         obstacles.addAll(waits.obstaclesToConstants(type, old.literals(), nextVersion.literals()));
       }
     }
     indexes.kept().forEach(this::checkIndex);
+    obstacles.addAll(
+        identities.obstaclesToComparisons(
+            stored,
+            nextVersion.fieldUses(),
+            (was, now) ->
+                new ConstantChanges(mapping, codeChanges, kotlin, stored).isReadAs(was, now)));
     Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
     stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
     SubtypeIndex read = new SubtypeIndex(readAs.keySet());
@@ -470,6 +496,19 @@ public final class Upgrade {
         obstacles.add(describeNewSuperclass(type, was, now));
       }
     }
+  }
+
+  private void checkOuters(Class<?> type, Class<?> successor) {
+    StoredClasses.fieldsOf(successor)
+        .forEach(
+            (name, field) -> {
+              if (nextVersion.fieldUses().isNeededOuter(field)
+                  && !StoredClasses.fieldsOf(type).containsKey(name)) {
+                obstacles.add(
+                    "%s now uses an enclosing object (%s), which the stored ones do not have. Leave it as it was, and add another class."
+                        .formatted(nameOf(type), name));
+              }
+            });
   }
 
   /** The field of that name which the same class declares in the next version, or null. */

@@ -19,4 +19,5 @@ public record Version(
     List<IndexUse> indexUses,
     KotlinClasses kotlin,
     Map<String, InferredType> inferredTypes,
-    Literals literals) {}
+    Literals literals,
+    FieldUses fieldUses) {}

@@ -155,14 +155,27 @@ public final class WaitChanges {
     List<String> obstacles = new ArrayList<>();
     for (String field : StoredClasses.fieldsOf(wait).keySet()) {
       if (old.get(InferredType.keyOf(wait.getName(), field)) instanceof InferredType was
-          && next.get(InferredType.keyOf(successor, field)) instanceof InferredType now
-          && !was.mayFit(now, mapping::successorName)) {
-        obstacles.add(
-            "The code gave %s the type %s and now gives it %s, which does not fit what is stored. Keep its type, or make it a field with an initialiser. If its type holds both, take its value from a method that declares that type.%s"
-                .formatted(describe(wait, field), was, now, orDrop(nameOf(wait))));
+          && next.get(InferredType.keyOf(successor, field)) instanceof InferredType now) {
+        obstacleBetween(was, now, describe(wait, field))
+            .ifPresent(obstacle -> obstacles.add(obstacle + orDrop(nameOf(wait))));
       }
     }
     return obstacles;
+  }
+
+  private Optional<String> obstacleBetween(InferredType was, InferredType now, String variable) {
+    if (!was.mayFit(now, mapping::successorName)) {
+      return Optional.of(
+          "The code gave %s the type %s and now gives it %s, which does not fit what is stored. Keep its type, or make it a field with an initialiser. If its type holds both, take its value from a method that declares that type."
+              .formatted(variable, was, now));
+    }
+    return was.mayBe().stream()
+        .filter(now.mustNotBe()::contains)
+        .findFirst()
+        .map(
+            trait ->
+                "What is stored for %s may be %s, which the new code does not allow for. Keep its type, or make it a field with an initialiser."
+                    .formatted(variable, trait));
   }
 
   /** Those that come from the variables which javac has folded. Empty for any other class. */

@@ -30,9 +30,9 @@ import org.objectweb.asm.tree.MethodNode;
  * The constructors and functions in a class's {@link KotlinMetadata}. Nothing else says that a
  * {@code long} parameter is a value class in Kotlin.
  */
-final class KotlinSignatures {
+public final class KotlinSignatures {
   /** {@code className} is empty if the type is a variable. */
-  record Parameter(String className, boolean isNullable) {}
+  public record Parameter(String className, boolean isNullable) {}
 
   /** A constructor or function, which the JVM may know by other types than Kotlin does. */
   record Declaration(
@@ -55,6 +55,7 @@ final class KotlinSignatures {
                   functionsOf(declared.getKmClass()))
               .toList();
       case KotlinClassMetadata.FileFacade file -> functionsOf(file.getKmPackage()).toList();
+      case KotlinClassMetadata.MultiFileClassPart part -> functionsOf(part.getKmPackage()).toList();
       case null, default -> List.of();
     };
   }
@@ -65,6 +66,7 @@ final class KotlinSignatures {
         switch (metadataOf(type)) {
           case KotlinClassMetadata.Class declared -> declared.getKmClass();
           case KotlinClassMetadata.FileFacade file -> file.getKmPackage();
+          case KotlinClassMetadata.MultiFileClassPart part -> part.getKmPackage();
           case null, default -> new KmPackage();
         };
     JvmMethodSignature method = new JvmMethodSignature(name, descriptor);

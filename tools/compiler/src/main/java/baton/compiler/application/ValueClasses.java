@@ -83,13 +83,14 @@ public final class ValueClasses {
     };
   }
 
-  /** The same for the parameter in that slot of an instance method. */
+  /** The same for the parameter in that slot. */
   public String unboxedIn(Method method, int slot) {
     Type[] types = Type.getArgumentTypes(method.node().desc);
     return checksOf(method.owner(), method.node()).reversed().stream()
         .filter(
             check ->
-                Arrays.stream(types, 0, check.parameter).mapToInt(Type::getSize).sum() == slot - 1)
+                Arrays.stream(types, 0, check.parameter).mapToInt(Type::getSize).sum()
+                    == slot - (method.isStatic() ? 0 : 1))
         .map(check -> check.constructor.owner().name)
         .findFirst()
         .orElse(null);
@@ -133,11 +134,37 @@ public final class ValueClasses {
         .map(parameter -> count - 1 - parameter);
   }
 
-  private String resultOf(String owner, String name, String descriptor) {
+  /** What Kotlin declares that the instruction's call or field gives, if it declares that. */
+  public Optional<Parameter> typeGivenBy(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call -> declaredResultOf(call.owner, call.name, call.desc);
+      case FieldInsnNode read -> declaredResultOf(read.owner, read.name, read.desc);
+      default -> Optional.empty();
+    };
+  }
+
+  /** Whether Kotlin declares a class without null for the argument with that many above it. */
+  public boolean refusesNull(MethodInsnNode call, int depth) {
+    return withSuperclasses(call.owner)
+        .flatMap(type -> KotlinSignatures.declarationsOf(type).stream())
+        .filter(each -> each.name().equals(call.name) && each.descriptor().equals(call.desc))
+        .flatMap(each -> each.parameters().reversed().stream().skip(depth).limit(1))
+        .anyMatch(parameter -> !parameter.isNullable() && !parameter.className().isEmpty());
+  }
+
+  private Stream<ClassNode> withSuperclasses(String name) {
     return Stream.iterate(
-            classes.apply(owner), Objects::nonNull, type -> classes.apply(type.superName))
+        classes.apply(name), Objects::nonNull, type -> classes.apply(type.superName));
+  }
+
+  private Optional<Parameter> declaredResultOf(String owner, String name, String descriptor) {
+    return withSuperclasses(owner)
         .flatMap(type -> KotlinSignatures.resultOf(type, name, descriptor).stream())
-        .findFirst()
+        .findFirst();
+  }
+
+  private String resultOf(String owner, String name, String descriptor) {
+    return declaredResultOf(owner, name, descriptor)
         .map(Parameter::className)
         .filter(
             result ->

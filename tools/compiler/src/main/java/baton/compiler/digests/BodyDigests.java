@@ -10,6 +10,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Names;
 import baton.compiler.code.OldNames;
+import baton.steps.upgrade.FieldUses;
 import baton.steps.upgrade.StoredCode;
 import baton.steps.upgrade.StoredCode.Body;
 import java.util.*;
@@ -91,8 +92,10 @@ public final class BodyDigests {
       // The compiler marks some classes with interfaces of its own.
       type.interfaces.stream().filter(each -> !each.startsWith("baton/")).forEach(this::addClass);
       for (FieldNode field : type.fields) {
-        text.append(' ').append(field.name);
-        addType(Type.getType(field.desc));
+        if (!(ignoresRelease() && FieldUses.isOuter(field.name))) {
+          text.append(' ').append(field.name);
+          addType(Type.getType(field.desc));
+        }
       }
       for (MethodNode method : type.methods) {
         if (!StoredCode.isLambdaBody(method.name)) {
@@ -103,17 +106,36 @@ public final class BodyDigests {
     }
   }
 
+  /**
+   * A graph's digests must stay as 0.3.0 computed them, since a review compares those even if the
+   * class files are the same.
+   */
+  private boolean ignoresRelease() {
+    return isFollowed == null;
+  }
+
+  private List<AbstractInsnNode> instructionsOf(MethodNode method) {
+    List<AbstractInsnNode> all = List.of(method.instructions.toArray());
+    return ignoresRelease()
+        ? all.stream()
+            .filter(Predicate.not(ReleaseIdioms.in(method)::contains))
+            .map(ReleaseIdioms::asOfRelease17)
+            .toList()
+        : all;
+  }
+
   private void addCodeOf(MethodNode method) {
+    List<AbstractInsnNode> instructions = instructionsOf(method);
     addType(Type.getMethodType(method.desc));
     Map<LabelNode, Integer> places = new HashMap<>();
     int place = 0;
-    for (AbstractInsnNode instruction : method.instructions) {
+    for (AbstractInsnNode instruction : instructions) {
       if (instruction instanceof LabelNode label) {
         places.put(label, place);
       }
       place += instruction.getOpcode() < 0 ? 0 : 1;
     }
-    for (AbstractInsnNode instruction : method.instructions) {
+    for (AbstractInsnNode instruction : instructions) {
       if (EnumSwitch.at(instruction, originals::find) instanceof EnumSwitch choice) {
         add(choice, places);
       } else if (EnumSwitch.comparedAt(instruction, originals::find)

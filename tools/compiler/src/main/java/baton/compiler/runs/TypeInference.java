@@ -42,6 +42,7 @@ final class TypeInference {
   private final Method method;
   private final Map<AppliedType, AppliedType> variables;
   private final Map<AbstractInsnNode, AppliedType> types = new HashMap<>();
+  private final Map<AbstractInsnNode, AppliedType> beforeNarrowing = new HashMap<>();
 
   private TypeInference(
       Hierarchy hierarchy, Method method, Map<AppliedType, AppliedType> variables) {
@@ -60,6 +61,19 @@ final class TypeInference {
     return inference;
   }
 
+  /** For any method, with the types that it declares for its parameters. */
+  static TypeInference of(Method method, Hierarchy hierarchy) {
+    TypeInference inference = new TypeInference(hierarchy, method, Map.of());
+    Type[] erased = Type.getArgumentTypes(method.node().desc);
+    List<AppliedType> declared = parametersOf(method);
+    // A signature leaves out synthetic parameters.
+    for (int i = 0; i < erased.length && erased.length == declared.size(); i++) {
+      int slot = (method.isStatic() ? 0 : 1) + Code.slotOf(erased, i);
+      inference.types.put(inference.origins.parameters().get(slot), declared.get(i).with(Map.of()));
+    }
+    return inference;
+  }
+
   /** For the instance method that this one calls there. */
   TypeInference into(MethodInsnNode call, Method callee) {
     TypeInference inner = new TypeInference(hierarchy, callee, bindingsAt(call, callee));
@@ -71,6 +85,15 @@ final class TypeInference {
           operand(call, parameters.length - 1 - i));
     }
     return inner;
+  }
+
+  /** Null unless the maker stands for a parameter. */
+  Integer slotOfParameter(AbstractInsnNode maker) {
+    return origins.parameters().entrySet().stream()
+        .filter(each -> each.getValue() == maker)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
   }
 
   boolean hasVariables() {
@@ -99,13 +122,23 @@ final class TypeInference {
   AppliedType madeBy(AbstractInsnNode maker) {
     if (types.putIfAbsent(maker, AppliedType.OPEN) == null) {
       AppliedType declared = declaredBy(maker);
-      AppliedType type = isNarrowed(maker, declared) ? AppliedType.MIXED : declared;
+      AppliedType type = declared;
+      if (isNarrowed(maker, declared)) {
+        beforeNarrowing.put(maker, declared);
+        type = AppliedType.MIXED;
+      }
       types.put(maker, type);
       if (maker.getOpcode() == ANEWARRAY || type.arguments().contains(AppliedType.OPEN)) {
         types.put(maker, withContents(type, maker));
       }
     }
     return types.get(maker);
+  }
+
+  /** The value as one of its supertypes, whose arguments no test for a subclass changes. */
+  AppliedType madeAs(String supertype, AbstractInsnNode maker) {
+    AppliedType type = madeBy(maker);
+    return beforeNarrowing.getOrDefault(maker, type).as(supertype, hierarchy);
   }
 
   /** A value that is tested for a subclass, or cast to one, may go on as either class. */

@@ -51,10 +51,15 @@ final class VariableTypes {
   private final Map<Wait, Map<LocalVariableNode, InferredType>> variables = new IdentityHashMap<>();
   private final Map<Wait, InferredType> answers = new IdentityHashMap<>();
 
-  /** The methods must not have been rewritten yet. */
-  VariableTypes(Application application, WaitingMethod run, String concrete) {
+  /** Knows of no wait. */
+  VariableTypes(Application application) {
     hierarchy = application.hierarchy();
     valueClasses = new ValueClasses(application::find);
+  }
+
+  /** The methods must not have been rewritten yet. */
+  VariableTypes(Application application, WaitingMethod run, String concrete) {
+    this(application);
     add(run, TypeInference.of(run.method(), concrete, hierarchy), Map.of());
   }
 
@@ -105,14 +110,17 @@ final class VariableTypes {
             variable,
             describe(inference.resolve(AppliedType.of(Signature.parseFrom(variable.signature)))));
       } else if (ValueClasses.isKotlin(method.owner())) {
-        types.put(variable, inKotlin(variable, method, site, inference));
+        VariableTraits traits =
+            new VariableTraits(variable, method, site.call(), inference.origins, valueClasses);
+        types.put(variable, traits.addedTo(inKotlin(variable, method, site.call(), inference)));
       }
     }
     return types;
   }
 
-  private InferredType inKotlin(
-      LocalVariableNode variable, Method method, Site site, TypeInference inference) {
+  /** Of the value that the variable has at that instruction. */
+  InferredType inKotlin(
+      LocalVariableNode variable, Method method, AbstractInsnNode site, TypeInference inference) {
     Type erased = Type.getType(variable.desc);
     Set<AbstractInsnNode> makers = makersOf(variable, method, site, inference);
     String name = erased.getSort() == Type.ARRAY ? AppliedType.ARRAY : erased.getInternalName();
@@ -121,8 +129,8 @@ final class VariableTypes {
             .filter(maker -> maker.getOpcode() != Opcodes.ACONST_NULL)
             .map(
                 maker ->
-                    maker == inference.origins.parameters().get(variable.index)
-                        ? valueClasses.unboxedIn(method, variable.index)
+                    inference.slotOfParameter(maker) instanceof Integer slot
+                        ? valueClasses.unboxedIn(method, slot)
                         : valueClasses.unboxedBy(maker))
             .distinct()
             .toList();
@@ -131,7 +139,9 @@ final class VariableTypes {
         && !valueClass.equals(name)) {
       // Reading a value class's property compiles to nothing, so only a use can show that the
       // variable holds more than the bare value. The standard library's have no public one.
-      return valueClass.startsWith("kotlin/") || isUsedAs(valueClass, variable, method)
+      return valueClass.startsWith("kotlin/")
+              || inference.origins.parameters().containsKey(variable.index)
+              || isUsedAs(valueClass, variable, method)
           ? new InferredType(List.of(Names.binary(valueClass)), true, List.of())
           : plainOr(Names.binary(valueClass));
     } else if (name.equals(Hierarchy.OBJECT) && inference.hasVariables()) {
@@ -140,7 +150,7 @@ final class VariableTypes {
         || AppliedType.inside(name, hierarchy).hasVariables()) {
       return describe(
           inference.inOrder(makers).stream()
-              .map(maker -> inference.madeBy(maker).as(name, hierarchy))
+              .map(maker -> inference.madeAs(name, maker))
               .reduce(AppliedType.OPEN, AppliedType::or));
     }
     return unboxed.size() == 1 ? plain(erased, makers) : describe(AppliedType.OPEN);
@@ -196,12 +206,12 @@ final class VariableTypes {
    * A number is not followed through variables, so its makers are found at the variable's stores.
    */
   private static Set<AbstractInsnNode> makersOf(
-      LocalVariableNode variable, Method method, Site site, TypeInference inference) {
+      LocalVariableNode variable, Method method, AbstractInsnNode site, TypeInference inference) {
     if (Type.getType(variable.desc).getSort() >= Type.ARRAY) {
-      return inference.origins.ofLocal(site.call(), variable.index);
+      return inference.origins.ofLocal(site, variable.index);
     }
     List<AbstractInsnNode> makers =
-        new ArrayList<>(inference.origins.ofLocal(site.call(), variable.index));
+        new ArrayList<>(inference.origins.ofLocal(site, variable.index));
     boolean isInScope = false;
     for (AbstractInsnNode each = method.node().instructions.getFirst();
         each != variable.end;

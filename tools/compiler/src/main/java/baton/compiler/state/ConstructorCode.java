@@ -43,12 +43,14 @@ final class ConstructorCode {
   final MethodFlow flow;
   final Statements statements;
   private final Hierarchy hierarchy;
+  private final CodeText text;
 
-  ConstructorCode(Method method, Hierarchy hierarchy) {
+  ConstructorCode(Method method, Hierarchy hierarchy, CodeText text) {
+    this.text = text;
     this.method = method;
     this.hierarchy = hierarchy;
     flow = new MethodFlow(method, hierarchy);
-    statements = new Statements(flow);
+    statements = new Statements(flow, new ImmutableValues(hierarchy));
   }
 
   /** Whether it calls another of its class's constructors, which then holds the initialisers. */
@@ -75,7 +77,7 @@ final class ConstructorCode {
     boolean isFixed =
         alone.stream().allMatch(Optional::isPresent)
             && alone.stream()
-                    .map(each -> FieldInitialisers.textOf(instructionsOf(each.orElseThrow())))
+                    .map(each -> text.of(instructionsOf(each.orElseThrow())))
                     .distinct()
                     .count()
                 == 1

@@ -9,30 +9,20 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.steps.kotlin.KotlinMetadata;
+import baton.steps.upgrade.StoredCode.Body;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import kotlin.metadata.Attributes;
 import kotlin.metadata.KmClass;
 import kotlin.metadata.KmValueParameter;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.IincInsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.TypeInsnNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Copies each instance field's initialiser into a static method. A deploy that adds the field calls
@@ -48,6 +38,7 @@ public final class FieldInitialisers {
   private static final String METHOD_PREFIX = "baton$initial$";
 
   private final List<ConstructorCode> constructors;
+  private final CodeText text;
 
   /** Those that call the superclass's, and so hold the initialisers. */
   private final List<ConstructorCode> initialising;
@@ -55,11 +46,14 @@ public final class FieldInitialisers {
   /** Null for a class of Java's. */
   private final KmClass kotlin;
 
-  private FieldInitialisers(Application application, ClassNode type) {
+  private FieldInitialisers(Application application, ClassNode type, CodeText text) {
+    this.text = text;
     constructors =
         type.methods.stream()
             .filter(method -> method.name.equals("<init>"))
-            .map(method -> new ConstructorCode(new Method(type, method), application.hierarchy()))
+            .map(
+                method ->
+                    new ConstructorCode(new Method(type, method), application.hierarchy(), text))
             .toList();
     initialising = constructors.stream().filter(each -> !each.delegates()).toList();
     kotlin =
@@ -68,11 +62,11 @@ public final class FieldInitialisers {
             .orElse(null);
   }
 
-  public static void extract(Application application) {
+  public static void extract(Application application, Map<String, Body> bodies) {
     for (ClassNode type : application.classes()) {
       List<FieldNode> fields = type.fields.stream().filter(FieldInitialisers::mayHaveOne).toList();
       if (!fields.isEmpty() && (type.access & ACC_ENUM) == 0) {
-        fields.forEach(new FieldInitialisers(application, type)::extract);
+        fields.forEach(new FieldInitialisers(application, type, new CodeText(bodies))::extract);
       }
     }
     application.hierarchy().forgetAnswers();
@@ -105,7 +99,7 @@ public final class FieldInitialisers {
     }
     AnnotationVisitor mark = mark(field);
     if (initialising.stream()
-            .map(each -> textOf(each.instructionsOf(slices.get(each))))
+            .map(each -> text.of(each.instructionsOf(slices.get(each))))
             .distinct()
             .count()
         == 1) {
@@ -146,33 +140,5 @@ public final class FieldInitialisers {
       code.copyOut(slice, field, result, METHOD_PREFIX + field.name);
       mark.visit("method", METHOD_PREFIX + field.name);
     }
-  }
-
-  /** Each constructor has its own class for a lambda, and for an object that Kotlin inlines. */
-  private static String withoutNumber(String className) {
-    return className.replaceFirst("(\\$\\$(Lambda\\$new|inlined\\$.*))\\$[0-9]+$", "$1");
-  }
-
-  static List<String> textOf(List<AbstractInsnNode> value) {
-    Map<Integer, Integer> numbers = new HashMap<>();
-    IntUnaryOperator numbering = slot -> numbers.computeIfAbsent(slot, _ -> numbers.size());
-    return value.stream()
-        .map(instruction -> instruction.getOpcode() + " " + operandOf(instruction, numbering))
-        .toList();
-  }
-
-  /** Variables are numbered by their first use, since their slots depend on the parameters. */
-  private static Object operandOf(AbstractInsnNode instruction, IntUnaryOperator numbering) {
-    return switch (instruction) {
-      case VarInsnNode variable -> numbering.applyAsInt(variable.var);
-      case IincInsnNode step -> List.of(numbering.applyAsInt(step.var), step.incr);
-      case IntInsnNode number -> number.operand;
-      case LdcInsnNode constant -> constant.cst;
-      case TypeInsnNode named -> withoutNumber(named.desc);
-      case FieldInsnNode field -> withoutNumber(field.owner) + "." + field.name;
-      case MethodInsnNode call -> withoutNumber(call.owner) + "." + call.name;
-      case InvokeDynamicInsnNode site -> List.of(site.bsmArgs);
-      default -> "";
-    };
   }
 }

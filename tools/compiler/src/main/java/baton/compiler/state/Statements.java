@@ -3,7 +3,6 @@ package baton.compiler.state;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ISTORE;
 
-import baton.compiler.code.Code;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Slot;
 import java.util.ArrayDeque;
@@ -34,12 +33,14 @@ final class Statements {
   private static final int ENTRY = -1;
 
   private final MethodFlow flow;
+  private final ImmutableValues immutables;
   private final int size;
   private final BitSet starts = new BitSet();
   private final List<List<Integer>> predecessors = new ArrayList<>();
   private final Map<Integer, List<Integer>> writesByRead = new HashMap<>();
 
-  Statements(MethodFlow flow) {
+  Statements(MethodFlow flow, ImmutableValues immutables) {
+    this.immutables = immutables;
     this.flow = flow;
     size = flow.instructions().size();
     for (int index = 0; index < size; index++) {
@@ -105,7 +106,7 @@ final class Statements {
     return isWhole && isClosed(slice) ? Optional.of(slice) : Optional.empty();
   }
 
-  /** Adds every statement that uses an object of the slice, since it may change that object. */
+  /** Adds every statement that uses an object of the slice, unless that object cannot change. */
   BitSet withUsersOfItsObjects(BitSet slice) {
     BitSet users = new BitSet();
     users.or(slice);
@@ -114,7 +115,9 @@ final class Statements {
           && load.getOpcode() == ALOAD
           && load.var != 0
           && storesSeenBy(index).anyMatch(slice::get)
-          && !Code.STRING.equals(before(index).getLocal(load.var).type())) {
+          && !immutables.includeAllOf(before(index).getLocal(load.var).type())
+          && !storesSeenBy(index)
+              .allMatch(store -> ImmutableValues.isMadeBy(at(store).getPrevious()))) {
         users.set(index);
       }
     }

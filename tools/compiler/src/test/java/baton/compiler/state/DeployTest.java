@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -319,14 +318,20 @@ class DeployTest {
   }
 
   @Test
-  void knownIssueAnInitialiserWhoseObjectAlsoMeetsAParameterIsTakenForNone() {
+  void aValueThatCannotChangeIsAnInitialiserThoughItMeetsAParameter() {
     start(shop("", "0"));
     String constructor =
-        "super(key); var usual = List.of(\"a\"); tags = usual; usual.contains(key);";
-    accept(shop("List<String> tags;", "tags").replace("super(key);", constructor));
-    String tags = read("ann");
+        """
+        super(key);
+        var usual = List.of("a"); tags = usual; usual.contains(key);
+        var fifth = new java.math.BigDecimal("0.2"); rate = fifth; fifth.pow(key.length());
+        var free = new Fee(0, Tier.GOLD); fee = free; free.equals(key);
+        """;
+    String members =
+        "List<String> tags; java.math.BigDecimal rate; Fee fee; record Fee(long cents, Tier tier) {}";
+    accept(shop(members, "List.of(tags, rate, fee.tier())").replace("super(key);", constructor));
 
-    assertThatThrownBy(() -> assertThat(tags).isEqualTo("[a]")).hasMessageContaining("null");
+    assertThat(read("ann")).isEqualTo("[[a], 0.2, GOLD]");
   }
 
   @Test
@@ -360,7 +365,7 @@ class DeployTest {
 
   /** Nothing shows which constructor made a stored object, so the deploy should be refused. */
   @Test
-  void knownIssueTwoConstructorsWithDifferentLambdasCountAsAlike() {
+  void twoConstructorsHaveACommonInitialiserOnlyIfTheirLambdasAreAlike() {
     start(shop("", "0"));
     String fields =
         """
@@ -369,9 +374,17 @@ class DeployTest {
         Object twin() { return new Buyer(key(), 0); }
         """;
     String source = shop(fields, "rate.getAsInt()");
-    accept(source.replace("super(key); }", "super(key); rate = () -> 5; }"));
+    assertThat(
+            deploy(
+                    source.replace("super(key); }", "super(key); rate = () -> 5; }"),
+                    AcceptedLosses.NONE)
+                .obstacles())
+        .singleElement()
+        .asString()
+        .contains("--leave-empty");
+    accept(source.replace("super(key); }", "super(key); rate = () -> 4; }"));
 
-    assertThat(read("ann")).isIn("4", "5");
+    assertThat(read("ann")).isEqualTo("4");
   }
 
   @Test

@@ -73,6 +73,15 @@ class KotlinEditsTest {
       fun things(): List<Any> = listOf(1)
       fun price() = Cents(5)
       fun priced(cents: Long = 5) = Cents(cents)
+      @JvmInline value class Euros(val value: Long)
+      fun fee() = Euros(5)
+      open class Outcome<V>(val value: V)
+      class Ok<V>(value: V) : Outcome<V>(value)
+      fun counted(): Outcome<Int> = Ok(7)
+      fun reserved(): Outcome<Part> = Ok(Part(7))
+      fun noteIfAny(): String? = "s"
+      fun note() = "s"
+      fun basket() = mutableListOf(Part(1))
       class Job(key: String) : Run<String>(key) {
         var isSignalled = false
         @Workflow fun signal() { isSignalled = parts().isNotEmpty() }
@@ -111,42 +120,6 @@ class KotlinEditsTest {
     String statements =
         "val x = mutableListOf<«Int¦Part»>(); fill(x); await(\"go\") { isSignalled }; x";
     String helper = "fun fill(all: MutableList<«Int¦Part»>) { all += «1¦Part(1)» }";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
-  }
-
-  @Test
-  void knownIssueAVariableOfARunMayLoseItsNull(@TempDir Path folder) throws IOException {
-    String statements = "val x = note(); await(\"go\") { isSignalled }; \"\" + x«?¦».length";
-    String helper = "fun note(): String«? = null¦ = \"s\"»";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
-  }
-
-  @Test
-  void knownIssueWhatALocalClassCapturesMayBecomeAValueClass(@TempDir Path folder)
-      throws IOException {
-    assertWronglyAccepted(
-        """
-        fun local(p: «Long¦Duration»): Thing { class T : Thing { override fun show(): Any = p }; return T() }
-        fun make(): Thing = local(5«¦.milliseconds»)
-        """,
-        folder);
-  }
-
-  @Test
-  void knownIssueAValueClassThatARunOnlyUnwrapsMayBecomeAnother(@TempDir Path folder)
-      throws IOException {
-    String statements = "val x = fee(); await(\"go\") { isSignalled }; x.n";
-    String helper =
-        "@JvmInline value class A(val n: Long); @JvmInline value class B(val n: Long); fun fee() = «A¦B»(5)";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
-  }
-
-  @Test
-  void knownIssueAVariableThatARunTestsForASubclassMayChangeItsTypeArgument(@TempDir Path folder)
-      throws IOException {
-    String statements = "val x = reserve(); await(\"go\") { isSignalled }; x is Ok";
-    String helper =
-        "open class Outcome<V>(val v: V); class Ok<V>(v: V) : Outcome<V>(v); fun reserve(): Outcome<«Int¦Part»> = Ok(«7¦Part(7)»)";
     assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
   }
 

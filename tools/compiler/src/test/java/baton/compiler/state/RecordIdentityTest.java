@@ -143,7 +143,8 @@ class RecordIdentityTest {
     return SOURCE
         .replace("= Main.NONE", "")
         .replace("= Main.BOXES.get(0)", "")
-        .replace("last));", "new Line(\"jam\", List.of())));" + fields)
+        .replace("last));", "new Line(\"jam\", List.of(3))));" + fields)
+        .replaceAll("List.of\\((\\d)\\)", "List.of($1, key().hashCode())")
         .replace(
             "new Cart(\"b\").last = new Cart(\"a\").last;",
             "new Cart(\"a\"); new Cart(\"b\");" + calls);
@@ -162,7 +163,7 @@ class RecordIdentityTest {
     assertThat(deploys.deploy(source))
         .first()
         .asString()
-        .contains("Cart/a", "--drop Line.objectIdentity");
+        .contains("Cart/", "--drop Line.objectIdentity");
   }
 
   @ParameterizedTest
@@ -217,27 +218,48 @@ class RecordIdentityTest {
     assertAnswers(deploys, "false");
   }
 
-  /** The copy was made of the constant, so the comparison should be true or abort. */
-  @Test
-  void knownIssueTheCopyOfAConstantThatHasBeenEditedIsAnotherObject() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConstantThatDiffersFromItsStoredCopiesMayNotBeCompared(boolean isEditedFirst) {
     Deploys deploys = stored(SOURCE);
-    String source = SOURCE.replace("\"none\"", "\"nil\"");
+    String edited = SOURCE.replace("\"none\"", "\"nil\"");
+    if (isEditedFirst) {
+      assertThat(deploys.deploy(edited.formatted("return \"\" + (none == last);", RECORD)))
+          .isEmpty();
+    }
+    String comparing = edited.formatted("return \"\" + (none == Main.NONE);", RECORD);
 
-    assertThat(deploys.deploy(source.formatted("return \"\" + (none == Main.NONE);", RECORD)))
-        .isEmpty();
-    assertThat(deploys.read("ask", "[]")).isEqualTo("false");
+    assertThat(deploys.deploy(comparing))
+        .first()
+        .asString()
+        .contains("Main.NONE", "--drop Line.objectIdentity");
+    assertThat(deploys.deploy(comparing, "Line.objectIdentity")).isEmpty();
+  }
+
+  @Test
+  void norMayOneWhoseNewComponentIsEmptyInTheCopies() {
+    Deploys deploys = stored(SOURCE);
+    String record =
+        "record Line(String item, List<Integer> sizes, int rank) { Line(String item, List<Integer> sizes) { this(item, sizes, %d); } }";
+    String body = "return \"\" + (none == Main.NONE);";
+
+    assertThat(deploys.deploy(SOURCE.formatted(body, record.formatted(1))))
+        .singleElement()
+        .asString()
+        .contains("Main.NONE");
+    assertThat(deploys.deploy(SOURCE.formatted(body, record.formatted(0)))).isEmpty();
+    assertAnswers(deploys, ABORT);
   }
 
   /** Had the two entities shared an object of the class, the change would abort. */
   @Test
-  void knownIssueAChangeToARecordThatTwoEntitiesHeldReachesOnlyOne() {
+  void aRecordThatTwoEntitiesMayHoldNeedsConsentToChange() {
     Deploys deploys = stored(unshared("", "cart(\"b\").last = cart(\"a\").last;"));
-    String source = unshared("", "");
+    String source =
+        unshared("", "").formatted("last.item = \"mate\"; return other.last.item;", CLASS);
 
-    assertThat(
-            deploys.deploy(
-                source.formatted("last.item = \"mate\"; return other.last.item;", CLASS)))
-        .isEmpty();
+    assertNeedsConsent(deploys, source);
+    assertThat(deploys.deploy(source, "Line.objectIdentity")).isEmpty();
     assertThat(deploys.read("ask", "[]")).isEqualTo("tea");
   }
 }
