@@ -49,10 +49,10 @@ class FoldedConstantsTest {
           """)
   void aVariableKeepsItsValueOrTheDeployIsRefused(String members, String body, String expected) {
     String source = SOURCE.formatted(members, body);
-    Deploys deploys = new Deploys(source.replaceAll("«(.*?)¦(.*?)»", "$1"));
+    Deploys deploys = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
     deploys.write("begin", "[]");
 
-    List<String> obstacles = deploys.deploy(source.replaceAll("«(.*?)¦(.*?)»", "$2"));
+    List<String> obstacles = deploys.deploy(source.replaceAll(EditMatrix.EDIT, "$2"));
 
     if (expected.contains("fee")) {
       assertThat(obstacles).singleElement().asString().contains(expected, "constant");

@@ -1,18 +1,15 @@
 package baton.compiler.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import baton.compiler.state.EditMatrix.Cell;
 import baton.steps.upgrade.AcceptedLosses;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -24,13 +21,9 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A matrix of the things that Kotlin stores against the edits to them. In each cell the old version
- * stores a thing, and the new one is deployed. That must be refused for the stated reason, or else
- * the stored thing must behave as a new one does in plain Kotlin.
- *
- * <p>Each edit of members is tried in one kind of class, which {@code -Dbaton.matrix.seed} chooses.
- * With {@code -Dbaton.matrix.all=true} it is tried in all. {@code -Dbaton.matrix.only=TEXT} keeps
- * the cells with that text in their names.
+ * An {@link EditMatrix} of the things that Kotlin stores against the edits to them. In each cell
+ * the old version stores a thing, and the new one is deployed. That must be refused for the stated
+ * reason, or else the stored thing must behave as a new one does in plain Kotlin.
  */
 @Tag("campaign")
 class KotlinEditsTest {
@@ -99,19 +92,16 @@ class KotlinEditsTest {
       }
       """;
 
-  /** The source declares {@code make()}, and marks each edit as {@code «old¦new»}. */
-  private record Cell(String name, String verdict, String source) {}
-
   @TestFactory
   Stream<DynamicTest> anEditIsRefusedOrAgreesWithPlainKotlin(@TempDir Path folder)
       throws IOException {
-    String only = System.getProperty("baton.matrix.only", "");
-    List<Cell> cells = cells().stream().filter(cell -> cell.name.contains(only)).toList();
+    List<Cell> cells = cells();
     KotlinBuild old = build(cells, "$1", folder.resolve("old"));
     KotlinBuild next = build(cells, "$2", folder.resolve("next"));
     return IntStream.range(0, cells.size())
         .mapToObj(
-            i -> dynamicTest(cells.get(i).name, () -> check(cells.get(i), "cell" + i, old, next)));
+            i ->
+                dynamicTest(cells.get(i).name(), () -> check(cells.get(i), "cell" + i, old, next)));
   }
 
   @Test
@@ -142,9 +132,9 @@ class KotlinEditsTest {
 
     List<String> obstacles = deploys.deploy(() -> jar);
 
-    if (cell.verdict.equals(FINE)) {
+    if (cell.verdict().equals(FINE)) {
       assertThat(obstacles).isEmpty();
-      if (cell.source.contains("class Job")) {
+      if (cell.source().contains("class Job")) {
         deploys.write("change", "[]");
         deploys.wake("Job", "a");
         assertThat(deploys.read("show", "[\"a\"]"))
@@ -161,7 +151,7 @@ class KotlinEditsTest {
       assertThat(deploys.read("show", "[\"b\"]")).isEqualTo(fresh);
       return;
     }
-    assertThat(obstacles).anyMatch(obstacle -> obstacle.contains(cell.verdict));
+    assertThat(obstacles).anyMatch(obstacle -> obstacle.contains(cell.verdict()));
     if (obstacles.getFirst().contains(LEAVE_EMPTY)) {
       String field = obstacles.getFirst().replaceFirst(".*" + LEAVE_EMPTY + "(.*)\\.$", "$1");
       assertThat(deploys.deploy(() -> jar, new AcceptedLosses(Set.of(), Set.of(field), false)))
@@ -175,41 +165,16 @@ class KotlinEditsTest {
       String name = "cell" + sources.size();
       sources.put(
           name,
-          (APPLICATION + cell.source.replace("PACKAGE", name))
-              .replaceAll("(?s)«(.*?)¦(.*?)»", side));
+          (APPLICATION + cell.source().replace("PACKAGE", name)).replaceAll(EditMatrix.EDIT, side));
     }
     return new KotlinBuild(folder, sources);
   }
 
   private static List<Cell> cells() throws IOException {
-    List<Cell> cells = new ArrayList<>(read("kotlin-shapes.txt"));
-    for (Cell edit : read("kotlin-runs.txt")) {
-      cells.add(
-          new Cell(edit.name + " in a run", edit.verdict, RUN.replace("STATEMENTS", edit.source)));
-    }
-    List<Cell> kinds = read("kotlin-kinds.txt");
-    Random random = new Random(Long.getLong("baton.matrix.seed", 1));
-    for (Cell edit : read("kotlin-members.txt")) {
-      Cell chosen = kinds.get(random.nextInt(kinds.size()));
-      for (Cell kind : Boolean.getBoolean("baton.matrix.all") ? kinds : List.of(chosen)) {
-        cells.add(
-            new Cell(
-                edit.name + " in " + kind.name,
-                edit.verdict,
-                kind.source.replace("MEMBERS", edit.source)));
-      }
-    }
-    return cells;
-  }
-
-  /** Each cell is a line {@code # name: verdict}, and then its source. */
-  private static List<Cell> read(String resource) throws IOException {
-    try (InputStream in = KotlinEditsTest.class.getResourceAsStream(resource)) {
-      return Stream.of(new String(in.readAllBytes(), UTF_8).split("(?m)^# "))
-          .skip(1)
-          .map(text -> text.split(": |\n", 3))
-          .map(parts -> new Cell(parts[0], parts[1], parts[2]))
-          .toList();
-    }
+    return EditMatrix.selected(
+        Stream.of(
+            EditMatrix.read("kotlin-shapes.txt"),
+            EditMatrix.inRuns("kotlin-runs.txt", RUN),
+            EditMatrix.crossed("kotlin-members.txt", "kotlin-kinds.txt")));
   }
 }
