@@ -77,7 +77,6 @@ def test_an_index_that_comes_back_can_be_read(control):
     promise(outcome == ["a wish for tea"], f"taking the entries gave {outcome}")
 
 
-@known_issue("edits-4")
 @not_in_ci("it fills a heap")
 def test_a_large_added_field_does_not_end_the_process(control):
     source = """

@@ -20,6 +20,7 @@ import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.KotlinClasses;
+import baton.steps.upgrade.LargeInitialValues;
 import baton.steps.upgrade.Literals;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
@@ -116,12 +117,14 @@ public final class Compatibility {
     HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
-    SearchPlan search = metered(next, () -> upgrade.searchPlan(consent));
+    SearchPlan search =
+        metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues()));
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
     added.put(CodeGraph.RESOURCE, hashes.nextGraph().toBytes());
     added.put(HashChanges.RESOURCE, hashes.toBytes());
+    added.put(LargeInitialValues.RESOURCE, changes.largeInitialValues().toBytes());
     added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =

@@ -36,6 +36,7 @@ import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.EndedCaches;
 import baton.steps.upgrade.IdentityChanges;
 import baton.steps.upgrade.KeyCheck;
+import baton.steps.upgrade.LargeInitialValues;
 import baton.steps.upgrade.SearchPlan;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -301,8 +302,12 @@ public final class CompiledProgram implements Program {
     KeyCheck keys = new KeyCheck(was, now, SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)));
     EndedCaches caches = new EndedCaches(was.codecs(), now.codecs());
     IdentityChanges identities = new IdentityChanges(was.codecs(), now.codecs());
+    LargeInitialValues large =
+        LargeInitialValues.fromBytes(loader.entry(LargeInitialValues.RESOURCE));
     return (type, key, state) ->
-        keys.obstacleIn(type, key, state)
+        large
+            .obstacleIn(was, type, key, state)
+            .or(() -> keys.obstacleIn(type, key, state))
             .or(() -> caches.obstacleIn(was, now, type, key, state))
             .or(() -> identities.obstacleIn(now, type, key, state));
   }

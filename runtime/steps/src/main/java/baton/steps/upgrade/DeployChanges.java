@@ -54,6 +54,7 @@ public final class DeployChanges {
   private final Initialisers initialisers;
   private final List<String> sentences = new ArrayList<>();
   private final List<String> obstacles = new ArrayList<>();
+  private final List<LargeInitialValues.Added> large = new ArrayList<>();
   private TypeDictionary dictionary;
 
   /** The next version must already have taken over the old one's dictionary and retired fields. */
@@ -84,6 +85,10 @@ public final class DeployChanges {
 
   public TypeDictionary dictionary() {
     return dictionary;
+  }
+
+  public LargeInitialValues largeInitialValues() {
+    return new LargeInitialValues(List.copyOf(large));
   }
 
   public void compareWorkflows(Catalogue before, Catalogue after) {
@@ -284,7 +289,10 @@ public final class DeployChanges {
     try {
       if (field.isAnnotationPresent(HasInitialiser.class)
           && !consent.leftEmpty().contains(fullName)) {
-        recordInitialValue(type, next.retired().storedName(successor, name), field);
+        long bytes = recordInitialValue(type, next.retired().storedName(successor, name), field);
+        if (bytes > LargeInitialValues.MOST_UNSEARCHED_BYTES && !isEntity(type)) {
+          large.add(new LargeInitialValues.Added(fullName, type.getName(), bytes));
+        }
         sentences.add(
             "Adds %s, which has its initial value in stored objects.".formatted(fullName));
         return;
@@ -297,10 +305,12 @@ public final class DeployChanges {
     sentences.add("Adds %s, which is %s in stored objects.".formatted(fullName, empty));
   }
 
-  private void recordInitialValue(Class<?> type, String storedName, Field field) {
+  /** Returns the size of the value. */
+  private long recordInitialValue(Class<?> type, String storedName, Field field) {
     ByteWriter out = new ByteWriter();
+    ValueWriter writer = new ValueWriter(next);
     try {
-      new ValueWriter(next)
+      writer
           .begin(out, ObjectVisitor.PLAIN, Limits.DEFAULT.valueBytes())
           .forStorage()
           .writeValue(initialisers.valueOf(field));
@@ -311,6 +321,7 @@ public final class DeployChanges {
     dictionary =
         dictionary.withInitialValue(
             stored.layoutsOf(type), storedName, out.toByteArray(), next.storedNumbers());
+    return writer.sizeBytes();
   }
 
   /** With no dollar sign, so that it can be typed into a shell. */

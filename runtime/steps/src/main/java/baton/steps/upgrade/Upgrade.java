@@ -225,7 +225,7 @@ public final class Upgrade {
   }
 
   /** What {@link #obstacles} has let pass, since only the state itself can show it to be safe. */
-  public SearchPlan searchPlan(AcceptedLosses consent) {
+  public SearchPlan searchPlan(AcceptedLosses consent, LargeInitialValues large) {
     SortedMap<Integer, String> names = new TreeMap<>();
     stored
         .namesByNumber()
@@ -239,7 +239,9 @@ public final class Upgrade {
     Set<String> orders = escapedOrders(changed, consent);
     List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
     List<Ref> searched =
-        Stream.of(changed, lost, identities.searchedClasses(stored)).flatMap(List::stream).toList();
+        Stream.of(changed, lost, identities.searchedClasses(stored), large.searchedClasses())
+            .flatMap(List::stream)
+            .toList();
     return new SearchPlan(names, searched, orders);
   }
 

@@ -1,0 +1,32 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LargeInitialValuesTest {
+  private static final String SOURCE =
+      """
+      public class Main { @Workflow public static void open() { new Shelf("s"); } }
+      class Product { %s }
+      class Shelf extends Entity {
+        List<Product> products = new ArrayList<>();
+        Shelf(String key) { super(key); for (int i = 0; i < 10_000; i++) products.add(new Product()); }
+      }
+      """;
+
+  @Test
+  void onlyALargeFieldNeedsASearchAndOnlyAHugeGrowthIsRefused() {
+    Deploys deploys = new Deploys(SOURCE.formatted(""));
+    deploys.write("open", "[]");
+    String small = "Set<String> tags = new HashSet<>();";
+
+    assertThat(deploys.deploy(SOURCE.formatted(small))).isEmpty();
+    assertThat(deploys.hasSearched()).isFalse();
+    assertThat(deploys.deploy(SOURCE.formatted(small + "long[] sold = new long[365];")))
+        .singleElement()
+        .asString()
+        .contains("Shelf/s", "--leave-empty Product.sold");
+    assertThat(deploys.deploy(SOURCE.formatted(small + "long[] sold = new long[52];"))).isEmpty();
+  }
+}
