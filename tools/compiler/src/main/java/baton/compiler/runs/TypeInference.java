@@ -202,7 +202,28 @@ final class TypeInference {
             found);
       }
     }
-    return type.completedBy(generic.with(found));
+    return type.completedBy(generic.with(found))
+        .completedBy(generic.with(declaredByCallees(generic, maker)));
+  }
+
+  /** What the methods that are given the value declare of it. A wildcard would say too little. */
+  private Map<AppliedType, AppliedType> declaredByCallees(
+      AppliedType generic, AbstractInsnNode maker) {
+    Map<AppliedType, AppliedType> found = new HashMap<>();
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      if (hierarchy.resolve(call) instanceof Method callee) {
+        List<Signature> lastFirst = signatureOf(callee).arguments().reversed();
+        for (int depth = 0; depth < lastFirst.size(); depth++) {
+          AppliedType declared = AppliedType.of(lastFirst.get(depth));
+          if (origins.ofOperand(call, depth).contains(maker)
+              && !declared.hasVariables()
+              && !lastFirst.get(depth).signatureString().matches(".*[-+*].*")) {
+            generic.as(declared.name(), hierarchy).bind(declared, found, hierarchy);
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** Of the callee's own variables, and of its class's. */

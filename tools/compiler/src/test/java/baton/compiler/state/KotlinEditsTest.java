@@ -74,6 +74,9 @@ class KotlinEditsTest {
       fun reserved(): Outcome<Part> = Ok(Part(7))
       fun noteIfAny(): String? = "s"
       fun note() = "s"
+      fun addCount(all: MutableList<Int>) { all += 1 }
+      fun addPart(all: MutableCollection<Part>) { all += Part(1) }
+      fun count(all: List<Item>) = all.size
       fun basket() = mutableListOf(Part(1))
       class Job(key: String) : Run<String>(key) {
         var isSignalled = false
@@ -105,11 +108,11 @@ class KotlinEditsTest {
   }
 
   @Test
-  void knownIssueAVariableThatOnlyAHelperFillsMayChangeItsTypeArgument(@TempDir Path folder)
+  void knownIssueAVariableThatOnlyAGenericHelperFillsMayChangeItsTypeArgument(@TempDir Path folder)
       throws IOException {
     String statements =
-        "val x = mutableListOf<«Int¦Part»>(); fill(x); await(\"go\") { isSignalled }; x";
-    String helper = "fun fill(all: MutableList<«Int¦Part»>) { all += «1¦Part(1)» }";
+        "val x = mutableListOf<«Int¦Part»>(); fill(x, «1¦Part(1)»); await(\"go\") { isSignalled }; x";
+    String helper = "fun <E> fill(all: MutableList<E>, one: E) { all += one }";
     assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
   }
 

@@ -262,4 +262,14 @@ class RecordIdentityTest {
     assertThat(deploys.deploy(source, "Line.objectIdentity")).isEmpty();
     assertThat(deploys.read("ask", "[]")).isEqualTo("tea");
   }
+
+  /** The copy was made of the constant, so the comparison should be true or abort. */
+  @Test
+  void knownIssueAnEditedConstantThatIsComparedThroughAListIsNotItsCopy() {
+    Deploys deploys = stored(SOURCE);
+    String body = "return \"\" + (none == List.of(Main.NONE).get(0));";
+    assertThat(deploys.deploy(SOURCE.replace("\"none\"", "\"nil\"").formatted(body, RECORD)))
+        .isEmpty();
+    assertThat(deploys.read("ask", "[]")).isEqualTo("false");
+  }
 }
