@@ -12,6 +12,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.ReachingDefinitions;
 import baton.compiler.code.Slot;
@@ -102,7 +103,7 @@ public final class FindIndexUses {
     Set<IndexUse> uses = new LinkedHashSet<>();
     for (Method method : application.methods()) {
       if (Arrays.stream(method.node().instructions.toArray())
-          .anyMatch(FindIndexUses::namesAnIndex)) {
+          .anyMatch(each -> namesAnIndex(each, application.hierarchy()))) {
         method
             .node()
             .instructions
@@ -112,7 +113,25 @@ public final class FindIndexUses {
     return uses;
   }
 
-  private static boolean namesAnIndex(AbstractInsnNode instruction) {
+  /** A helper that only passes a name on to {@code Index.named} counts as that method. */
+  private static boolean namesAnIndex(AbstractInsnNode instruction, Hierarchy hierarchy) {
+    if (instruction instanceof MethodInsnNode call
+        && !call.owner.equals(INDEX)
+        && call.desc.equals("(Ljava/lang/String;)L" + INDEX + ";")
+        && hierarchy.resolve(call) instanceof Method helper) {
+      return Instructions.calls(helper.node()).stream()
+          .filter(FindIndexUses::isIndexNamed)
+          .anyMatch(named -> takesAParameter(named, helper));
+    }
+    return isIndexNamed(instruction);
+  }
+
+  private static boolean takesAParameter(MethodInsnNode call, Method caller) {
+    ReachingDefinitions origins = new ReachingDefinitions(caller, true);
+    return origins.parameters().values().containsAll(origins.ofOperand(call, 0));
+  }
+
+  private static boolean isIndexNamed(AbstractInsnNode instruction) {
     return instruction instanceof MethodInsnNode call
         && call.owner.equals(INDEX)
         && call.name.equals("named");
@@ -222,7 +241,7 @@ public final class FindIndexUses {
     while (!open.isEmpty()) {
       if (!(open.remove() instanceof MethodInsnNode call) || !seen.add(call)) {
         continue;
-      } else if (namesAnIndex(call)) {
+      } else if (namesAnIndex(call, hierarchy)) {
         origins.ofOperand(call, 0).stream().flatMap(FindIndexUses::textOf).forEach(names::add);
       } else if (isOfAContainer(call, GIVE_VALUES)) {
         open.addAll(origins.ofOperand(call, Type.getArgumentCount(call.desc)));

@@ -123,7 +123,10 @@ final class TypeInference {
     if (types.putIfAbsent(maker, AppliedType.OPEN) == null) {
       AppliedType declared = declaredBy(maker);
       AppliedType type = declared;
-      if (isNarrowed(maker, declared)) {
+      if (isCastByKotlin(maker)
+          && declared.arguments().stream().anyMatch(each -> !each.equals(AppliedType.OPEN))) {
+        type = AppliedType.MIXED;
+      } else if (isNarrowed(maker, declared)) {
         beforeNarrowing.put(maker, declared);
         type = AppliedType.MIXED;
       }
@@ -139,6 +142,13 @@ final class TypeInference {
   AppliedType madeAs(String supertype, AbstractInsnNode maker) {
     AppliedType type = madeBy(maker);
     return beforeNarrowing.getOrDefault(maker, type).as(supertype, hierarchy);
+  }
+
+  /** A cast to other type arguments leaves only the message of its check for null. */
+  private boolean isCastByKotlin(AbstractInsnNode maker) {
+    return Instructions.of(method.node(), LdcInsnNode.class).stream()
+        .filter(message -> message.cst.toString().startsWith("null cannot be cast to"))
+        .anyMatch(message -> origins.ofOperand(message, 0).contains(maker));
   }
 
   /** A value that is tested for a subclass, or cast to one, may go on as either class. */

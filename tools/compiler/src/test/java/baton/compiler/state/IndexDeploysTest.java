@@ -159,10 +159,10 @@ class IndexDeploysTest {
   }
 
   @Test
-  void knownIssueAnIndexWhoseNameIsPassedInMayChangeItsType() {
+  void knownIssueAnIndexWhoseNameAHelperComputesMayChangeItsType() {
     String members =
         """
-        static <V> Index<V> index(String name) { return Index.named(name); }
+        static <V> Index<V> index(String name) { return Index.named(name.trim()); }
         @Workflow public static void put() { Main.<%1$s>index("counts").put(1, %1$s.valueOf(5)); }
         @Workflow public static long get() { return Main.<%1$s>index("counts").find(1).get(); }
         """;
@@ -172,6 +172,23 @@ class IndexDeploysTest {
     assertThat(deploys.deploy(with("Note", members.formatted("Long"), NOTE))).isEmpty();
 
     assertThat(deploys.read("get", "[]")).contains("ClassCastException");
+  }
+
+  @Test
+  void anIndexWhoseNameAHelperPassesOnKeepsItsType() {
+    String members =
+        """
+        static <V> Index<V> index(String name) { return Index.named(name); }
+        @Workflow public static long put() { Main.<%1$s>index("counts").put(1, %1$s.valueOf(5)); return get(); }
+        static long get() { return Main.<%1$s>index("counts").find(1).get(); }
+        """;
+    assertThat(deploys.deploy(with("Note", members.formatted("Integer"), NOTE))).isEmpty();
+    assertThat(deploys.write("put", "[]")).isEqualTo("5");
+
+    assertThat(deploys.deploy(with("Note", members.formatted("Long"), NOTE)))
+        .first()
+        .asString()
+        .contains("counts were Integer and are now Long");
   }
 
   @Test
