@@ -92,6 +92,43 @@ class LibrariesTest {
   }
 
   @Test
+  void anIteratorMayNeedARequestThoughALibrarysInitialiserLoops(@TempDir Path folder)
+      throws IOException {
+    String sums =
+        """
+        package tools;
+        public class Sums {
+          public static final Integer SIX = of(java.util.List.of(1, 2, 3));
+          public static int of(Iterable<Integer> all) { int sum = 0; for (int each : all) sum += each; return sum; }
+        }""";
+    String shop =
+        """
+        import baton.*;
+        import tools.Sums;
+        public class Shop {
+          static class Lengths implements java.util.Iterator<Integer> {
+            int left = 2;
+            public boolean hasNext() { return left-- > 0; }
+            public Integer next() { return Request.id().length(); }
+          }
+          /* more */
+          @Workflow public static int total() { return Sums.SIX + Sums.of(Lengths::new); }
+        }""";
+    Path classes = Files.createDirectories(folder.resolve("classes/tools")).getParent();
+    Files.write(
+        classes.resolve("tools/Sums.class"),
+        ApplicationReader.fromSources(sums).originalBytes().get("tools/Sums"));
+    Path source = Files.writeString(folder.resolve("Shop.java"), shop);
+    compare(
+        read(source.toString(), classes), List.of(request("Shop.total []", Expectation.COMMITS)));
+
+    Files.writeString(
+        source, shop.replace("/* more */", "static final int EARLY = Sums.of(Lengths::new);"));
+    assertThatThrownBy(() -> Testkit.compile(read(source.toString(), classes)))
+        .hasMessageContaining("B002");
+  }
+
+  @Test
   void aLazyConstantHasItsValueUnlessItWouldMatterWhenItWasEvaluated() {
     List<TestRequest> requests =
         new ArrayList<>(List.of(request("UsesLazyValues.open []", Expectation.COMMITS)));

@@ -32,7 +32,11 @@ public final class Hashes {
 
   @Replaces(value = Objects.class, name = "hashCode")
   public static int of(Object value) {
-    if (value instanceof String || value instanceof Number) {
+    // A LongAdder is a number too, but is equal only to itself.
+    if (value instanceof String
+        || value instanceof Integer
+        || value instanceof Long
+        || (value instanceof Number && HAS_OWN_HASH.get(value.getClass()))) {
       return value.hashCode();
     }
     return switch (value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.MathContext;
 import java.time.chrono.IsoChronology;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 class HashesTest {
@@ -14,5 +15,10 @@ class HashesTest {
     assertThat(Hashes.of(List.of(MathContext.DECIMAL32, IsoChronology.INSTANCE)))
         .isEqualTo(List.of("precision=7 roundingMode=HALF_EVEN", "ISO").hashCode());
     assertThat(Hashes.of(Character.UnicodeBlock.GREEK)).isEqualTo("GREEK".hashCode());
+  }
+
+  @Test
+  void aNumberThatIsEqualOnlyToItselfHashesToZero() {
+    assertThat(Hashes.of(new LongAdder())).isZero();
   }
 }

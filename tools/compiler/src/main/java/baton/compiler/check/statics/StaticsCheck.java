@@ -156,9 +156,29 @@ public final class StaticsCheck {
     boolean creates = call.name().equals("<init>") && hierarchy.isEntity(owner);
     boolean usesIndex =
         owner.startsWith("baton/Index") && call.name().matches("find|add|put|remove|page|take");
-    if (looksUp || creates || usesIndex || owner.equals("baton/Request")) {
+    if ((looksUp || creates || usesIndex || owner.equals("baton/Request"))
+        && !isCalledBack(site.method())) {
       findings.code(Rule.STATIC_INITIALISER, site, call + " is called by a static initialiser");
     }
+  }
+
+  /**
+   * Whether an initialiser reaches the application's method through a dependency. A library's loop
+   * seems to reach every iterator, so that is left to {@link InitialiserTrial}, which sees what
+   * runs.
+   */
+  private boolean isCalledBack(Method method) {
+    if (method.isStaticInitialiser() || application.isDependency(method.owner())) {
+      return false;
+    }
+    for (CodeLocation caller : reach.callersOf(method, /* fromInitialiser= */ true)) {
+      if (application.isDependency(caller.method().owner())) {
+        return true;
+      } else if (caller.method().isStaticInitialiser()) {
+        return false;
+      }
+    }
+    return false;
   }
 
   private void refuse(CodeLocation site, Field field, String what) {
