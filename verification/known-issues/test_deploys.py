@@ -230,7 +230,6 @@ def test_an_abandoned_deploy_does_not_replace_a_later_one(control):
         promise(not wait(lambda: Client(other.url).call("Shop/version") != 3, 12), "the cluster left version 3 by itself")
 
 
-@known_issue("guards-11")
 def test_another_user_of_the_host_cannot_deploy(control):
     site = Site(app(VERSION % 1), *(["--admin-token-file", write("admin", secrets.token_hex(32))] if control else [])).up()
     subprocess.run(["curl", "-qsS", "--noproxy", "*", "--data-binary", "@-", site.url + "/v1/admin/deploy"],

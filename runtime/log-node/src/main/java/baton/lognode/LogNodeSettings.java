@@ -45,6 +45,9 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     addDurability(kafka);
     addTimeouts(kafka);
     addSizes(kafka, Runtime.getRuntime().availableProcessors());
+    if (nodes.get(self).isLoopback()) {
+      kafka.put("authorizer.class.name", LocalUserAuthorizer.class.getName());
+    }
     kafka.putAll(overrides);
     return kafka;
   }

@@ -122,7 +122,8 @@ final class ClientConnection implements ConnectionTable.Member {
   }
 
   HttpRoute admit(HttpExchange exchange) {
-    HttpRoute route = shared.router().admit(exchange, channel.remoteAddress());
+    HttpRoute route =
+        shared.router().admit(exchange, channel.remoteAddress(), channel.localAddress());
     if (!isAuthorized && route.accessLevel() != AccessLevel.ANYONE) {
       isAuthorized = true;
       shared.table().authorize(this);

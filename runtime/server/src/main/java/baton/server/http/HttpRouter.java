@@ -27,6 +27,7 @@ import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.server.http.watch.WatchTable;
+import baton.server.net.LocalUsers;
 import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -70,6 +71,7 @@ final class HttpRouter {
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
     tokens = settings.tokens();
+    LocalUsers.prepare();
     tokenless = new TokenlessAccess(settings.address());
     this.budget = budget;
     this.backend = backend;
@@ -93,7 +95,7 @@ final class HttpRouter {
   }
 
   /** The request's route, or a {@link Refusal}. */
-  HttpRoute admit(HttpExchange exchange, SocketAddress client) {
+  HttpRoute admit(HttpExchange exchange, SocketAddress client, SocketAddress server) {
     HttpHeaders headers = exchange.head.headers();
     List<String> ids = headers.getAll(ID_HEADER);
     boolean hasGoodId = ids.size() == 1 && RequestIds.isValid(ids.getFirst());
@@ -112,7 +114,8 @@ final class HttpRouter {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     Optional<CallRights> rights = tokens.authenticate(route.accessLevel(), authorization);
     if (rights.isEmpty()) {
-      tokenless.check(route.accessLevel(), headers, client);
+      tokenless.check(
+          route.accessLevel(), headers, client, () -> LocalUsers.trusts(client, server));
     } else if (route.accessLevel() != ANYONE) {
       exchange.rights = rights.get();
       exchange.isStillAdmitted =

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.function.BooleanSupplier;
 
 /**
  * The rules for a request that needed no token. Only the network guards such a route, and a browser
@@ -21,12 +22,18 @@ final class TokenlessAccess {
   }
 
   /** Throws a 403 unless the request is allowed. */
-  void check(AccessLevel accessLevel, HttpHeaders headers, SocketAddress client) {
+  void check(
+      AccessLevel accessLevel,
+      HttpHeaders headers,
+      SocketAddress client,
+      BooleanSupplier isOwnUser) {
     boolean isForOperators =
         accessLevel == AccessLevel.OPERATORS
             || accessLevel == AccessLevel.FEED_READERS_AND_OPERATORS;
     if (isForOperators && !isLocal(client, headers)) {
       throw forbidden("from another host this needs an admin token, and the worker has none");
+    } else if (isForOperators && !isOwnUser.getAsBoolean()) {
+      throw forbidden("without an admin token, only the user who runs the worker may do this");
     }
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     String origin = headers.get(HttpHeaderNames.ORIGIN);

@@ -68,6 +68,7 @@ public final class PeerTransport {
   /** May be called on any thread. */
   public ChannelFuture listen() {
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+    LocalUsers.prepare();
     return Sockets.server(loop)
         .childHandler(pipeline(null))
         .bind(identity.address().plusPorts(portOffset).resolve());
@@ -176,6 +177,10 @@ public final class PeerTransport {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        if (link == null && !admits(channel)) {
+          channel.close();
+          return;
+        }
         Sockets.tune(channel, silenceMillis);
         if (link == null) {
           unidentified.add(channel);
@@ -190,5 +195,18 @@ public final class PeerTransport {
         channel.pipeline().addLast(new PeerConnection(PeerTransport.this, link));
       }
     };
+  }
+
+  private boolean admits(Channel caller) {
+    if (identity.tls().isPresent()
+        || !(caller.parent().localAddress() instanceof InetSocketAddress own
+            && own.getAddress().isLoopbackAddress())
+        || LocalUsers.trusts(caller.remoteAddress(), caller.localAddress())) {
+      return true;
+    }
+    if (LocalUsers.isOfAnotherUser(caller.remoteAddress(), caller.localAddress())) {
+      rejected(caller.remoteAddress(), new SecurityException("another user needs --peer-cert"));
+    }
+    return false;
   }
 }

@@ -43,7 +43,7 @@ class TokenlessAccessTest {
     Refusal refusal =
         catchThrowableOfType(
             Refusal.class,
-            () -> access.check(accessLevel, headers, new InetSocketAddress(client, 1)));
+            () -> access.check(accessLevel, headers, new InetSocketAddress(client, 1), () -> true));
 
     assertThat(refusal == null).isEqualTo(isAllowed);
   }

@@ -1,6 +1,7 @@
 package baton.server.kafka.status;
 
 import baton.server.net.Address;
+import baton.server.net.LocalUsers;
 import baton.server.net.PeerTls;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -67,6 +68,7 @@ public final class StatusServer {
 
   public static void serve(Address address, Optional<PeerTls> tls, Source source, Requests requests)
       throws IOException {
+    LocalUsers.prepare();
     ServerSocket server = new ServerSocket();
     server.setReuseAddress(true);
     server.bind(address.resolve());
@@ -213,6 +215,12 @@ public final class StatusServer {
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
       if (first == BatchRequest.FIRST_BYTE || first == AddressChange.FIRST_BYTE) {
+        if (tls.isEmpty()
+            && socket.getLocalAddress().isLoopbackAddress()
+            && !LocalUsers.trusts(
+                socket.getRemoteSocketAddress(), socket.getLocalSocketAddress())) {
+          throw new IOException("the caller is another user, or has hung up");
+        }
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
           PeerRequest request =
               first == BatchRequest.FIRST_BYTE
