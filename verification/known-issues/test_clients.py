@@ -36,7 +36,6 @@ def types_of(schema, document):
     return {schema["type"]} if isinstance(schema["type"], str) else set(schema["type"])
 
 
-@known_issue("user-6")
 def test_a_map_with_records_as_keys_has_the_type_that_openapi_declares(control):
     site = Site(app("""
       public record Seat(String row, int number) {}
@@ -49,7 +48,6 @@ def test_a_map_with_records_as_keys_has_the_type_that_openapi_declares(control):
     promise(sent <= declared, f"OpenAPI declares {sorted(declared)}, and the results are {sorted(sent)}")
 
 
-@known_issue("reports-10")
 def test_no_result_has_one_name_twice(control):
     site = Site(app("""@Workflow public static Map<Object, Integer> report(String text) {
         Map<Object, Integer> counts = new LinkedHashMap<>();
@@ -62,7 +60,6 @@ def test_no_result_has_one_name_twice(control):
     json.loads(text, object_pairs_hook=lambda members: promise(len(dict(members)) == len(members), text))
 
 
-@known_issue("reports-14")
 @downloads(KOTLIN, typescript_client)
 def test_the_types_of_a_kotlin_workflow_with_a_value_class_compile(control):
     site = Site(kotlin("""
@@ -91,7 +88,6 @@ def test_one_callers_argument_does_not_get_the_calls_of_others_rejected(control)
     promise(not errors, f"{len(errors)} of 9 plain calls failed: {errors[:1]}")
 
 
-@known_issue("clients-22")
 @not_in_ci("it needs a read of a certain duration")
 def test_a_slow_read_returns_in_a_busy_java_client(control):
     sources = app(PAY + """@Workflow(readOnly = true) public static long report(long turns) {

@@ -49,7 +49,6 @@ def test_each_reads_a_spreadsheets_file_or_names_the_cause(control):
     promise(not vague, f"{len(vague)} refusals miss their cause: {vague}")
 
 
-@known_issue("reports-9")
 def test_call_keeps_the_sign_of_zero(control):
     number = "-0.5" if control else "-0.0"
     site = Site(app('@Workflow public static String show(double x) { return "" + x; }')).up()

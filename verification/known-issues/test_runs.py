@@ -127,7 +127,6 @@ def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
         assert "paid" in text
 
 
-@known_issue("clients-21")
 @not_in_ci("the signal must come during the wait")
 def test_a_wait_for_a_run_outlasts_a_drain(control):
     site = site_with_a_waiting_order(order('protected String run() { await("approval", () -> isApproved); return "paid"; }'), workers=2)

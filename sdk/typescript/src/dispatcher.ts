@@ -19,6 +19,8 @@ interface Delivery {
   /** The members of its entry in a batch, but for the ID. */
   readonly members: string;
   readonly retries: RetrySchedule;
+  /** It doubles with each try that fails late, so that a slow call ends although others are quick. */
+  leastTimeoutMillis: number;
   readonly resolve: (reply: Envelope) => void;
   readonly reject: (error: Error) => void;
 }
@@ -43,7 +45,9 @@ export class Dispatcher {
     const { className, key, method } = call.target;
     const members = `${JSON.stringify({ class: className, key, method }).slice(1, -1)},"args":${call.argumentsJson}`;
     const retries = new RetrySchedule(this.#cluster.deadlineMillis);
-    return new Promise((resolve, reject) => this.#add({ id: call.requestId, members, retries, resolve, reject }));
+    return new Promise((resolve, reject) =>
+      this.#add({ id: call.requestId, members, retries, leastTimeoutMillis: SHORTEST_TIMEOUT_MILLIS, resolve, reject }),
+    );
   }
 
   #add(delivery: Delivery): void {
@@ -78,14 +82,19 @@ export class Dispatcher {
       await this.#horizonLookUp;
     }
     const worker = this.#cluster.pick();
-    const timeoutMillis = Math.min(Math.max(SHORTEST_TIMEOUT_MILLIS, 4 * this.#usualWaitMillis), millisLeft());
+    const leastTimeoutMillis = Math.max(...batch.map((delivery) => delivery.leastTimeoutMillis));
+    const timeoutMillis = Math.min(Math.max(leastTimeoutMillis, 4 * this.#usualWaitMillis), millisLeft());
     const body = `[${batch.map(({ id, members }) => `{"id":${JSON.stringify(id.text)},${members}}`).join()}]`;
     const start = performance.now();
     try {
       this.#receive(batch, worker, await this.#cluster.exchange(`${worker}/v1/batch`, timeoutMillis, body));
     } catch (failure) {
-      this.#cluster.rest(worker, REST_MILLIS + 4 * (performance.now() - start));
-      for (const delivery of batch) void this.#retry(delivery, `${worker}: ${describe(failure)}`, !isRefusal(failure));
+      const waitedMillis = performance.now() - start;
+      this.#cluster.rest(worker, REST_MILLIS + 4 * waitedMillis);
+      for (const delivery of batch) {
+        delivery.leastTimeoutMillis *= waitedMillis > delivery.leastTimeoutMillis / 2 ? 2 : 1;
+        void this.#retry(delivery, `${worker}: ${describe(failure)}`, !isRefusal(failure));
+      }
     }
     this.#usualWaitMillis += (performance.now() - start - this.#usualWaitMillis) / 8;
   }

@@ -3,7 +3,7 @@ import { isInteger, isNumber, isSafeNumber, LosslessNumber, parse } from "lossle
 export { LosslessNumber };
 
 /**
- * Says which Java type each number in a value has, since JSON does not.
+ * Says which Java type each number in a value has, since JSON does not, and which kind of JSON each part is.
  * A function stands for a named type, which may contain itself.
  */
 export type Form =
@@ -12,7 +12,10 @@ export type Form =
   | "bigint"
   | "decimal"
   | "double"
-  | { readonly items: Form }
+  | "string"
+  | "boolean"
+  | { readonly items: Form; readonly kind?: "array" | "object" }
+  | { readonly ifArray: Form; readonly ifObject: Form }
   | { readonly fields: ReadonlyMap<string, Form> }
   | { readonly variants: ReadonlyMap<string, Form> }
   | (() => Form);
@@ -32,15 +35,33 @@ export function isPlainObject(value: unknown): value is Record<string, unknown> 
   return prototype === null || Object.getPrototypeOf(prototype) === null;
 }
 
-/** Turns what {@link parseExactly} gave into the value of that form. It throws rather than round. */
-export function decode(json: unknown, form: Form): unknown {
-  if (json instanceof LosslessNumber) return decodeNumber(json, form);
+/** Turns what {@link parseExactly} gave into the value of that form. It throws rather than round or mistype. */
+export function decode(json: unknown, declared: Form): unknown {
+  const form = formFor(json, declared);
   if (typeof json === "string" && form === "double" && /^(NaN|-?Infinity|-0\.0)$/.test(json)) return Number(json);
+  if (json !== null && !fits(json, form)) throw new TypeError("a part is not of its declared type");
+  if (json instanceof LosslessNumber) return decodeNumber(json, form);
   if (Array.isArray(json)) return json.map((item) => decode(item, formOfPart(form, "")));
   if (!isPlainObject(json)) return json;
   return Object.fromEntries(
     Object.entries(json).map(([name, part]) => [name, decode(part, formOfPart(form, name, json["@type"]))]),
   );
+}
+
+/** Follows a name or a choice to the form that this value should have. */
+function formFor(value: unknown, form: Form): Form {
+  if (typeof form === "function") return formFor(value, form());
+  if (typeof form === "string" || !("ifArray" in form)) return form;
+  return Array.isArray(value) ? form.ifArray : form.ifObject;
+}
+
+function fits(json: unknown, form: Form): boolean {
+  if (form === "any") return true;
+  if (form === "string") return typeof json === "string";
+  if (form === "boolean") return typeof json === "boolean";
+  if (typeof form === "string") return json instanceof LosslessNumber;
+  const kind = "items" in form ? form.kind : "object";
+  return Array.isArray(json) ? kind !== "object" : kind !== "array" && isPlainObject(json);
 }
 
 function decodeNumber(number: LosslessNumber, form: Form): unknown {
@@ -53,7 +74,8 @@ function decodeNumber(number: LosslessNumber, form: Form): unknown {
 }
 
 /** Writes a value as JSON. It throws a `TypeError` for one that would arrive as something else. */
-export function encode(value: unknown, form: Form): string {
+export function encode(value: unknown, declared: Form): string {
+  const form = formFor(value, declared);
   if (typeof value === "bigint" || value instanceof LosslessNumber) return value.toString();
   if (typeof value === "number") return encodeNumber(value, form);
   if (typeof value === "string" && form === "decimal" && isNumber(value)) return value;
@@ -76,7 +98,7 @@ function encodeNumber(value: number, form: Form): string {
 }
 
 function formOfPart(whole: Form, name: string, variant?: unknown): Form {
-  if (typeof whole === "string") return "any";
+  if (typeof whole === "string" || "ifArray" in whole) return "any";
   if (typeof whole === "function") return formOfPart(whole(), name, variant);
   if ("variants" in whole) return formOfPart(whole.variants.get(String(variant)) ?? "any", name);
   return "items" in whole ? whole.items : (whole.fields.get(name) ?? "any");

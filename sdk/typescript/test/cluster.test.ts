@@ -47,6 +47,14 @@ test("no number loses a digit, either way", async () => {
   await assert.rejects(baton.call(Samples.print({ cents: 1n, price: "1}]" })), { name: "Rejected" });
 });
 
+test("a map with records as keys is an array of entries, also while it is empty", async () => {
+  const fees = await baton.call(Samples.fees({ isEmpty: false }));
+
+  assert.equal(fees?.[0]?.key?.amount, 5n);
+  assert.equal(fees?.[0]?.value, "1.00");
+  assert.deepEqual(await baton.call(Samples.fees({ isEmpty: true })), []);
+});
+
 test("a field may be named like a keyword of JSON Schema", async () => {
   // This compiles only if the type has exactly these fields.
   const catalogue: Required<SamplesCatalogue> = {

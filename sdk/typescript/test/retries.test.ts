@@ -5,7 +5,7 @@ import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { BatonClient } from "baton-client";
-import { Counter } from "./generated.js";
+import { Counter, Samples } from "./generated.js";
 
 const REJECTED = '{"status":"rejected","error":{"type":"unauthorized","message":"no"}}';
 
@@ -66,6 +66,22 @@ test("a rejection is certain only if no attempt can have run", async (context) =
   await assert.rejects(baton.call(call), { name: "InDoubt", id: call.id });
   await assert.rejects(baton.call(call), { name: "InDoubt" });
   assert.equal(await baton.call(call), 3n);
+});
+
+test("a result of another version's type is not passed off as the declared one", async (context) => {
+  const results = ['"7"', "[7]", '{"totals":[{"key":null,"value":1}]}', '{"ratios":"0.5"}', '["a"]'];
+  const { urls } = await fakeWorker(
+    context,
+    results.map((result) => [200, `[{"id":$ID,"status":"committed","position":1,"time":2,"result":${result}}]`]),
+  );
+  const baton = new BatonClient({ urls });
+  const unreadable = { name: "UnreadableResult" };
+
+  await assert.rejects(baton.call(add()), unreadable);
+  await assert.rejects(baton.call(add()), unreadable);
+  await assert.rejects(baton.call(Samples.echo({ numbers: null })), unreadable);
+  await assert.rejects(baton.call(Samples.echo({ numbers: null })), unreadable);
+  await assert.rejects(baton.call(Samples.print({ cents: 1n, price: "1" })), unreadable);
 });
 
 test("a call and a watch give up at the deadline", async (context) => {

@@ -11,6 +11,15 @@ interface Operation {
   responses: { 200: Message };
 }
 
+interface Workflow {
+  className: string;
+  hasKey: boolean;
+  /** Its name in a route. */
+  method: string;
+  /** Its name as a member of an object, in quotes if need be. */
+  name: string;
+}
+
 /** What a worker serves at `/v1/openapi.json`. */
 export interface Description {
   paths: Record<string, { get?: Operation; post?: Operation }>;
@@ -24,7 +33,11 @@ export async function moduleOf({ paths, components }: Description): Promise<stri
   const add = (name: string, member: string): unknown => objects.set(name, (objects.get(name) ?? "") + member);
   for (const [path, { get, post }] of Object.entries(paths)) {
     const [, , route, className = "", ...rest] = path.split("/");
-    if (route === "call" && post) add(className, writer.workflow(className, rest.length > 1, rest.at(-1) ?? "", post));
+    if (route === "call" && post) {
+      const method = rest.at(-1) ?? "";
+      const name = memberName(method, methodsOf(className, paths));
+      add(className, writer.workflow({ className, hasKey: rest.length > 1, method, name }, post));
+    }
     if (route === "runs" && get) add("runs", writer.run(className, get));
   }
   const types = await compile(withDefinitions(objectOf(writer.types), components.schemas), "$Types", {
@@ -37,6 +50,23 @@ export async function moduleOf({ paths, components }: Description): Promise<stri
     `${writer.forms.declarations()}\n`,
     ...Array.from(objects, ([name, members]) => `export const ${name} = {\n${members}};\n`),
   ].join("\n");
+}
+
+function methodsOf(className: string, paths: Description["paths"]): string[] {
+  return Object.keys(paths)
+    .filter((path) => path.startsWith(`/v1/call/${className}/`))
+    .map((path) => path.slice(path.lastIndexOf("/") + 1));
+}
+
+/**
+ * Kotlin adds a hyphen and a hash to the name of a function that has a value class in its signature.
+ * The member gets the name in the source, unless several share that.
+ */
+function memberName(method: string, methodsOfClass: string[]): string {
+  const inSource = (each: string): string => each.replace(/-.*/, "");
+  const isShared = methodsOfClass.some((other) => other !== method && inSource(other) === inSource(method));
+  const name = isShared ? method : inSource(method);
+  return /^[\p{ID_Start}_$][\p{ID_Continue}$]*$/u.test(name) ? name : JSON.stringify(name);
 }
 
 /** The named types go under `$defs`. Under any other key, `compile` would take their fields' names for keywords. */
@@ -62,7 +92,7 @@ class FunctionWriter {
 
   constructor(readonly forms: FormWriter) {}
 
-  workflow(className: string, hasKey: boolean, method: string, operation: Operation): string {
+  workflow({ className, hasKey, method, name }: Workflow, operation: Operation): string {
     const [envelope, reply] = schemaOf(operation.responses[200]).allOf ?? [];
     const body = schemaOf(operation.requestBody);
     // A class may inherit two workflows of one name. Neither one's types are then safe.
@@ -73,9 +103,9 @@ class FunctionWriter {
 
     const parameters = [...(hasKey ? ["key: string"] : []), ...(hasArguments ? [`args: ${args.type}`] : [])];
     const kind = envelope?.$ref?.endsWith("/Read") ? "$baton.Read" : "$baton.Call";
-    const target = `{ className: "${className}", ${hasKey ? "key, " : ""}method: "${method}" }`;
+    const target = `{ className: "${className}", ${hasKey ? "key, " : ""}method: ${JSON.stringify(method)} }`;
     return `  /** ${operation.summary} */
-  ${method}(${parameters.join(", ")}): ${kind}<${result.type}> {
+  ${name}(${parameters.join(", ")}): ${kind}<${result.type}> {
     return new ${kind}(${target}, ${hasArguments ? "args" : "[]"}, ${args.form}, ${result.form});
   },\n`;
   }
@@ -89,6 +119,6 @@ class FunctionWriter {
 
   #declare(name: string, schema: Schema): { type: string; form: string } {
     this.types[name] = schema;
-    return { type: `$Types["${name}"]`, form: this.forms.formOf(schema) };
+    return { type: `$Types[${JSON.stringify(name)}]`, form: this.forms.formOf(schema) };
   }
 }

@@ -51,6 +51,9 @@ export class FormWriter {
       return JSON.stringify(kind);
     }
     if (schema.enum?.length === 0) schema.tsType = "never";
+    if (schema.type === "string" || schema.type === "boolean") return JSON.stringify(schema.type);
+    const [array, object] = ["array", "object"].map((type) => schema.anyOf?.find((each) => each.type === type));
+    if (array && object) return `{ ifArray: ${this.formOf(array)}, ifObject: ${this.formOf(object)} }`;
     if (schema.$ref !== undefined) return this.#reference(schema.$ref.replace("#/components/schemas/", ""));
     if (schema.anyOf?.[0]) return this.formOf(schema.anyOf[0]); // The other choice is null.
     if (schema.properties) return this.#table("fields", Object.entries(schema.properties));
@@ -61,8 +64,7 @@ export class FormWriter {
       );
     }
     const items = schema.items ?? schema.additionalProperties;
-    const form = items ? this.formOf(items) : ANY;
-    return form === ANY ? ANY : `{ items: ${form} }`;
+    return items ? `{ items: ${this.formOf(items)}, kind: ${JSON.stringify(schema.type)} }` : ANY;
   }
 
   #table(kind: string, parts: [string, Schema][]): string {

@@ -115,4 +115,9 @@ public final class Samples {
   public static List<Payment> payments(List<Payment> all) {
     return all;
   }
+
+  @Workflow
+  public static Map<Card, BigDecimal> fees(boolean isEmpty) {
+    return isEmpty ? Map.of() : Map.of(new Card(5), new BigDecimal("1.00"));
+  }
 }

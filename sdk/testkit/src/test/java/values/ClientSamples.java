@@ -147,4 +147,41 @@ public final class ClientSamples {
   public static String book(Collection<String> seats) {
     return String.join("", seats);
   }
+
+  public record Seat(String row, int number) {}
+
+  @Workflow
+  public static Map<Seat, Long> totals(boolean isEmpty) {
+    return isEmpty ? Map.of() : Map.of(new Seat("A", 7), 4500L);
+  }
+
+  @Workflow
+  public static Map<Object, Integer> namesakes() {
+    return Map.of(7, 1, "7", 2);
+  }
+
+  public static final class Tagged {
+    final String html;
+    final List<String> tags;
+    final long rank;
+
+    public Tagged(String html, Collection<String> tags, Integer rank) {
+      this.html = html.replace("&", "&amp;");
+      this.tags = new ArrayList<>(tags);
+      this.rank = rank;
+    }
+  }
+
+  public static final class Bean {
+    private String html;
+
+    public void setHtml(String html) {
+      this.html = html.replace("&", "&amp;");
+    }
+  }
+
+  @Workflow
+  public static String tag(Tagged tagged, Bean bean) {
+    return tagged.html + bean.html;
+  }
 }

@@ -34,7 +34,6 @@ final class CallDispatcher {
   private static final int MAX_SENDERS = 32;
   private static final int MAX_BATCH_ENTRIES = 1_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final long SHORTEST_TIMEOUT_MILLIS = 5_000;
   private static final Duration REST = Duration.ofSeconds(1);
   private static final long HORIZON_TIMEOUT_MILLIS = 2_000;
   private static final String OLDEST_ID = "00000000-0001-7000-8000-000000000000";
@@ -145,7 +144,8 @@ final class CallDispatcher {
 
   private void send(List<InFlightCall> batch, URI worker) {
     long millisLeft = batch.stream().mapToLong(InFlightCall::millisLeft).max().orElseThrow();
-    long timeout = Math.max(SHORTEST_TIMEOUT_MILLIS, 4 * usualWaitMillis.get());
+    long least = batch.stream().mapToLong(InFlightCall::leastTimeoutMillis).max().orElseThrow();
+    long timeout = Math.max(least, 4 * usualWaitMillis.get());
     long startNanos = System.nanoTime();
     try {
       HttpRequest.Builder request =
@@ -157,7 +157,9 @@ final class CallDispatcher {
       receive(batch, worker, exchange(request.build(), Math.max(1, Math.min(timeout, millisLeft))));
     } catch (RuntimeException e) {
       Throwable cause = e instanceof CompletionException ? e.getCause() : e;
-      rotation.rest(worker, REST.plusNanos(4 * (System.nanoTime() - startNanos)));
+      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      rotation.rest(worker, REST.plus(waited.multipliedBy(4)));
+      batch.forEach(delivery -> delivery.noteUnansweredFor(waited.toMillis()));
       String obstacle = obstacleToConnecting(cause, worker);
       String problem = obstacle != null ? obstacle : worker + ": " + cause;
       batch.forEach(delivery -> retry(delivery, problem, obstacle == null));

@@ -4,6 +4,7 @@ import baton.Entity;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -41,7 +42,8 @@ final class ExactArguments {
     try {
       for (Remaking way : Remaking.waysFor(value.getClass())) {
         try {
-          way.make(ResultReader.fieldsOfArgument(json, type));
+          Map<Field, Object> values = ResultReader.fieldsOfArgument(json, type);
+          way.setOthers(way.make(values), values);
           way.prefer();
           return;
         } catch (Remaking.Changed e) {

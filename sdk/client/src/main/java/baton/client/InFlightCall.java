@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * it.
  */
 final class InFlightCall {
+  private static final long FIRST_TIMEOUT_MILLIS = 5_000;
+
   final RequestId requestId;
 
   /** Its entry in a batch, but for the ID. */
@@ -20,6 +22,7 @@ final class InFlightCall {
   final CompletableFuture<Reply> answer = new CompletableFuture<>();
 
   private final RetrySchedule retries;
+  private long leastTimeoutMillis = FIRST_TIMEOUT_MILLIS;
 
   InFlightCall(
       RequestId requestId, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
@@ -61,6 +64,15 @@ final class InFlightCall {
       answer.completeExceptionally(new InDoubt(requestId.text(), problem));
     }
     return waitMillis;
+  }
+
+  /** Each try that fails late doubles this, so that a slow call ends although others are quick. */
+  long leastTimeoutMillis() {
+    return leastTimeoutMillis;
+  }
+
+  void noteUnansweredFor(long millis) {
+    leastTimeoutMillis *= millis > leastTimeoutMillis / 2 ? 2 : 1;
   }
 
   long millisLeft() {

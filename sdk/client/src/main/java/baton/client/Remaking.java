@@ -6,7 +6,6 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -89,8 +89,12 @@ record Remaking(Executable maker, List<Field> fields) {
     boolean mayGuess = makers.stream().noneMatch(maker -> maker.getParameterCount() == 0);
     List<Remaking> ways = new ArrayList<>();
     for (Executable maker : makers) {
-      assignments(maker, ClientJson.fields(type), mayGuess)
-          .forEach(fields -> ways.add(new Remaking(maker, fields)));
+      List<Field> all = ClientJson.fields(type);
+      List<List<Field>> exact = assignments(maker, all, mayGuess, Class::equals);
+      for (List<Field> fields :
+          exact.isEmpty() ? assignments(maker, all, mayGuess, ParameterTypes::mayTake) : exact) {
+        ways.add(new Remaking(maker, fields));
+      }
     }
     int most = ways.stream().mapToInt(way -> way.fields.size()).max().orElse(0);
     return ways.stream().filter(way -> way.fields.size() == most);
@@ -98,13 +102,14 @@ record Remaking(Executable maker, List<Field> fields) {
 
   /** Each way to give every parameter a field of its own. Empty if there are too many to try. */
   private static List<List<Field>> assignments(
-      Executable maker, List<Field> all, boolean mayGuess) {
+      Executable maker, List<Field> all, boolean mayGuess, BiPredicate<Class<?>, Class<?>> takes) {
     List<List<Field>> ways = List.of(List.of());
-    for (Parameter parameter : maker.getParameters()) {
-      List<Field> typed =
-          all.stream().filter(field -> field.getType() == parameter.getType()).toList();
-      List<Field> named =
-          typed.stream().filter(field -> field.getName().equals(parameter.getName())).toList();
+    List<String> names = ParameterNames.of(maker);
+    for (int i = 0; i < names.size(); i++) {
+      Class<?> type = maker.getParameterTypes()[i];
+      String name = names.get(i);
+      List<Field> typed = all.stream().filter(field -> takes.test(type, field.getType())).toList();
+      List<Field> named = typed.stream().filter(field -> field.getName().equals(name)).toList();
       List<Field> choices = named.isEmpty() && mayGuess ? typed : named;
       ways =
           ways.stream()
@@ -126,17 +131,51 @@ record Remaking(Executable maker, List<Field> fields) {
     Object[] arguments = fields.stream().map(values::get).toArray();
     List<Object> given =
         contentsOfAll(Arrays.asList(arguments)); // A maker may change them in place.
+    Class<?>[] types = maker.getParameterTypes();
+    Arrays.setAll(arguments, i -> ParameterTypes.convert(arguments[i], types[i]));
     maker.setAccessible(true);
     Object made =
         maker instanceof Constructor<?> constructor
             ? constructor.newInstance(arguments)
             : ((Method) maker).invoke(null, arguments);
     for (int i = 0; i < arguments.length; i++) {
-      if (!isSame(given.get(i), contentsOf(fields.get(i).get(made)))) {
-        throw new Changed(fields.get(i));
+      // A worker itself checks a field whose value it has converted.
+      if (ParameterTypes.takesAsItIs(types[i], fields.get(i).getType())) {
+        requireKept(fields.get(i), made, given.get(i));
       }
     }
     return made;
+  }
+
+  /**
+   * Gives the fields that the maker did not take to their setters, which a worker does not check.
+   */
+  void setOthers(Object made, Map<Field, Object> values) throws ReflectiveOperationException {
+    for (Field field : ClientJson.fields(maker.getDeclaringClass())) {
+      if (made != null && !fields.contains(field) && !Modifier.isTransient(field.getModifiers())) {
+        for (Method method : made.getClass().getMethods()) {
+          if (isSetter(method, field)) {
+            Object given = contentsOf(values.get(field));
+            method.setAccessible(true);
+            method.invoke(made, values.get(field));
+            requireKept(field, made, given);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isSetter(Method method, Field field) {
+    return method.getParameterCount() == 1
+        && method.getName().equalsIgnoreCase("set" + field.getName())
+        && method.getParameterTypes()[0] == field.getType();
+  }
+
+  private static void requireKept(Field field, Object made, Object given)
+      throws IllegalAccessException {
+    if (!isSame(given, contentsOf(field.get(made)))) {
+      throw new Changed(field);
+    }
   }
 
   /**

@@ -15,6 +15,7 @@ import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
@@ -412,5 +413,17 @@ class ClientJsonTest {
 
   private static JavaType typeOf(Class<?> type) {
     return ClientJson.MAPPER.constructType(type);
+  }
+
+  @Test
+  void theValuesOfAMapKeepTheirOrderBesideItsKeys() {
+    Map<String, Long> owed = Map.of("ann", 1L, "bob", 900L);
+    JsonNode views =
+        ClientJson.MAPPER
+            .createArrayNode()
+            .add(ClientJson.toJson(owed.keySet(), typeOf(Collection.class)))
+            .add(ClientJson.toJson(owed.values(), typeOf(Collection.class)));
+
+    assertThat(UnorderedArray.pointersIn(views)).containsExactly("/0");
   }
 }

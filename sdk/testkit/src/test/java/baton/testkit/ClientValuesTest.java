@@ -7,6 +7,7 @@ import baton.client.BatonClient;
 import baton.client.Call;
 import baton.client.Rejected;
 import baton.client.UnreadableResult;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,5 +124,29 @@ class ClientValuesTest {
 
   private String book(String id, Collection<String> seats) {
     return client.call(Call.of(ClientSamples::book, seats).withId(id));
+  }
+
+  @Test
+  void aMapsFormGoesByItsDeclaredKeysAndHasNoNameTwice() {
+    assertThat(client.call(Call.of(ClientSamples::totals, true).returning(JsonNode.class)))
+        .hasToString("[]");
+    assertThat(client.call(Call.of(ClientSamples::totals, true))).isEmpty();
+    assertThat(client.call(Call.of(ClientSamples::totals, false)))
+        .isEqualTo(ClientSamples.totals(false));
+    assertThat(client.call(Call.of(ClientSamples::namesakes))).isEqualTo(ClientSamples.namesakes());
+  }
+
+  @Test
+  void aSetterOrAConstructorOfOtherTypesDoesNotChangeAValueTwice() {
+    assertThat(client.call(tag("a", "b"))).isEqualTo("ab");
+    assertThatThrownBy(() -> tag("R&D", "b")).hasMessageContaining("changes 'html'");
+    assertThatThrownBy(() -> tag("a", "R&D")).hasMessageContaining("changes 'html'");
+  }
+
+  private static Call<String> tag(String constructed, String set) {
+    var bean = new ClientSamples.Bean();
+    bean.setHtml(set);
+    return Call.of(
+        ClientSamples::tag, new ClientSamples.Tagged(constructed, List.of("t"), 1), bean);
   }
 }

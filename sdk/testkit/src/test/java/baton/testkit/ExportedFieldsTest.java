@@ -34,6 +34,7 @@ class ExportedFieldsTest {
           Map<Object, Long> e = new LinkedHashMap<>();
           Tags f = new Tags();
           Prices g = new Prices();
+          List<OptionalInt> h = List.of(OptionalInt.of(3), OptionalInt.empty());
 
           Account(String key) {
             super(key);
@@ -60,7 +61,8 @@ class ExportedFieldsTest {
              "d": {"@type": "Lines", "$contents": ["half \\uD800"]},
              "e": [[1, 1], ["1", 2]],
              "f": {"$contents": ["new"]},
-             "g": {"$contents": {"tea": 3}}}""");
+             "g": {"$contents": {"tea": 3}},
+             "h": [3, null]}""");
   }
 
   @Test

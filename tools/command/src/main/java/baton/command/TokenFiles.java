@@ -45,7 +45,8 @@ public final class TokenFiles {
   private static final Pattern LIMITED = Pattern.compile("\\[([^]]*)]\\h*(.+)");
 
   private static final Pattern RIGHT =
-      Pattern.compile("(runs/|\\p{javaJavaIdentifierPart}+\\.)\\p{javaJavaIdentifierPart}+");
+      Pattern.compile(
+          "(runs/|\\p{javaJavaIdentifierPart}+\\.)\\p{javaJavaIdentifierPart}+(-[\\w-]+)?");
 
   /** A token, and what it is limited to. That is empty if it has no limit. */
   public record Line(int number, String token, Set<String> limits) {

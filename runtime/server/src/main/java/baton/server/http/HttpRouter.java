@@ -81,7 +81,7 @@ final class HttpRouter {
     admin = new AdminRoutes(backend, metrics, calls);
     aborts = new AbortRoutes(backend);
     feed = new FeedRoutes(backend, calls, metrics.registry());
-    runs = new RunRoutes(calls);
+    runs = new RunRoutes(backend, calls);
     HttpLimits limits = settings.limits();
     watches =
         new WatchTable(

@@ -66,7 +66,15 @@ public enum JsonKind {
           Map.entry(OptionalDouble.class, OPTIONAL),
           Map.entry(Optional.class, OPTIONAL));
 
-  static JsonKind of(Class<?> boxed, boolean isApplicationClass) {
+  /** Whether its values have parts, and so are no text or number. */
+  public boolean isComposite() {
+    return switch (this) {
+      case OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, SEALED -> true;
+      default -> false;
+    };
+  }
+
+  public static JsonKind of(Class<?> boxed, boolean isApplicationClass) {
     if (EXACT.containsKey(boxed)) {
       return EXACT.get(boxed);
     } else if (boxed.isArray()) {

@@ -7,6 +7,7 @@ import baton.abi.charges.Numbers;
 import baton.abi.codec.Sizes;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.net.URI;
@@ -20,19 +21,21 @@ import java.util.Collection;
 import java.util.Currency;
 import java.util.Date;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
 /**
  * Writes one result as JSON. A value's own class picks its form. The declared type only says
- * whether an entity or a record needs its class name.
+ * whether an entity or a record needs its class name, and whether a map is an array.
  */
 final class ResultWriter implements CompiledRecord.Sink<Member> {
   /** Counted, so that a cycle fails alike on every worker, and before any stack overflows. */
@@ -245,10 +248,11 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   }
 
   private void map(Map<?, ?> map, Shape declared) {
-    boolean isObject = true;
+    boolean isObject = !declared.isAlwaysEntries();
     for (Object key : map.keySet()) {
       isObject &= key != null && (canBeName(shapeOf(key, declared.key()).form) || isText(key));
     }
+    isObject = isObject && !haveOneNameTwice(map.keySet(), declared.key());
     if (details != null
         && !(isObject
             && declared.key().hasSubclass
@@ -277,10 +281,26 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   }
 
   private static boolean canBeName(JsonKind form) {
-    return switch (form) {
-      case VOID, OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, OTHER -> false;
-      default -> true;
-    };
+    return !form.isComposite() && form != JsonKind.OTHER;
+  }
+
+  /** Keys of different classes may have one text, as 7 and "7" do, or two entities with one key. */
+  private static boolean haveOneNameTwice(Set<?> keys, Shape declared) {
+    boolean mayDifferInClass =
+        declared.form == JsonKind.OTHER
+            || declared.form == JsonKind.SOME_ENTITY
+            || declared.hasSubclass;
+    return mayDifferInClass
+        && declared.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)
+        && namesOf(keys, declared).size() < keys.size();
+  }
+
+  private static Set<String> namesOf(Set<?> keys, Shape declared) {
+    Set<String> names = new HashSet<>();
+    for (Object key : keys) {
+      names.add(text(key, declared));
+    }
+    return names;
   }
 
   private void entry(Map.Entry<?, ?> entry, Shape key, Shape value) {

@@ -113,7 +113,18 @@ public final class Shape {
     return element;
   }
 
-  Shape key() {
+  /** Whether it is a map that is written as an array of entries even while it is empty. */
+  public boolean isAlwaysEntries() {
+    return hasCompositeKeys() && shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
+  }
+
+  /** Whether it is a map whose declared keys cannot be the names of an object. */
+  public boolean hasCompositeKeys() {
+    return form == JsonKind.MAP && key().form.isComposite();
+  }
+
+  /** The type of a map's keys. Object for anything else. */
+  public Shape key() {
     if (key == null) {
       key = shapes.argument(this, Map.class, 0);
     }

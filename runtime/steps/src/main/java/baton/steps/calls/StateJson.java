@@ -37,6 +37,9 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,7 +147,8 @@ public final class StateJson {
       case Entity entity -> json.writeString(entity.toString());
       case Date date when !StoredClasses.isOwn(date.getClass()) ->
           json.writeString(TextForms.write(date));
-      case Optional<?> optional -> write(optional.orElse(null), argumentOf(declared, 0));
+      case Optional<?> _, OptionalInt _, OptionalLong _, OptionalDouble _ ->
+          write(Optionals.valueIn(value), argumentOf(declared, 0));
       case Number number when hasTooManyDigits(number) -> json.writeString(CUT);
       case Number number
           when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->

@@ -8,6 +8,7 @@ import baton.Run;
 import baton.RunStatus;
 import baton.World;
 import baton.steps.calls.ClassDetails;
+import baton.steps.calls.JsonKind;
 import baton.steps.calls.KeyOrders;
 import baton.steps.calls.TextForms;
 import baton.testkit.state.Fields;
@@ -186,7 +187,10 @@ public final class Results {
   }
 
   private JsonNode map(Map<?, ?> map, JavaType keyType, JavaType valueType) {
-    if (!map.keySet().stream().allMatch(Results::canBeName)) {
+    Class<?> declaredKey = keyType.getRawClass();
+    if (JsonKind.of(declaredKey, declaredKey.getClassLoader() != null).isComposite()
+        || !map.keySet().stream().allMatch(Results::canBeName)
+        || map.keySet().stream().map(key -> nameOf(key, keyType)).distinct().count() < map.size()) {
       ArrayNode entries = NODES.arrayNode();
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         path.addLast(entries.size());
@@ -200,16 +204,21 @@ public final class Results {
     ObjectNode object = NODES.objectNode();
     map.forEach(
         (key, value) -> {
-          String name = key instanceof Enum<?> constant ? constant.name() : TextForms.write(key);
-          if (key instanceof Entity && isConcreteEntity(keyType)) {
-            name = ((Entity) key).key();
-            if (isOfSubclass(key, keyType)) {
-              noteDetail(null);
-            }
+          String name = nameOf(key, keyType);
+          if (key instanceof Entity && isOfSubclass(key, keyType)) {
+            noteDetail(null);
           }
           object.set(name, part(name, value, valueType));
         });
     return isOrdered(map) ? specified(object) : object;
+  }
+
+  private static String nameOf(Object key, JavaType declared) {
+    return switch (key) {
+      case Enum<?> constant -> constant.name();
+      case Entity entity when isConcreteEntity(declared) -> entity.key();
+      default -> TextForms.write(key);
+    };
   }
 
   private static boolean canBeName(Object key) {
@@ -217,6 +226,7 @@ public final class Results {
       case null -> false;
       case Enum<?> _, Entity _ -> true;
       case Collection<?> _, Map<?, ?> _, Map.Entry<?, ?> _, Optional<?> _, BitSet _ -> false;
+      case OptionalInt _, OptionalLong _, OptionalDouble _ -> false;
       default -> Fields.isJdk(key) && !key.getClass().isArray();
     };
   }

@@ -84,7 +84,7 @@ record BulkJob(
 
   private Call<JsonNode> callOn(String owner, int index) {
     Item item = items.get(index);
-    return Call.named(owner, item.key(), method, ArgumentText.read(item.argumentsJson()))
+    return Call.named(owner, item.key(), method, ArgumentText.readArguments(item.argumentsJson()))
         .withId(idAt(index));
   }
 

@@ -2,6 +2,7 @@ package baton.server.http.admin;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
@@ -28,9 +29,16 @@ public final class RunRoutes {
   /** A pause is this part of the time so far, so it adds little to any wait. */
   private static final int PAUSES_TO_A_WAIT = 8;
 
+  /**
+   * A worker that is leaving ends each wait, but not at once, or its client would ask in a loop.
+   */
+  private static final Duration WAIT_WHILE_DRAINING = Duration.ofSeconds(1);
+
+  private final Backend backend;
   private final CallRoutes calls;
 
-  public RunRoutes(CallRoutes calls) {
+  public RunRoutes(Backend backend, CallRoutes calls) {
+    this.backend = backend;
     this.calls = calls;
   }
 
@@ -83,7 +91,15 @@ public final class RunRoutes {
                   LONGEST_PAUSE.toNanos());
           CompletableFuture.delayedExecutor(
                   Math.min(pauseNanos, leftNanos), TimeUnit.NANOSECONDS, exchange::continueLater)
-              .execute(() -> poll(exchange, className, key, patience));
+              .execute(
+                  () -> {
+                    if (backend.isDraining() && waitedNanos > WAIT_WHILE_DRAINING.toNanos()) {
+                      exchange.requireAdmitted();
+                      exchange.respond(describe(reply, className + "/" + key));
+                    } else {
+                      poll(exchange, className, key, patience);
+                    }
+                  });
         });
   }
 

@@ -1,5 +1,6 @@
 package baton.server.http.admin;
 
+import baton.steps.calls.ClassDetails;
 import baton.steps.calls.JsonKind;
 import baton.steps.calls.Member;
 import baton.steps.calls.Shape;
@@ -47,9 +48,7 @@ final class Schemas {
     if (shape.raw().isPrimitive() || shape.form() == JsonKind.VOID || schema.isEmpty()) {
       return schema;
     }
-    ObjectNode nullable = node();
-    nullable.putArray("anyOf").add(schema).add(typed("null"));
-    return nullable;
+    return either(schema, typed("null"));
   }
 
   /** An object with exactly these members. */
@@ -80,13 +79,39 @@ final class Schemas {
       case ENUM -> choice(shape.constants());
       case OPTIONAL -> ofNonNull(shape.element());
       case ARRAY, COLLECTION -> typed("array").set("items", of(shape.element()));
-      case MAP -> typed("object").set("additionalProperties", of(shape.element()));
+      case MAP -> map(shape);
       case RECORD, PLAIN -> isAbstract(shape) ? node() : component(shape);
       case SEALED -> variants(shape);
       case ENTITY -> typed("string").put("description", "The key of an entity of class " + shape);
       case SOME_ENTITY -> node().put("description", "Some " + shape + "; an entity is Class/key");
       case OTHER -> node();
     };
+  }
+
+  private ObjectNode map(Shape shape) {
+    if (shape.isAlwaysEntries()) {
+      return entries(shape);
+    } else if (shape.hasCompositeKeys()) { // A jar of 0.3.0 writes an empty one as an object.
+      return either(entries(shape), typed("object").put("additionalProperties", false));
+    }
+    ObjectNode object = typed("object").set("additionalProperties", of(shape.element()));
+    boolean mayHaveAnyKey =
+        ClassDetails.isOpen(shape.key().raw()) || shape.key().raw().isInterface();
+    return mayHaveAnyKey ? either(object, entries(shape)) : object;
+  }
+
+  private ObjectNode entries(Shape map) {
+    ObjectNode entry = typed("object").put("additionalProperties", false);
+    entry.withObjectProperty("properties").set("key", of(map.key()));
+    entry.withObjectProperty("properties").set("value", of(map.element()));
+    entry.putArray("required").add("key").add("value");
+    return typed("array").set("items", entry);
+  }
+
+  private static ObjectNode either(ObjectNode one, ObjectNode other) {
+    ObjectNode schema = node();
+    schema.putArray("anyOf").add(one).add(other);
+    return schema;
   }
 
   private ObjectNode variants(Shape sealed) {
@@ -146,12 +171,7 @@ final class Schemas {
   }
 
   private static ObjectNode fraction() {
-    ObjectNode schema = node();
-    schema
-        .putArray("anyOf")
-        .add(typed("number"))
-        .add(choice(List.of("NaN", "Infinity", "-Infinity")));
-    return schema;
+    return either(typed("number"), choice(List.of("NaN", "Infinity", "-Infinity")));
   }
 
   static ObjectNode choice(List<String> constants) {

@@ -7,6 +7,7 @@ import baton.server.http.exchange.CallRights;
 import baton.steps.calls.Catalogue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OpenApiTest {
@@ -52,6 +53,22 @@ class OpenApiTest {
     assertThat(schemas.has("OpenApiTestOrderView")).isFalse();
     assertThat(schemas.get(Order.View.class.getCanonicalName()).toString()).contains("cents");
     assertThat(schemas.get(OrderView.class.getCanonicalName()).toString()).contains("rival");
+  }
+
+  record Totals(Map<Order.View, Long> byOrder) {
+    @Workflow
+    public static Totals show() {
+      return new Totals(Map.of());
+    }
+  }
+
+  @Test
+  void aMapWithRecordsAsKeysIsAnArrayOfEntries() {
+    JsonNode map =
+        schemasOf(Totals.class, Order.View.class)
+            .at("/OpenApiTestTotals/properties/byOrder/anyOf/0");
+
+    assertThat(map.at("/items/required")).hasToString("[\"key\",\"value\"]");
   }
 
   private static JsonNode schemasOf(Class<?>... classes) {
