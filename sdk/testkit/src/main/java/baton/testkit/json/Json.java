@@ -3,7 +3,6 @@ package baton.testkit.json;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.JsonInput;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -15,6 +14,7 @@ import com.fasterxml.jackson.databind.node.ValueNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.Objects;
 
 /** JSON trees whose numbers are exact. */
 public final class Json {
@@ -29,9 +29,20 @@ public final class Json {
   private Json() {}
 
   public static JsonNode parse(String text) {
-    try {
-      return MAPPER.readTree(text);
-    } catch (JsonProcessingException e) {
+    try (JsonParser parser = MAPPER.createParser(text)) {
+      JsonNodeFactory nodes =
+          new JsonNodeFactory() {
+            @Override
+            public ValueNode numberNode(BigDecimal value) {
+              // Only a double is written again with its sign.
+              return value.signum() == 0 && hasSign(parser)
+                  ? numberNode(-0.0)
+                  : super.numberNode(value);
+            }
+          };
+      return Objects.requireNonNullElse(
+          MAPPER.reader(nodes).<JsonNode>readTree(parser), NODES.missingNode());
+    } catch (IOException e) {
       throw new IllegalArgumentException("not JSON: " + text, e);
     }
   }

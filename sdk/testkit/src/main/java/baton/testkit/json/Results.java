@@ -127,6 +127,7 @@ public final class Results {
       case Boolean flag -> NODES.booleanNode(flag);
       case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
       case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());
+      case Number zero when zero.equals(-0.0) || zero.equals(-0.0f) -> NODES.numberNode(-0.0);
       case BigDecimal number when Fields.isJdk(number) -> specified(NODES.numberNode(number));
       case Number number when Fields.isJdk(number) ->
           NODES.numberNode(new BigDecimal(number.toString()));
