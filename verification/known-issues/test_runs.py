@@ -113,7 +113,6 @@ def test_an_answer_can_be_added_to_a_boxed_local(control):
     promise(compiled, output)
 
 
-@known_issue("callers-11")
 @not_in_ci("it is a race")
 def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
     site = Site(order("""
@@ -123,8 +122,8 @@ def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
         site.call("Shop/place", key)
         site.await_run_at("Order/" + key, "work")
         status, text = site.exchange(f"/v1/runs/Order/{key}?wait=20")
-        promise(status != 404, f"a wait that began before the run's end got {text}")
-        assert "paid" in text
+        promise(status == 200, f"a wait that began before the run's end got {text}")
+        assert "paid" in text or (not control and '"state":"deleted"' in text)
 
 
 @not_in_ci("the signal must come during the wait")

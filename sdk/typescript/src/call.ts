@@ -16,6 +16,7 @@ export type RunState<R> = { asOf: bigint } & (
   | { state: "waiting"; at: string }
   | { state: "done"; result: R }
   | { state: "cancelled" }
+  | { state: "deleted" }
 );
 
 /** A workflow, and the key of its entity unless it is static. */

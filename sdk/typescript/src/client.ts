@@ -52,7 +52,7 @@ export class BatonClient {
     const end = performance.now() + waitMillis;
     while (true) {
       const found = run.stateFrom(await this.#poll(path, end));
-      if (found.state === "done" || found.state === "cancelled" || performance.now() >= end) return found;
+      if ((found.state !== "new" && found.state !== "waiting") || performance.now() >= end) return found;
     }
   }
 

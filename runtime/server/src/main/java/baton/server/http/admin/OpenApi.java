@@ -73,7 +73,7 @@ final class OpenApi {
     ObjectNode state = Schemas.typed("object");
     state.putArray("required").add("state").add("asOf");
     ObjectNode members = state.putObject("properties");
-    members.set("state", Schemas.choice(List.of("new", "waiting", "done", "cancelled")));
+    members.set("state", Schemas.choice(List.of("new", "waiting", "done", "cancelled", "deleted")));
     members.set("at", Schemas.typed("string"));
     members.set("result", result);
     members.set("asOf", Schemas.typed("integer").put("format", "int64"));

@@ -46,7 +46,7 @@ public final class RunRoutes {
     exchange.rights.requireRuns(className);
     Query query = new Query(exchange.head.uri(), "wait", "key");
     Duration patience = query.text("wait").map(RunRoutes::patience).orElse(Duration.ZERO);
-    poll(exchange, className, query.key(keyInPath), patience);
+    poll(exchange, className, query.key(keyInPath), patience, false);
   }
 
   public void cancel(HttpExchange exchange, String className, String key) {
@@ -62,7 +62,12 @@ public final class RunRoutes {
     return wanted.compareTo(LONGEST_WAIT) < 0 ? wanted : LONGEST_WAIT;
   }
 
-  private void poll(HttpExchange exchange, String className, String key, Duration patience) {
+  private void poll(
+      HttpExchange exchange,
+      String className,
+      String key,
+      Duration patience,
+      boolean wasUnfinished) {
     Program program = calls.runnableProgram();
     byte[] read;
     try {
@@ -80,7 +85,10 @@ public final class RunRoutes {
           SubmissionReply reply = callGroup.reply(0);
           long waitedNanos = System.nanoTime() - exchange.arrivedNanos();
           long leftNanos = patience.toNanos() - waitedNanos;
-          if (leftNanos <= 0 || !isUnfinished(reply)) {
+          if (wasUnfinished && isNotFound(reply)) {
+            exchange.respond(statusAsOf("{\"state\":\"deleted\"}", reply));
+            return;
+          } else if (leftNanos <= 0 || !isUnfinished(reply)) {
             exchange.respond(describe(reply, className + "/" + key));
             return;
           }
@@ -97,7 +105,7 @@ public final class RunRoutes {
                       exchange.requireAdmitted();
                       exchange.respond(describe(reply, className + "/" + key));
                     } else {
-                      poll(exchange, className, key, patience);
+                      poll(exchange, className, key, patience, true);
                     }
                   });
         });
@@ -111,15 +119,22 @@ public final class RunRoutes {
 
   private static Response describe(SubmissionReply reply, String run) {
     if (reply != null && reply.status() == SubmissionReply.Status.READ) {
-      String status = ResultDetails.resultIn(new String(reply.body(), StandardCharsets.UTF_8));
-      String json =
-          status.substring(0, status.length() - 1) + ",\"asOf\":" + reply.position() + "}";
-      return Response.json(json.getBytes(StandardCharsets.UTF_8));
-    } else if (reply != null && begins(reply, "{\"type\":\"baton.NotFound\"")) {
+      return statusAsOf(
+          ResultDetails.resultIn(new String(reply.body(), StandardCharsets.UTF_8)), reply);
+    } else if (isNotFound(reply)) {
       throw new Refusal(Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(run));
     }
     JsonWriter json = new JsonWriter();
     return Response.json(ReplyJson.reply(null, reply, json), json);
+  }
+
+  private static Response statusAsOf(String status, SubmissionReply read) {
+    String json = status.substring(0, status.length() - 1) + ",\"asOf\":" + read.position() + "}";
+    return Response.json(json.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static boolean isNotFound(SubmissionReply reply) {
+    return reply != null && begins(reply, "{\"type\":\"baton.NotFound\"");
   }
 
   /** Baton itself writes the first member of these bodies, so their beginning is enough. */
