@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from harness.host import HOME
-from marks import downloads, known_issue, not_in_ci, promise
+from marks import downloads, not_in_ci, promise
 from rig import PATIENCE_SECONDS, Client, Site, app, attempt, baton, begin, entry, jar, receiver, response, send, wait, write
 from toolchains import java_home, jdk, maven
 

@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import IMPORTS, Client, Site, app, baton, connect, jar, wait, write
 from toolchains import CLASS_PATH, jdk
 

@@ -41,7 +41,8 @@ def fits(value, schema, named):
         return all(fits(element, schema["items"], named) for element in value)
     if isinstance(value, dict):
         parts = {name: schema.get("properties", {}).get(name, schema["additionalProperties"]) for name in value}
-        return set(schema.get("required", [])) <= set(value) and all(parts[name] and fits(value[name], parts[name], named) for name in value)
+        is_whole = set(schema.get("required", [])) <= set(value)
+        return is_whole and all(parts[name] and fits(value[name], parts[name], named) for name in value)
     return True
 
 

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from marks import downloads, known_issue, not_in_ci, promise
+from marks import downloads, not_in_ci, promise
 from rig import Site, app, attempt, background, receiver, response, send, wait
 from toolchains import KOTLIN, kotlin
 
