@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.abi.run.Compatibility;
 import baton.engine.cluster.port.ProgramLoader;
@@ -17,6 +18,11 @@ final class LoadedPrograms implements ProgramLoader {
     return Boolean.getBoolean("baton.trace")
         ? baton.steps.run.Programs.loadTracing(code)
         : baton.steps.run.Programs.load(code);
+  }
+
+  @Override
+  public boolean isOfEarlierCompiler(byte[] code) {
+    return CompilerVersion.isEarlier(new JarLoader(code));
   }
 
   @Override

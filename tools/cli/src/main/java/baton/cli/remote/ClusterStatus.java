@@ -1,5 +1,6 @@
 package baton.cli.remote;
 
+import baton.abi.jar.CompilerVersion;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.ProgramCache;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -120,6 +121,12 @@ final class ClusterStatus {
     // A receiver's trouble is no reason to hold up a restart, so it does not fail the command.
     List<String> problems = new ArrayList<>(problems());
     problems.addAll(backlogs.warnings());
+    // Nor is code that an earlier release compiled.
+    if (json.path("hasEarlierCompilersCode").asBoolean()
+        && json.at("/gauges/cluster_version").asInt() >= CompilerVersion.CLUSTER_VERSION) {
+      problems.add(
+          "The code lacks the fixes of this release's compiler. Deploy the same class files again, with this release's command.");
+    }
     lines.addAll(problems.isEmpty() ? List.of("No problem found.") : problems);
     return lines;
   }

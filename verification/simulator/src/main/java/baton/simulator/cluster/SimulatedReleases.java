@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.ProgramLoader;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SearchPlan;
@@ -70,6 +71,11 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
   }
 
   @Override
+  public boolean isOfEarlierCompiler(byte[] code) {
+    return programs.get(code[0]).compiler() != CompilerRelease.NEWEST;
+  }
+
+  @Override
   public Function<byte[], List<String>> obstaclesTo(byte[] nextCode, BitSet storedKinds) {
     return earlierCode -> obstacles(earlierCode, nextCode, storedKinds);
   }
@@ -87,7 +93,10 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
   @Override
   public Review review(
       byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
-    if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
+    if (isOfEarlierCompiler(nextCode)) {
+      return new Review(
+          List.of(), List.of("An earlier compiler made it."), nextCode, SearchPlan.NONE);
+    } else if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
       SearchPlan dropped = new SearchPlan(new TreeMap<>(Map.of(0, "Note")), List.of(), Set.of());
       byte[] bytes = dropped.toBytes();
       byte[] logged = ByteBuffer.allocate(1 + bytes.length).put(nextCode[0]).put(bytes).array();

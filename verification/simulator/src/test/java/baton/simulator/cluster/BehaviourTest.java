@@ -16,6 +16,7 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import baton.steps.upgrade.AcceptedLosses;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -267,6 +268,25 @@ class BehaviourTest extends ClusterFixture {
     assertThat(resultOf(1, consent, first, true).wasRunning()).isFalse();
     assertThat(resultOf(1, consent, first, true).wasRunning()).isTrue();
     assertThat(resultOf(1, consent, Optional.empty(), true).wasRunning()).isFalse();
+  }
+
+  @Test
+  void theRunningCodeOfAnEarlierCompilerIsRefusedAndNotConfirmed() {
+    Program usual = programs.getFirst();
+    programs.set(
+        0,
+        (Program)
+            Proxy.newProxyInstance(
+                Program.class.getClassLoader(),
+                new Class<?>[] {Program.class},
+                (_, method, arguments) ->
+                    method.getName().equals("compiler")
+                        ? CompilerRelease.V0_3_0
+                        : method.invoke(usual, arguments)));
+    form(3);
+
+    assertThat(resultOf(0, AcceptedLosses.NONE, Optional.empty(), true).refusal())
+        .hasValue("An earlier compiler made it.");
   }
 
   private DeployResult resultOf(

@@ -85,7 +85,10 @@ final class Reviewer {
     String hash = ProgramCache.hashOf(request.code());
     boolean isLate = !request.replacedHash().orElse(present.hash()).equals(present.hash());
     // What a deploy drops, it drops from unchanged code too. A late one of that code is a retry.
-    if (hash.equals(present.givenHash()) && (isLate || !request.consent().dropsAnything())) {
+    // An old command's jar is never "running already", which would pass for the end of an upgrade.
+    if (hash.equals(present.givenHash())
+        && (isLate || !request.consent().dropsAnything())
+        && !programLoader.isOfEarlierCompiler(request.code())) {
       return new Verdict(new DeployResult(List.of(), Optional.empty(), true, present.hash()));
     } else if (isLate) {
       return new Verdict(DeployResult.OVERTAKEN);

@@ -12,6 +12,9 @@ public interface ProgramLoader {
   /** Throws, with a message for the operator, if this process cannot run that code. */
   Program load(byte[] code);
 
+  /** Whether it is such that {@link #review} refuses it, though it may go on running. */
+  boolean isOfEarlierCompiler(byte[] code);
+
   /**
    * Gives for any earlier code the reasons why the next code could not read what that stored, if
    * any. This and the function throw as {@link #load} does.

@@ -16,6 +16,7 @@ import baton.server.http.exchange.Response;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Endpoint;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import baton.steps.upgrade.AcceptedLosses;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -72,6 +73,10 @@ public final class AdminRoutes {
     Map<String, Object> status = new LinkedHashMap<>(backend.admin().status());
     status.put("ready", backend.isReady());
     status.put("hasOutdatedCode", backend.hasOutdatedCode());
+    status.put(
+        "hasEarlierCompilersCode",
+        backend.program() instanceof Program program
+            && program.compiler() != CompilerRelease.NEWEST);
     status.put("http", metrics.summary());
     return json(status);
   }
