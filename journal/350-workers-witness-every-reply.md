@@ -32,3 +32,12 @@ It still only stays out. To stop the cluster would make the requests unreadable 
 ## Cost
 
 Each reply waits for one sync of a page, and under load for the one in flight too.
+
+We ran `baton bench --workers 4 --scale 0.01 --rate 20000 --seconds 15 --warmup 20` before and after, in turn, on one idle machine with 32 cores and one virtual disk. Each run had a new seed, and passed its audit.
+
+| | sold a second | p99 in ms |
+| --- | --- | --- |
+| before | 18,748; 18,840; 18,835 | 41.7; 41.7; 41.0 |
+| after | 18,842; 18,883; 18,817 | 42.5; 42.2; 39.9 |
+
+The median p99 rose by 0.5 ms, which is less than the spread of the later runs. We measured neither the peak rate nor a disk with slow syncs. The workers' own times of each stage leave this wait out.
