@@ -191,7 +191,6 @@ def test_a_large_workers_request_may_change_many_entities_of_small_ones(control)
         assert site.get("/v1/requests/" + id)["status"] == "committed"
 
 
-@known_issue("state-4")
 @not_in_ci(FILLS_HEAPS)
 def test_the_input_since_the_last_snapshot_fills_no_heap(control):
     site, stalled = Site(app(CELLS), workers=2, heap_megabytes=384), Path("stalled")

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ControlLogTest {
@@ -212,6 +213,27 @@ class ControlLogTest {
 
     assertThatThrownBy(() -> ControlLogState.read(skipping)).hasMessageContaining("skipped");
     assertThatThrownBy(() -> before.readOn(skipping)).hasMessageContaining("skipped");
+  }
+
+  @Test
+  void theStreamIsNeverHeldWhole() {
+    ControlLogState before = ControlLogState.read(log);
+    link(founded, manifest(0, 5));
+    Log tooLong =
+        new MemoryLog() {
+          @Override
+          public List<Entry> readFrom(int stream, long offset) {
+            throw new AssertionError("it may not fit the heap");
+          }
+
+          @Override
+          public void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+            log.visitFrom(stream, offset, visitor);
+          }
+        };
+
+    assertThat(ControlLogState.read(tooLong).batches()).containsExactly(batch(0, 5));
+    assertThat(before.readOn(tooLong).batches()).containsExactly(batch(0, 5));
   }
 
   @Test

@@ -4,6 +4,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Appends no more at a time than the link to the log has lately carried in about a second. An
@@ -61,6 +62,11 @@ final class SteppedLog implements Log {
   @Override
   public List<Entry> readFrom(int stream, long offset) {
     return log.readFrom(stream, offset);
+  }
+
+  @Override
+  public void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+    log.visitFrom(stream, offset, visitor);
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -127,6 +128,13 @@ public final class FileLog implements PurgeableLog, Closeable {
     return index.places(stream).tailMap(offset, true).keySet().stream()
         .map(each -> new Entry(each, read(stream, each)))
         .toList();
+  }
+
+  @Override
+  public synchronized void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+    for (long each : index.places(stream).tailMap(offset, true).keySet()) {
+      visitor.accept(new Entry(each, read(stream, each)));
+    }
   }
 
   /** Takes effect on disk when the next segment begins. */

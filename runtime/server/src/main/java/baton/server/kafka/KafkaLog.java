@@ -183,13 +183,30 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   @Override
   public List<Entry> readFrom(int stream, long offset) {
+    long knownEnd = endToRead(stream);
+    return reading(reader -> reader.readFrom(stream, offset, knownEnd));
+  }
+
+  @Override
+  public void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+    long knownEnd = endToRead(stream);
+    AtomicLong next = new AtomicLong(offset); // A read that is made again goes on from here.
+    Consumer<Entry> once = visitor.andThen(entry -> next.set(entry.offset() + 1));
+    reading(
+        reader -> {
+          reader.visitFrom(stream, next.get(), knownEnd, once);
+          return null;
+        });
+  }
+
+  /** The least that a read to the end of that stream must reach. */
+  private long endToRead(int stream) {
     // A deposed broker answers promptly, so a worker that only reads would never leave it.
     // The objections are read so often that they would take every turn.
     if (stream != Streams.OBJECTIONS) {
       checkEndIfDue(nextReadCheckNanos, stream, _ -> {});
     }
-    long knownEnd = knownEnds.of(stream);
-    return reading(reader -> reader.readFrom(stream, offset, knownEnd));
+    return knownEnds.of(stream);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -87,8 +88,24 @@ final class KafkaReader implements AutoCloseable {
     return records;
   }
 
-  /** Fails if the broker shows less than the known end. */
+  /** What {@link #visitFrom} visits after the last gap. */
   List<Entry> readFrom(int stream, long offset, long knownEnd) {
+    List<Entry> entries = new ArrayList<>();
+    visitFrom(
+        stream,
+        offset,
+        knownEnd,
+        entry -> {
+          if (!entries.isEmpty() && entry.offset() != entries.getLast().offset() + 1) {
+            entries.clear();
+          }
+          entries.add(entry);
+        });
+    return entries;
+  }
+
+  /** It skips what is trimmed meanwhile, and fails if the broker shows less than the known end. */
+  void visitFrom(int stream, long offset, long knownEnd, Consumer<Entry> visitor) {
     TopicPartition partition = turnTo(stream);
     long end = endOf(partition);
     if (end < knownEnd) {
@@ -97,11 +114,11 @@ final class KafkaReader implements AutoCloseable {
               .formatted(partition, end, knownEnd));
     }
     try {
-      return readRange(partition, offset, end);
+      visitRange(partition, offset, end, visitor);
     } catch (OffsetOutOfRangeException trimmed) {
       long first = startOf(partition);
       // The trim may have gone past the end that was read before it.
-      return readRange(partition, Math.max(offset, first), Math.max(end, endOf(partition)));
+      visitRange(partition, Math.max(offset, first), Math.max(end, endOf(partition)), visitor);
     }
   }
 
@@ -125,12 +142,12 @@ final class KafkaReader implements AutoCloseable {
     }
   }
 
-  private List<Entry> readRange(TopicPartition partition, long from, long end) {
-    List<Entry> entries = new ArrayList<>();
-    for (long next = from; next < end; next = entries.getLast().offset() + 1) {
-      entries.addAll(recordsAt(partition, next));
+  private void visitRange(TopicPartition partition, long from, long end, Consumer<Entry> visitor) {
+    for (long next = from; next < end; ) {
+      List<Entry> some = recordsAt(partition, next);
+      some.forEach(visitor);
+      next = some.getLast().offset() + 1;
     }
-    return entries;
   }
 
   /**

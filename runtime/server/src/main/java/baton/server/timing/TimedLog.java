@@ -33,6 +33,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+    log.visitFrom(stream, offset, visitor);
+  }
+
+  @Override
   public void confirmEnd(int stream) {
     log.confirmEnd(stream);
   }

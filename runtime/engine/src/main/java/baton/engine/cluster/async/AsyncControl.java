@@ -50,11 +50,14 @@ public sealed interface AsyncControl {
   record FullOfChanges(@Tag(1) boolean isFull) implements AsyncControl {}
 
   /**
-   * The sender's {@code budgetBytes} and environment. Each member says them once, before the
+   * The sender's {@code budgetBytes}, environment and heap. Each member says them once, before the
    * replay.
+   *
+   * @param heapBytes zero from a worker of 0.3.0
    */
   @Tag(6)
-  record MemoryBudget(@Tag(1) long bytes, @Tag(2) String environment) implements AsyncControl {
+  record MemoryBudget(@Tag(1) long bytes, @Tag(2) String environment, @Tag(3) long heapBytes)
+      implements AsyncControl {
     /** Heaps that are meant to be equal differ a little. */
     boolean isClearlyBelow(long otherBytes) {
       return otherBytes - bytes > bytes / 4;

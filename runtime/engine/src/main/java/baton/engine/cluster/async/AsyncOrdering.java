@@ -168,6 +168,9 @@ final class AsyncOrdering implements Ordering {
 
   void heard(int worker, AsyncControl.MemoryBudget budget) {
     budgets.put(worker, budget);
+    if (budget.heapBytes() > 0) {
+      manifests.tailBudget().fitHeap(budget.heapBytes());
+    }
     replayIfReady();
   }
 
@@ -279,6 +282,7 @@ final class AsyncOrdering implements Ordering {
         /* hasUncommitted= */ hasPlaced && manifests.settledPosition() < placedEnd,
         /* allowsCut= */ isReplaying ? needsCut : sequencer.allowsCut(),
         /* needsCut= */ needsCut
+            || manifests.tailBudget().isHalfSpent()
             || 2 * (placedCount - snapshotCount) >= settings.maxUnsnapshotted(),
         /* isAllInSnapshot= */ !isReplaying
             && placedEnd == reachedEnd
@@ -370,6 +374,7 @@ final class AsyncOrdering implements Ordering {
         isDraining
             || needsCut
             || fullCount > 0
+            || manifests.tailBudget().isSpent()
             || placedCount - snapshotCount >= settings.maxUnsnapshotted();
     if (sequencer == null || !sequencer.hasSeals() || (isPaused && sequencer.allowsCut())) {
       return;

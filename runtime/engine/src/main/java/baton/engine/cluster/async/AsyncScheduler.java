@@ -336,7 +336,9 @@ public final class AsyncScheduler implements Scheduler {
 
   private AsyncControl.MemoryBudget ownBudget() {
     return new AsyncControl.MemoryBudget(
-        context.settings().tuning().budgetBytes(), context.ports().platform().environment());
+        context.settings().tuning().budgetBytes(),
+        context.ports().platform().environment(),
+        context.ports().platform().heapBytes());
   }
 
   private void receiveEarly() {

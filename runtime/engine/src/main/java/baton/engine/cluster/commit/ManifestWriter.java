@@ -18,6 +18,7 @@ import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Records the manifests of a {@link CommitQueue} in the control log, for one generation. It also
@@ -40,6 +41,8 @@ public final class ManifestWriter {
 
   /** The settled batches that have a position beyond the latest snapshot, in order. */
   private final List<LoggedBatch> unsnapshotted;
+
+  private final TailBudget tailBudget = new TailBudget();
 
   /** Null until the replay has ended. */
   private CommitQueue queue;
@@ -83,6 +86,7 @@ public final class ManifestWriter {
       timeMillis = logged.batch().timeMillis();
       horizonMillis = Math.max(horizonMillis, logged.batch().idRules().horizonMillis());
       logged.parts().forEach(streamOffsets::note);
+      tailBudget.add(logged.parts());
     }
     first =
         new Batch(
@@ -134,7 +138,8 @@ public final class ManifestWriter {
       long memoryBytes,
       int runner) {
     if (parts.size() == 1 && parts.getFirst() instanceof Payload.InlinePayload(byte[] input)) {
-      if (inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()) {
+      if (tailBudget.isHalfSpent()
+          || inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()) {
         context.telemetry().count("overflowed_input_bytes", input.length);
         overflow.add(
             input,
@@ -176,7 +181,13 @@ public final class ManifestWriter {
   }
 
   public void snapshotted(long position) {
-    unsnapshotted.removeIf(logged -> logged.endPosition() <= position);
+    Predicate<LoggedBatch> isHeld = logged -> logged.endPosition() <= position;
+    unsnapshotted.stream().filter(isHeld).forEach(logged -> tailBudget.remove(logged.parts()));
+    unsnapshotted.removeIf(isHeld);
+  }
+
+  public TailBudget tailBudget() {
+    return tailBudget;
   }
 
   /**
@@ -213,6 +224,7 @@ public final class ManifestWriter {
     context.telemetry().count("manifests_committed", 1);
     context.telemetry().count("manifest_nanos", context.clock().monotonicNanos() - startNanos);
     queue.committed();
+    manifest.batches().forEach(listed -> tailBudget.add(listed.parts()));
     for (LoggedBatch logged : unsettled.add(manifest)) {
       unsnapshotted.add(logged);
       settledPosition = logged.endPosition();

@@ -9,14 +9,16 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +65,7 @@ public final class ControlLogState {
 
   /** Blocks. */
   public static ControlLogState read(Log log) {
-    return of(entriesFrom(log, 0));
+    return Fold.from(log, 0).finish();
   }
 
   /**
@@ -72,10 +74,10 @@ public final class ControlLogState {
    * few seconds, which under load is tens of megabytes.
    */
   public static ControlLogState readSince(Log log, Snapshot committed) {
-    List<Log.Entry> tail = entriesFrom(log, committed.streamOffsets().get(Streams.CONTROL));
+    Fold tail = Fold.from(log, committed.streamOffsets().get(Streams.CONTROL));
     try {
       if (!tail.isEmpty()) {
-        return of(tail);
+        return tail.finish();
       }
     } catch (LogUnavailable _) {
       // A log that has gone back lacks that snapshot, and only the whole says where it ends.
@@ -83,20 +85,65 @@ public final class ControlLogState {
     return read(log);
   }
 
-  private static ControlLogState of(List<Log.Entry> logged) {
-    ControlLogState logState = new ControlLogState();
-    if (logged.isEmpty()) {
+  /**
+   * Builds a state one record at a time, since the stream may hold far more than what follows its
+   * last snapshot. After a gap it starts again, as in a log that was trimmed up to there.
+   */
+  private static final class Fold implements Consumer<Log.Entry> {
+    private static final long NONE = -1;
+
+    /** The records so far, while none of them is known to be committed. */
+    private final List<Log.Entry> unanchored = new ArrayList<>();
+
+    /** Null until one is. */
+    private ControlLogState logState;
+
+    private long start = NONE;
+    private long end = NONE;
+    private long skipped = NONE;
+
+    static Fold from(Log log, long offset) {
+      Fold fold = new Fold();
+      log.visitFrom(Streams.CONTROL, offset, fold);
+      return fold;
+    }
+
+    @Override
+    public void accept(Log.Entry entry) {
+      if (entry.offset() != end) {
+        skipped = end;
+        start = entry.offset();
+        logState = start == 0 ? new ControlLogState() : null;
+        unanchored.clear();
+      }
+      end = entry.offset() + 1;
+      if (logState != null) {
+        logState.follow(entry);
+        return;
+      }
+      unanchored.add(entry);
+      if (ControlRecord.from(entry) instanceof LeaderAppend append
+          && append.previous() >= start
+          && append.previous() < end) {
+        int anchor = (int) (append.previous() - start);
+        logState = before(unanchored.get(anchor));
+        unanchored.subList(anchor, unanchored.size()).forEach(logState::follow);
+        unanchored.clear();
+      }
+    }
+
+    boolean isEmpty() {
+      return start == NONE;
+    }
+
+    ControlLogState finish() {
+      if (isEmpty()) {
+        return new ControlLogState();
+      } else if (logState == null || !logState.isWhole(start)) {
+        throw skipped == NONE ? trimmedMeanwhile() : skipOf(skipped);
+      }
       return logState;
     }
-    long start = logged.getFirst().offset();
-    List<ControlRecord> records = logged.stream().map(ControlRecord::from).toList();
-    logState.nextOffset = start == 0 ? 0 : logState.anchor(records, start);
-    for (long end = start + records.size(); logState.nextOffset < end; logState.nextOffset++) {
-      int index = (int) (logState.nextOffset - start);
-      logState.follow(records.get(index), logged.get(index));
-    }
-    logState.checkWhole(start);
-    return logState;
   }
 
   /**
@@ -104,20 +151,26 @@ public final class ControlLogState {
    * state, changed, or a new one if the log no longer has those few.
    */
   public ControlLogState readOn(Log log) {
-    int count = unsettled.size();
-    long from = nextOffset - count;
-    List<Log.Entry> logged = entriesFrom(log, from);
-    if (logged.size() < count
-        || (!logged.isEmpty() && logged.getFirst().offset() != from)
-        || IntStream.range(0, count)
-            .anyMatch(i -> !Arrays.equals(logged.get(i).bytes(), unsettled.get(i).bytes()))) {
-      return read(log);
+    Sequel sequel = new Sequel();
+    log.visitFrom(Streams.CONTROL, sequel.expected, sequel);
+    return sequel.fits && sequel.known.isEmpty() ? this : read(log);
+  }
+
+  /** Follows new records, as long as the unsettled ones before them are unchanged. */
+  private final class Sequel implements Consumer<Log.Entry> {
+    final Queue<Log.Entry> known = new ArrayDeque<>(unsettled);
+    long expected = nextOffset - known.size();
+    boolean fits = true;
+
+    @Override
+    public void accept(Log.Entry entry) {
+      fits &= entry.offset() == expected++;
+      if (!known.isEmpty()) {
+        fits &= Arrays.equals(entry.bytes(), known.remove().bytes());
+      } else if (fits) {
+        follow(entry);
+      }
     }
-    for (Log.Entry entry : logged.subList(count, logged.size())) {
-      follow(ControlRecord.from(entry), entry);
-      nextOffset++;
-    }
-    return this;
   }
 
   /** Blocks. A record that is missing between two others may have been committed. */
@@ -126,7 +179,7 @@ public final class ControlLogState {
     for (int i = 1; i < logged.size(); i++) {
       long expected = logged.get(i - 1).offset() + 1;
       if (logged.get(i).offset() != expected) {
-        throw new LogUnavailable("a read of the control log skipped offset " + expected);
+        throw skipOf(expected);
       }
     }
     return logged;
@@ -275,28 +328,25 @@ public final class ControlLogState {
   }
 
   /**
-   * Finds where to start in a log whose beginning was trimmed: the earliest record that a later
-   * append names as its predecessor, and which is therefore known to be committed.
+   * Where to start in a log whose beginning was trimmed. The anchor is a record that a later append
+   * names as its predecessor, and which is therefore known to be committed.
    */
-  private long anchor(List<ControlRecord> records, long start) {
-    long offset =
-        records.stream()
-            .mapToLong(record -> record instanceof LeaderAppend append ? append.previous() : -1)
-            .filter(previous -> previous >= start && previous < start + records.size())
-            .min()
-            .orElseThrow(ControlLogState::trimmedMeanwhile);
-    switch (records.get((int) (offset - start))) {
-      case Claim claim -> generation = claim.deposes();
+  private static ControlLogState before(Log.Entry anchor) {
+    ControlLogState logState = new ControlLogState();
+    switch (ControlRecord.from(anchor)) {
+      case Claim claim -> logState.generation = claim.deposes();
       case LeaderAppend append -> {
-        generation = append.generation();
-        lastCommitted = append.previous();
+        logState.generation = append.generation();
+        logState.lastCommitted = append.previous();
       }
-      case LeaderProbe _ -> throw new LogUnavailable("no link can follow offset " + offset);
+      case LeaderProbe _ ->
+          throw new LogUnavailable("no link can follow offset " + anchor.offset());
     }
-    return offset;
+    return logState;
   }
 
-  private void follow(ControlRecord record, Log.Entry entry) {
+  private void follow(Log.Entry entry) {
+    ControlRecord record = ControlRecord.from(entry);
     long offset = entry.offset();
     unsettled.add(entry);
     switch (record) {
@@ -314,6 +364,7 @@ public final class ControlLogState {
       case Claim _, LeaderAppend _ -> {}
       case LeaderProbe _ -> probedLeader = true;
     }
+    nextOffset = offset + 1;
   }
 
   private void committed(long offset) {
@@ -362,20 +413,15 @@ public final class ControlLogState {
     ClusterVersion.requireReadable(version);
   }
 
-  private void checkWhole(long start) {
+  private boolean isWhole(long start) {
     if (snapshot == null || roster == null) {
-      if (start > 0) {
-        throw trimmedMeanwhile();
-      }
-      return;
+      return start == 0;
     }
     long end = batches.isEmpty() ? snapshot.position() : batches.getLast().endPosition();
     // Until the first batch after a restore is committed, the settled position is where it begins.
     long settled = unsettledBatches.settledPosition();
-    if (!isUnbroken(snapshot.position(), batches)
-        || (end < settled && !timeline.skips(end, settled))) {
-      throw trimmedMeanwhile();
-    }
+    return isUnbroken(snapshot.position(), batches)
+        && (end >= settled || timeline.skips(end, settled));
   }
 
   /** Whether the batches have every position from that one on, but for those that restores skip. */
@@ -394,5 +440,9 @@ public final class ControlLogState {
 
   private static LogUnavailable trimmedMeanwhile() {
     return new LogUnavailable("the control log lacks its last snapshot or a manifest after it");
+  }
+
+  private static LogUnavailable skipOf(long offset) {
+    return new LogUnavailable("a read of the control log skipped offset " + offset);
   }
 }

@@ -32,11 +32,19 @@ public interface Log {
 
   /**
    * Every durable record from that offset, or from the first untrimmed one if that is later, to the
-   * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only on the
-   * control stream, which is short, and to look for objections. Other records may yet take the
-   * place of those that follow the last acknowledged append.
+   * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only for
+   * the end of the control stream, and to look for objections. Other records may yet take the place
+   * of those that follow the last acknowledged append.
    */
   List<Entry> readFrom(int stream, long offset);
+
+  /**
+   * Visits the same records, without holding them all. If a trim overtakes it, the visitor sees a
+   * gap. A log that is in memory anyway need not override it.
+   */
+  default void visitFrom(int stream, long offset, Consumer<Entry> visitor) {
+    readFrom(stream, offset).forEach(visitor);
+  }
 
   /**
    * Makes later reads of that stream hold all that anybody had been acknowledged before this call,

@@ -119,7 +119,7 @@ class AsyncOrderingTest {
             new StreamOffsets(Snapshot.first(1, 1)),
             ControlLogState.read(new MemoryLog()),
             new ClusterClock(clock, telemetry));
-    leader.heard(0, new AsyncControl.MemoryBudget(1 << 20, "usual"));
+    leader.heard(0, new AsyncControl.MemoryBudget(1 << 20, "usual", 1 << 30));
     leader.serve();
     leader.replayed(new AsyncControl.Replayed(0, 0, 0, 0, true));
     return leader;
