@@ -161,7 +161,6 @@ def test_a_call_that_needs_the_large_worker_does_not_abort_while_that_restarts(c
     promise(outcome == expected, f"a call that commits with no fault has the final reply {outcome}")
 
 
-@known_issue("state-1")
 @not_in_ci("the kill must come before the next snapshot")
 def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
     site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=400).with_large_worker(4096), 190, 1_000_000)

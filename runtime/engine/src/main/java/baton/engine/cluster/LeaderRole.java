@@ -188,7 +188,9 @@ final class LeaderRole {
         !going || progress.hasUncommitted(), progress.committedPosition());
     stragglerDetector.tick(monitor, snapshotCoordinator.isLate(), isReplayAdvancing);
     isStopping |= going && reconfigurator.isClusterStopping();
-    if (isStopping) {
+    if (ordering.needsLargerWorker()) {
+      reconfigurator.planWithAnyJoiner().ifPresent(this::handOver);
+    } else if (isStopping) {
       drainToStop();
     } else if (going) {
       snapshotCoordinator.tick();

@@ -36,6 +36,14 @@ public final class ReplayCoordinator {
     /** Every owner has just that state. Have them all cut a snapshot, and then {@link #resume}. */
     void paused(CutPoint at);
 
+    /**
+     * Like {@link #paused}, but a call after that point does not fit this worker's heap. Only a
+     * larger worker can get further.
+     */
+    default void outgrown(CutPoint at) {
+      throw new IllegalStateException("a call after position " + at.position() + " does not fit");
+    }
+
     /** Every owner has that state, and each batch has given the results that it first did. */
     void ended(CutPoint at);
   }
@@ -267,6 +275,7 @@ public final class ReplayCoordinator {
             stretchEnd,
             fingerprintKey,
             budgetBytes,
+            ports.heapBytes(),
             true);
     fetch(
         input.keys().stream()
@@ -325,7 +334,12 @@ public final class ReplayCoordinator {
         moveTo(slice.endPosition(), slice.replayed());
         writeBack(slice);
       }
-      case ReplayHost.TooLarge() -> throw new IllegalStateException("a sole host slices instead");
+      case ReplayHost.TooLarge() -> {
+        host.close(ports::run);
+        host = null;
+        stage = Stage.PAUSED;
+        listener.outgrown(reached);
+      }
     }
   }
 

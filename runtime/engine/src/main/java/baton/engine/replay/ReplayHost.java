@@ -37,7 +37,10 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   /** It cannot go on without the first of these objects, and is likely to need the others. */
   public record Waiting(List<ReplaySlot> wanted) implements Step {}
 
-  /** The budget is spent, and it may not write back before the other hosts have ended. */
+  /**
+   * The budget is spent, and it may not write back before the other hosts have ended. From a sole
+   * host it means that one call needs a larger worker.
+   */
   public record TooLarge() implements Step {}
 
   /** The effects of its calls up to that position, since the last slice. It has kept nothing. */
@@ -59,6 +62,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final long endPosition;
   private final long budgetBytes;
   private final boolean isSoleHost;
+  private final CallFootprint footprint;
   private final StepExecutor executor;
   private final Runner.Parking parking;
   private final ReplayScout scout;
@@ -101,7 +105,9 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       long endPosition,
       long fingerprintKey,
       long budgetBytes,
+      long heapBytes,
       boolean isSoleHost) {
+    footprint = new CallFootprint(budgetBytes, heapBytes);
     this.batches = batches;
     this.calls = calls;
     this.unparsed = unparsed;
@@ -133,7 +139,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
         peakBytes = Math.max(peakBytes, boundedBytes());
       }
       if (!proceed()) {
-        return isSoleHost || !isFull() ? new Waiting(wanted()) : new TooLarge();
+        return mustGiveUp() ? new TooLarge() : new Waiting(wanted());
       }
     }
     return endSlice();
@@ -196,6 +202,10 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     return waiting != null && copy.hasName(waiting.type(), waiting.key());
   }
 
+  private boolean mustGiveUp() {
+    return isSoleHost ? footprint.exceedsWorker() : isFull();
+  }
+
   private boolean isFull() {
     return boundedBytes() > budgetBytes / 100 * FULL_PERCENT;
   }
@@ -209,6 +219,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     if (uncounted != null) {
       heldBytes += uncounted.memoryBytes() - uncountedBytes;
       largestBytes = Math.max(largestBytes, uncounted.memoryBytes());
+      footprint.used(uncounted);
       uncounted = null;
     }
   }
@@ -270,6 +281,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     }
     forgetRun();
     scout.noteEnd();
+    footprint.clear();
     nextCall++;
     if (outcomes.add(batch, logged, outcome) instanceof byte[] record) {
       records.add(new Recorded(logged.call().requestId(), record));

@@ -33,6 +33,11 @@ public final class ReplayMember {
 
     /** Runs application code, always on one other thread, and then its result on this one. */
     void run(Supplier<Runnable> work);
+
+    /** The most that this worker's heap may grow to. */
+    default long heapBytes() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** In place of a worker's number, for a message to the {@link ReplayCoordinator}. */

@@ -197,7 +197,12 @@ public class ValueSlot extends Cell {
     return OVERHEAD_BYTES + Math.max(sizeBytes, decodedBytes) + grownBytes;
   }
 
-  /** The same for a value that has not been decoded. */
+  /** About what it really takes of the heap, as stored bytes and as objects. */
+  public long heapBytes() {
+    return OVERHEAD_BYTES + sizeBytes + (long) Runner.HEAP_BYTES_FOR_A_STORED_BYTE * decodedBytes;
+  }
+
+  /** The {@link #memoryBytes} of a value that has not been decoded. */
   public static int memoryBytesOf(byte[] stored) {
     return OVERHEAD_BYTES + stored.length;
   }

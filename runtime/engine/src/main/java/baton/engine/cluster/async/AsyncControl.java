@@ -80,6 +80,8 @@ public sealed interface AsyncControl {
   /**
    * From the worker that coordinates it: the replay has ended at that {@link CutPoint}, or else
    * paused there.
+   *
+   * @param needsLargerWorker whether it can get no further. A leader of 0.3.0 has it try again
    */
   @Tag(9)
   record Replayed(
@@ -87,11 +89,17 @@ public sealed interface AsyncControl {
       @Tag(2) long timeMillis,
       @Tag(3) long horizonMillis,
       @Tag(4) long digest,
-      @Tag(5) boolean hasEnded)
+      @Tag(5) boolean hasEnded,
+      @Tag(6) boolean needsLargerWorker)
       implements AsyncControl {
     static Replayed of(CutPoint at, boolean hasEnded) {
       return new Replayed(
-          at.position(), at.timeMillis(), at.horizonMillis(), at.digest(), hasEnded);
+          at.position(), at.timeMillis(), at.horizonMillis(), at.digest(), hasEnded, false);
+    }
+
+    static Replayed outgrownAt(CutPoint at) {
+      return new Replayed(
+          at.position(), at.timeMillis(), at.horizonMillis(), at.digest(), false, true);
     }
 
     CutPoint at() {

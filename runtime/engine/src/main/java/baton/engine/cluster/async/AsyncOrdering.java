@@ -111,6 +111,7 @@ final class AsyncOrdering implements Ordering {
 
   private boolean needsCut;
   private boolean isDraining;
+  private boolean needsLargerWorker;
 
   AsyncOrdering(
       SchedulerContext context,
@@ -290,6 +291,11 @@ final class AsyncOrdering implements Ordering {
   }
 
   @Override
+  public boolean needsLargerWorker() {
+    return needsLargerWorker;
+  }
+
+  @Override
   public Timeline timeline() {
     return manifests.timeline();
   }
@@ -301,7 +307,10 @@ final class AsyncOrdering implements Ordering {
 
   void replayed(AsyncControl.Replayed replayed) {
     reached = replayed.at();
-    if (!replayed.hasEnded()) {
+    if (replayed.needsLargerWorker()) {
+      needsLargerWorker = true;
+      return;
+    } else if (!replayed.hasEnded()) {
       needsCut = true;
       context.ready().accept(new Ready.Ran());
       return;

@@ -1,6 +1,7 @@
 package baton.engine.cluster.async;
 
 import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.cluster.scheduling.SchedulerContext;
@@ -97,6 +98,24 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   @Override
   public void paused(CutPoint at) {
     packets.sendToLeader(AsyncControl.Replayed.of(at, /* hasEnded= */ false));
+  }
+
+  @Override
+  public void outgrown(CutPoint at) {
+    context
+        .telemetry()
+        .notice(
+            LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER,
+            ("a request from position %d on ran on a larger worker, and does not fit this one's"
+                    + " heap of %d MB. Nothing is lost, but nothing is served until a worker of"
+                    + " that size starts")
+                .formatted(at.position(), heapBytes() >> 20));
+    packets.sendToLeader(AsyncControl.Replayed.outgrownAt(at));
+  }
+
+  @Override
+  public long heapBytes() {
+    return context.ports().platform().heapBytes();
   }
 
   @Override

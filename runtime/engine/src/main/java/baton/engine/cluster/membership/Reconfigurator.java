@@ -247,6 +247,16 @@ public final class Reconfigurator {
     return isOffered(lacking) ? Optional.of(withJoiningDisks()) : Optional.empty();
   }
 
+  /**
+   * Takes the place of {@link #tick} in a generation that cannot finish its replay, and so cannot
+   * drain. Any worker that wants to join may be the one that can, so it is taken in at once.
+   */
+  public Optional<Roster> planWithAnyJoiner() {
+    return hasPendingJoins() && turn.isDue(timeouts.heartbeatMillis())
+        ? Optional.of(withJoiningDisks())
+        : Optional.empty();
+  }
+
   private boolean isOffered(BitSet partitions) {
     return pendingJoins.all().stream().anyMatch(join -> join.onDisk().intersects(partitions));
   }

@@ -34,6 +34,9 @@ public interface Ordering {
 
   OrderProgress progress();
 
+  /** Whether the replay has met a request that no member can hold, and so will never end. */
+  boolean needsLargerWorker();
+
   /** It covers every manifest that has been recorded. */
   Timeline timeline();
 

@@ -121,7 +121,7 @@ class AsyncOrderingTest {
             new ClusterClock(clock, telemetry));
     leader.heard(0, new AsyncControl.MemoryBudget(1 << 20, "usual", 1 << 30));
     leader.serve();
-    leader.replayed(new AsyncControl.Replayed(0, 0, 0, 0, true));
+    leader.replayed(new AsyncControl.Replayed(0, 0, 0, 0, true, false));
     return leader;
   }
 
