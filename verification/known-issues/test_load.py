@@ -146,7 +146,6 @@ def test_changes_to_entities_of_megabytes_fill_no_small_heap(control):
     promise_enough_memory(site)
 
 
-@known_issue("core-5")
 @not_in_ci("the call must come while a worker is away")
 def test_a_call_that_needs_the_large_worker_does_not_abort_while_that_restarts(control):
     site = laid(Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=614).with_large_worker(4096), 1200, 40_000)

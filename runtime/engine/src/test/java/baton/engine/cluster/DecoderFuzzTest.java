@@ -106,10 +106,10 @@ class DecoderFuzzTest {
   void schedulerMessages() throws Exception {
     Stream<AsyncControl> messages =
         Stream.of(
-            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2)),
+            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true),
             new AsyncControl.ReplayBatches(
                 List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
-            new AsyncControl.Replayed(9, 1_000, 5, 7, true),
+            new AsyncControl.Replayed(9, 1_000, 5, 7, true, false),
             new AsyncControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20),
             new AsyncControl.Closed(
                 5, List.of(), List.of(new Payload.InlinePayload(new byte[20])), 7, 20));

@@ -7,6 +7,7 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Quarantine;
@@ -243,7 +244,7 @@ final class LogOracle {
       }
       case UnfinishedBase base when !base.finished().isEmpty() ->
           slicedNumber = base.start().number();
-      case AgreedSettings _, Restored _, UnfinishedBase _ -> {}
+      case AgreedSettings _, LargestWorker _, Restored _, UnfinishedBase _ -> {}
       case Timeline next -> {
         timeline = next;
         require(

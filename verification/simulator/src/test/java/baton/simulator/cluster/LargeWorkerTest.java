@@ -7,6 +7,8 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.Settings;
+import baton.steps.Facts;
+import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +19,17 @@ class LargeWorkerTest {
   private static final byte[] LARGE_CALL =
       RelayProgram.message(1, IntStream.range(0, 80).mapToObj(post -> "p" + post).toList());
 
+  /** A relay does not say that it has read the time, which a slow host must know. */
+  private static final Program TIMELESS =
+      new InterceptedProgram(
+          new RelayProgram(0, 100_000),
+          (runner, method, arguments) -> {
+            if (method.getName().matches("start|resume")) {
+              arguments[1] = new Facts(0, 0, 0, 0, ((Facts) arguments[1]).limits());
+            }
+            return method.invoke(runner, arguments);
+          });
+
   private final EventLoop eventLoop = new EventLoop(1, null);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
@@ -25,7 +38,7 @@ class LargeWorkerTest {
               .with("expectedWorkers", 3)
               .with("allocatedBytes", 1 << 20)
               .with("budgetBytes", 1 << 20),
-          new SimulatedReleases(List.of(new RelayProgram(0, 100_000)), () -> {}));
+          new SimulatedReleases(List.of(TIMELESS), () -> {}));
   private final List<SimulatedMachine> small = List.of(cluster.addMachine(), cluster.addMachine());
   private final SimulatedMachine large = cluster.addMachine();
   private final List<LifecycleEvent> notices = new ArrayList<>();
@@ -60,10 +73,41 @@ class LargeWorkerTest {
     assertThat(call("a").body()).isEqualTo(first.body());
   }
 
+  @Test
+  void aLargeCallIsHandedBackWhileItsWorkerIsAway() {
+    cluster.settings = cluster.settings.with("trimMillis", 25);
+    form();
+    for (int i = 0; i < 4; i++) { // The log is trimmed meanwhile.
+      call("early" + i);
+      eventLoop.runFor(2 * SECOND);
+    }
+    cluster.machines.forEach(SimulatedMachine::stop);
+    small.forEach(SimulatedMachine::start);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isTrue();
+
+    assertThat(call("a")).isNull();
+
+    restart(large);
+    assertThat(call("a").status()).isEqualTo(SubmissionReply.Status.COMMITTED);
+  }
+
+  @Test
+  void itAbortsOnceThatWorkerHasComeBackSmall() {
+    form();
+    large.settings = () -> cluster.settings;
+    restart(large);
+
+    assertThat(call("a").status()).isEqualTo(SubmissionReply.Status.ABORTED);
+  }
+
   private SubmissionReply killAfterALargeCall(long smallHeapBytes) {
+    form();
+    cluster.machines.forEach(SimulatedMachine::stop);
     cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
     small.forEach(machine -> machine.heapBytes = smallHeapBytes);
-    form();
+    small.forEach(SimulatedMachine::start);
+    restart(large);
+    cluster.noticeObserver = notices::add;
     SubmissionReply reply = call("a");
     assertThat(reply.status()).isEqualTo(SubmissionReply.Status.COMMITTED);
     large.stop();
@@ -75,7 +119,8 @@ class LargeWorkerTest {
     large.settings = () -> cluster.settings.with("budgetBytes", 64 << 20);
     small.forEach(SimulatedMachine::start);
     restart(large);
-    cluster.noticeObserver = notices::add;
+    call("create");
+    eventLoop.runFor(5 * SECOND);
   }
 
   private void restart(SimulatedMachine machine) {

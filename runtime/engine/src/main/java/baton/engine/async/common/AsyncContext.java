@@ -17,6 +17,7 @@ import java.util.OptionalInt;
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
  * @param largerHost a slow host with clearly more memory than this worker has, if there is one
+ * @param lacksLargestWorker whether a worker that would be such a host is away
  * @param queuesHeavyAtOrigins false while the cluster version lacks the messages for that
  */
 public record AsyncContext(
@@ -28,6 +29,7 @@ public record AsyncContext(
     Batch first,
     long fingerprintKey,
     OptionalInt largerHost,
+    boolean lacksLargestWorker,
     boolean queuesHeavyAtOrigins) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
@@ -63,6 +65,7 @@ public record AsyncContext(
         first,
         fingerprintKey,
         OptionalInt.empty(),
+        /* lacksLargestWorker= */ false,
         /* queuesHeavyAtOrigins= */ true);
   }
 
@@ -76,12 +79,36 @@ public record AsyncContext(
         first,
         fingerprintKey,
         OptionalInt.of(address),
+        lacksLargestWorker,
+        queuesHeavyAtOrigins);
+  }
+
+  public AsyncContext withoutLargestWorker() {
+    return new AsyncContext(
+        program,
+        types,
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey,
+        largerHost,
+        /* lacksLargestWorker= */ true,
         queuesHeavyAtOrigins);
   }
 
   public AsyncContext withQueuesHeavyAtOrigins(boolean queues) {
     return new AsyncContext(
-        program, types, topology, tuning, budgets, first, fingerprintKey, largerHost, queues);
+        program,
+        types,
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey,
+        largerHost,
+        lacksLargestWorker,
+        queues);
   }
 
   /** What a request may use anywhere but on a slow host. */

@@ -333,7 +333,8 @@ final class HostRun {
             }
           });
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
-      isRefused = roomBytes < MIN_BINDING_BYTES && context.largerHost().isEmpty();
+      boolean mayAbort = roomBytes >= MIN_BINDING_BYTES && !context.lacksLargestWorker();
+      isRefused = !mayAbort && context.largerHost().isEmpty();
       parcel.isImposed = !isRefused;
       counters.incrementIf(isOversized, AsyncCounter.OVERSIZED_REQUESTS);
       return imposed;

@@ -17,6 +17,7 @@ public sealed interface AsyncControl {
    * The replay has ended at that position. New requests start from the batch's position and time.
    *
    * @param foreignWorkers those that lack the batch's environment
+   * @param lacksLargestWorker whether the cluster has had one that is clearly larger than any now
    */
   @Tag(1)
   record Serve(
@@ -24,7 +25,8 @@ public sealed interface AsyncControl {
       @Tag(2) long replayedPosition,
       @Tag(3) int largestWorker,
       @Tag(4) long largestBudgetBytes,
-      @Tag(5) List<Integer> foreignWorkers)
+      @Tag(5) List<Integer> foreignWorkers,
+      @Tag(6) boolean lacksLargestWorker)
       implements AsyncControl {}
 
   /** The replay has paused for a snapshot. */

@@ -8,12 +8,15 @@ import baton.engine.batch.IdRules;
 import baton.engine.cluster.commit.ManifestWriter;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.scheduling.ExpiryHorizon;
 import baton.engine.cluster.scheduling.OrderProgress;
@@ -58,6 +61,7 @@ final class AsyncOrdering implements Ordering {
   private final Consumer<AsyncControl.ReplayBatches> replayHere;
   private final ClusterClock clusterClock;
   private final List<LoggedBatch> toReplay;
+  private final ControlLogWriter controlLog;
   private final ManifestWriter manifests;
   private final ExpiryHorizon horizon;
   private final Periodic announcement;
@@ -73,6 +77,8 @@ final class AsyncOrdering implements Ordering {
 
   /** Of those that are not foreign. */
   private int largestWorker;
+
+  private LargestWorker largestKnownWorker;
 
   /** The worker that coordinates the replay. */
   private int replayer;
@@ -129,6 +135,8 @@ final class AsyncOrdering implements Ordering {
     this.compiler = compiler;
     this.replayHere = replayHere;
     this.clusterClock = clusterClock;
+    this.controlLog = controlLog;
+    largestKnownWorker = logState.largestWorker();
     settings = context.settings().batches();
     clock = context.clock();
     toReplay = new ArrayList<>(logState.batches());
@@ -189,6 +197,7 @@ final class AsyncOrdering implements Ordering {
             .filter(worker -> !foreign.contains(worker))
             .max(Comparator.comparingLong(worker -> budgets.get(worker).bytes()))
             .orElseThrow();
+    noteLargestWorker();
     // A request that only the largest worker could run must be replayed there too.
     boolean isSmall =
         budgets.get(BroadcastTree.LEADER).isClearlyBelow(budgets.get(largestWorker).bytes());
@@ -225,6 +234,34 @@ final class AsyncOrdering implements Ordering {
       replayHere.accept(new AsyncControl.ReplayBatches(toReplay, true, smallest, foreign));
     }
     toReplay.clear();
+  }
+
+  private void noteLargestWorker() {
+    Roster roster = context.channel().roster();
+    SortedMap<String, AsyncControl.MemoryBudget> byName = new TreeMap<>();
+    budgets.forEach((worker, budget) -> byName.put(roster.member(worker).name(), budget));
+    LargestWorker next = LargestWorkerChoice.after(largestKnownWorker, byName);
+    if (roster.version() >= ClusterVersion.V0_3_1 && !next.equals(largestKnownWorker)) {
+      largestKnownWorker = next;
+      controlLog.record(List.of(next), () -> {});
+    }
+    if (lacksLargestWorker()) {
+      context
+          .telemetry()
+          .notice(
+              LifecycleEvent.LARGEST_WORKER_AWAY,
+              "a call that fits no other worker gets a 503 until %s runs calls again"
+                  .formatted(largestKnownWorker.name()));
+    }
+  }
+
+  private boolean lacksLargestWorker() {
+    return budgets.get(largestWorker).isClearlyBelow(largestKnownWorker.budgetBytes());
+  }
+
+  @Override
+  public LargestWorker largestKnownWorker() {
+    return largestKnownWorker;
   }
 
   private void noteForeignWorkers() {
@@ -323,7 +360,8 @@ final class AsyncOrdering implements Ordering {
             reached.position(),
             largestWorker,
             budgets.get(largestWorker).bytes(),
-            choice.foreignWorkers());
+            choice.foreignWorkers(),
+            lacksLargestWorker());
     AsyncContext actors = contextFrom.apply(serve);
     sequencer = new PositionSequencer(actors);
     sequencerAddress = actors.topology().sequencer();

@@ -326,6 +326,8 @@ public final class AsyncScheduler implements Scheduler {
         contextFrom(serve).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
     if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
       own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
+    } else if (serve.lacksLargestWorker()) {
+      own = own.withoutLargestWorker();
     }
     actors =
         new MemberActors(

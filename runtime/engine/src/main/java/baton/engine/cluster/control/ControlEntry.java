@@ -5,6 +5,7 @@ package baton.engine.cluster.control;
  */
 public sealed interface ControlEntry
     permits AgreedSettings,
+        LargestWorker,
         LoggedBatch,
         Manifest,
         Quarantine,

@@ -60,6 +60,7 @@ public final class ControlLogState {
   private Quarantine quarantine = Quarantine.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
   private UnfinishedBase unfinishedBase;
+  private LargestWorker largestWorker = LargestWorker.NONE;
 
   private ControlLogState() {}
 
@@ -259,6 +260,10 @@ public final class ControlLogState {
     return quarantine;
   }
 
+  public LargestWorker largestWorker() {
+    return largestWorker;
+  }
+
   public Timeline timeline() {
     return timeline;
   }
@@ -378,6 +383,7 @@ public final class ControlLogState {
       case LoggedBatch logged -> take(Manifest.of(logged));
       case AgreedSettings next -> agreedSettings = next;
       case Quarantine next -> quarantine = next;
+      case LargestWorker next -> largestWorker = next;
       case Timeline next -> timeline = next;
       case UnfinishedBase next -> unfinishedBase = next;
       case Roster next -> {

@@ -1,5 +1,6 @@
 package baton.engine.cluster.scheduling;
 
+import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Timeline;
 import java.util.List;
@@ -36,6 +37,9 @@ public interface Ordering {
 
   /** Whether the replay has met a request that no member can hold, and so will never end. */
   boolean needsLargerWorker();
+
+  /** The last that has been recorded. */
+  LargestWorker largestKnownWorker();
 
   /** It covers every manifest that has been recorded. */
   Timeline timeline();

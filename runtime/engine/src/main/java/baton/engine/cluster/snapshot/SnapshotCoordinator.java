@@ -5,6 +5,7 @@ import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.KindSet;
+import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
@@ -335,6 +336,9 @@ public final class SnapshotCoordinator {
       List<ControlEntry> entries =
           new ArrayList<>(List.of(channel.roster(), agreedSettings, quarantine.get(), next));
       entries.add(ordering.timeline());
+      if (!ordering.largestKnownWorker().equals(LargestWorker.NONE)) {
+        entries.add(ordering.largestKnownWorker());
+      }
       Optional.ofNullable(base).ifPresent(entries::add);
       controlLog.record(entries, () -> committed(next));
     }
