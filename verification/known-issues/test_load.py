@@ -88,7 +88,6 @@ def test_a_job_with_long_replies_can_be_resumed(control):
     promise(*attempt(*command, "--timeout", 60))
 
 
-@known_issue("stress-4")
 @not_in_ci(FILLS_HEAPS)
 def test_many_readers_of_one_large_result_fill_no_heap(control):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

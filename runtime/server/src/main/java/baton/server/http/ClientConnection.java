@@ -102,7 +102,13 @@ final class ClientConnection implements ConnectionTable.Member {
 
   HttpExchange newExchange(HttpRequest head, Consumer<HttpExchange> onResponse) {
     return new HttpExchange(
-        head, number, channel.eventLoop(), shared.parsers(), shared.budget(), onResponse);
+        head,
+        number,
+        channel.eventLoop(),
+        shared.parsers(),
+        shared.budget(),
+        shared.table(),
+        onResponse);
   }
 
   /** Counts a request, and returns whether the client may send another after it. */
@@ -181,6 +187,7 @@ final class ClientConnection implements ConnectionTable.Member {
   public void shed() {
     if (channel.eventLoop().inEventLoop()) {
       reportedBytes = 0;
+      shared.table().noteShed(this);
       protocol.shed();
     } else {
       channel.eventLoop().execute(this::shed);

@@ -1,9 +1,13 @@
 package baton.server.http;
 
+import baton.server.http.exchange.ResponseRoom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 
@@ -12,10 +16,13 @@ import java.util.SequencedSet;
  * send or to read. At either bound it evicts whichever has made no progress for longest, since to
  * refuse the newcomer would let a client that does nothing lock out all others.
  *
+ * <p>A response is made only once there is room for it. A large one waits for clients that are
+ * still reading, and evicts only those that have had a tenth of their timeout.
+ *
  * <p>A connection is anonymous until one of its requests is allowed on a route that is not public.
  * Anonymous ones have a small bound of their own on memory, and are the first to be closed.
  */
-final class ConnectionTable {
+final class ConnectionTable implements ResponseRoom {
   /** Any thread may call these. */
   interface Member {
     /** When a request last finished arriving, or a response finished leaving. */
@@ -23,7 +30,10 @@ final class ConnectionTable {
 
     boolean awaitsWorker();
 
-    /** Frees the memory that it holds for its client, by closing if need be. */
+    /**
+     * Frees the memory that it holds for its client, by closing if need be, and calls {@link
+     * #noteShed}.
+     */
     void shed();
 
     void close();
@@ -38,12 +48,26 @@ final class ConnectionTable {
   /** Every connection starts as anonymous, so this part of the bound is kept for them. */
   private static final int ANONYMOUS_SHARE = 16;
 
+  /** A response of this size evicts at once, so that no slow client can delay it. */
+  private static final int SMALL_RESPONSE_BYTES = 64 << 10;
+
+  private static final int PATIENCES_IN_A_TIMEOUT = 10;
+
+  private record Holding(long bytes, long sinceNanos) {}
+
+  /** What evicted members hold until their own threads get round to freeing it. */
+  private final Map<Member, Long> unshed = new HashMap<>();
+
+  private long unshedBytes;
+  private long reservedBytes;
+  private final long patienceNanos;
   private final int maxConnections;
   private final Group anonymous;
   private final Group authorized;
   private long evictionCount;
 
   ConnectionTable(HttpLimits limits) {
+    patienceNanos = limits.timeout().toNanos() / PATIENCES_IN_A_TIMEOUT;
     maxConnections = limits.connections();
     anonymous = new Group(limits.memoryBytes() / 8);
     // Bodies that are arriving are also charged to the budget for requests, and must not fill it.
@@ -93,7 +117,32 @@ final class ConnectionTable {
     victims.forEach(Member::shed);
   }
 
+  @Override
+  public synchronized boolean reserve(long bytes) {
+    long maxBytes = authorized.maxHeldBytes;
+    long pendingBytes = unshedBytes + reservedBytes;
+    // One that exceeds the bound must get its turn too, though some client always holds a little.
+    boolean fits =
+        authorized.heldBytes + pendingBytes + Math.min(bytes, maxBytes / 4 * 3) <= maxBytes / 8 * 7;
+    boolean mayEvict =
+        bytes <= SMALL_RESPONSE_BYTES
+            ? unshedBytes <= maxBytes / 8
+            : pendingBytes <= maxBytes / 8 && authorized.hasStalledHolder();
+    reservedBytes += fits || mayEvict ? bytes : 0;
+    return fits || mayEvict;
+  }
+
+  @Override
+  public synchronized void made(long bytes) {
+    reservedBytes -= bytes;
+  }
+
+  synchronized void noteShed(Member member) {
+    unshedBytes -= Objects.requireNonNullElse(unshed.remove(member), 0L);
+  }
+
   synchronized void remove(Member member) {
+    noteShed(member);
     anonymous.remove(member);
     authorized.remove(member);
   }
@@ -110,12 +159,12 @@ final class ConnectionTable {
     return evictionCount;
   }
 
-  private static final class Group {
+  private final class Group {
     private final long maxHeldBytes;
     private final SequencedSet<Member> members = new LinkedHashSet<>();
 
     /** The first has held memory for longest without progress. */
-    private final SequencedMap<Member, Long> holders = new LinkedHashMap<>();
+    private final SequencedMap<Member, Holding> holders = new LinkedHashMap<>();
 
     private long heldBytes;
 
@@ -124,14 +173,20 @@ final class ConnectionTable {
     }
 
     void hold(Member member, long bytes, boolean hasProgressed) {
-      heldBytes += bytes - holders.getOrDefault(member, 0L);
+      Holding before = holders.get(member);
+      heldBytes += bytes - (before == null ? 0 : before.bytes);
       if (bytes == 0) {
         holders.remove(member);
-      } else if (hasProgressed) {
-        holders.putLast(member, bytes);
+      } else if (hasProgressed || before == null) {
+        holders.putLast(member, new Holding(bytes, System.nanoTime()));
       } else {
-        holders.put(member, bytes);
+        holders.put(member, new Holding(bytes, before.sinceNanos));
       }
+    }
+
+    boolean hasStalledHolder() {
+      return !holders.isEmpty()
+          && System.nanoTime() - holders.firstEntry().getValue().sinceNanos >= patienceNanos;
     }
 
     boolean remove(Member member) {
@@ -143,6 +198,9 @@ final class ConnectionTable {
       List<Member> victims = new ArrayList<>();
       while (heldBytes > maxHeldBytes && (holders.size() > 1 || heldBytes > MAX_LONE_BYTES)) {
         victims.add(holders.firstEntry().getKey());
+        long bytes = holders.firstEntry().getValue().bytes;
+        unshed.merge(victims.getLast(), bytes, Long::sum);
+        unshedBytes += bytes;
         hold(victims.getLast(), 0, false);
       }
       return victims;

@@ -5,6 +5,7 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.batch.SubmissionReply;
 import baton.server.http.backend.CallGroup;
 import baton.server.tls.HandshakeFlood;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -143,6 +147,31 @@ class HostileClientsTest extends ServerFixture {
     await(() -> gauge("connections") < 13 && evictions() > 0);
     assertThat(connect().ask(HELLO).status()).isEqualTo(200);
     assertThat(gauge("buffered")).isLessThanOrEqualTo(MEMORY_BYTES);
+  }
+
+  @Test
+  void promptReadersOfOneLargeReplyAllGetItWhole() throws Exception {
+    startWith(1_000);
+    backend.keepsCallGroups = true;
+    String text = '"' + "x".repeat(5_000_000) + '"';
+    var shared =
+        new SubmissionReply(
+            SubmissionReply.Status.READ, 7, 99, text.getBytes(StandardCharsets.UTF_8));
+    List<Future<RawClient.Answer>> answers = new ArrayList<>();
+    try (ExecutorService readers = Executors.newCachedThreadPool()) {
+      for (int i = 0; i < 20; i++) {
+        RawClient reader = connect();
+        answers.add(readers.submit(() -> reader.ask(HELLO)));
+      }
+      await(() -> backend.kept.size() == answers.size());
+      backend.kept.forEach(callGroup -> callGroup.answer(0, shared));
+    }
+
+    for (Future<RawClient.Answer> answer : answers) {
+      assertThat(answer.get().status()).isEqualTo(200);
+      assertThat(answer.get().body().endsWith(text + "}")).isTrue();
+    }
+    assertThat(evictions()).isZero();
   }
 
   @Test

@@ -3,6 +3,7 @@ package baton.server.http.backend;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.calls.Catalogue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -89,6 +90,17 @@ public final class CallGroup {
   /** All of them, with the same nulls. */
   public List<SubmissionReply> replies() {
     return IntStream.range(0, answers.length()).mapToObj(this::reply).toList();
+  }
+
+  /** Those of the replies that there are. Other groups may have the same arrays. */
+  public List<byte[]> replyBodies() {
+    List<byte[]> bodies = new ArrayList<>(answers.length());
+    for (int i = 0; i < answers.length(); i++) {
+      if (answers.get(i) instanceof SubmissionReply reply) {
+        bodies.add(reply.body());
+      }
+    }
+    return bodies;
   }
 
   private void fill(int index, Object answer) {

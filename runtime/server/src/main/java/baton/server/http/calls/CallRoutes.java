@@ -349,7 +349,7 @@ public final class CallRoutes {
             exchange.client,
             submissions,
             readWith,
-            all -> exchange.continueLater(() -> next.accept(all)));
+            all -> exchange.continueWithRoom(all, () -> next.accept(all)));
     if (!exchange.hand(callGroup, backend)) {
       throw turnAway(submissions.size());
     }

@@ -9,9 +9,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class HttpExchange {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
+  private static final Refusal NO_ROOM =
+      Refusal.unavailable("this worker has no room for the reply");
   private static final byte[] NO_BODY = {};
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -39,6 +44,11 @@ public final class HttpExchange {
 
   /** As much as W3C Trace Context asks to be passed on. */
   private static final int MAX_TRACE_HEADER_CHARS = 512;
+
+  /** The number of requests bounds responses of this size. */
+  private static final int ASSURED_RESPONSE_BYTES = 1 << 10;
+
+  private static final int MAX_MILLIS_BETWEEN_TRIES = 100;
 
   /** Its headers are dropped once it has been routed. */
   public final HttpRequest head;
@@ -66,6 +76,7 @@ public final class HttpExchange {
   private final Executor thread;
   private final Executor parsers;
   private final MemoryBudget budget;
+  private final ResponseRoom room;
   private final Consumer<HttpExchange> onResponse;
   private HttpRoute route;
   private long announcedBytes;
@@ -75,6 +86,7 @@ public final class HttpExchange {
   private boolean hasKeptBody;
   private boolean isParsing;
   private long heldBytes;
+  private List<byte[]> waitingReplies = List.of();
   private boolean isReleased;
   private boolean mayHaveRun;
   private long arrivedNanos;
@@ -88,12 +100,14 @@ public final class HttpExchange {
       Executor thread,
       Executor parsers,
       MemoryBudget budget,
+      ResponseRoom room,
       Consumer<HttpExchange> onResponse) {
     this.head = head;
     this.client = client;
     this.thread = thread;
     this.parsers = parsers;
     this.budget = budget;
+    this.room = room;
     this.onResponse = onResponse;
   }
 
@@ -309,6 +323,61 @@ public final class HttpExchange {
   private synchronized void release() {
     isReleased = true;
     budget.giveBack(heldBytes);
+    stopWaitingForRoom();
+  }
+
+  /**
+   * Like {@link #continueLater}, for a step that copies the group's replies into a response. It
+   * waits until there is room for that, since thousands of readers may share one large reply.
+   */
+  public void continueWithRoom(CallGroup answered, Runnable step) {
+    continueLater(
+        () -> {
+          List<byte[]> replies = answered.replyBodies();
+          long bytes = replies.stream().mapToLong(reply -> reply.length).sum();
+          if (bytes <= ASSURED_RESPONSE_BYTES) {
+            step.run();
+          } else if (!runsInRoom(bytes, step)) {
+            if (!budget.takeShared(replies)) {
+              throw NO_ROOM;
+            }
+            waitingReplies = replies;
+            onTimeout = () -> refuse(NO_ROOM);
+            awaitRoom(bytes, step, 1);
+          }
+        });
+  }
+
+  private void awaitRoom(long bytes, Runnable step, int maxMillis) {
+    Runnable retry =
+        () -> {
+          if (!runsInRoom(bytes, step)) {
+            awaitRoom(bytes, step, Math.min(2 * maxMillis, MAX_MILLIS_BETWEEN_TRIES));
+          }
+        };
+    int millis = 1 + ThreadLocalRandom.current().nextInt(maxMillis);
+    CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, this::continueLater)
+        .execute(retry);
+  }
+
+  private boolean runsInRoom(long bytes, Runnable step) {
+    if (!room.reserve(bytes)) {
+      return false;
+    }
+    try {
+      stopWaitingForRoom();
+      step.run();
+    } finally {
+      room.made(bytes);
+    }
+    return true;
+  }
+
+  private void stopWaitingForRoom() {
+    if (!waitingReplies.isEmpty()) {
+      budget.giveBackShared(waitingReplies);
+      waitingReplies = List.of();
+    }
   }
 
   /** Any thread may call this. The response is made on the connection's. */

@@ -1,5 +1,8 @@
 package baton.server.http.exchange;
 
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,6 +15,9 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final long largestLimitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** For each reply that waits to be sent, how many requests have it. */
+  private final Map<byte[], Integer> sharerCounts = new IdentityHashMap<>();
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, limitBytes);
@@ -32,6 +38,28 @@ public final class MemoryBudget {
   boolean take(long bytes, long requestBytes) {
     long mostBefore = limitFor(requestBytes) - bytes;
     return usedBytes.getAndUpdate(used -> used <= mostBefore ? used + bytes : used) <= mostBefore;
+  }
+
+  /** Like {@link #take}, for arrays that count only once however many requests hold them. */
+  synchronized boolean takeShared(List<byte[]> arrays) {
+    long bytes = 0;
+    for (byte[] array : arrays) {
+      bytes += sharerCounts.merge(array, 1, Integer::sum) == 1 ? array.length : 0;
+    }
+    // Half stays free, or replies that wait would have new calls refused.
+    boolean fits = usedBytes.addAndGet(bytes) - bytes <= limitBytes / 2 || bytes == 0;
+    if (!fits) {
+      giveBackShared(arrays);
+    }
+    return fits;
+  }
+
+  synchronized void giveBackShared(List<byte[]> arrays) {
+    for (byte[] array : arrays) {
+      if (sharerCounts.compute(array, (_, count) -> count == 1 ? null : count - 1) == null) {
+        giveBack(array.length);
+      }
+    }
   }
 
   boolean couldEverHold(long requestBytes) {
