@@ -60,7 +60,6 @@ def promise_enough_memory(site):
     promise(not deaths(site), deaths(site))
 
 
-@known_issue("stress-1")
 @not_in_ci(FILLS_HEAPS)
 def test_large_calls_that_pile_up_at_a_hot_object_fill_no_heap(control):
     site = Site(app(CELLS), *NO_EVICTIONS, workers=12)

@@ -54,6 +54,9 @@ public final class AdmissionQueue {
   /** Refusals beyond this many are not put off. */
   private static final int MAX_LATE_REFUSALS = 1_024;
 
+  /** So much of each call that is under way is bounded by their number. */
+  private static final int UNCOUNTED_BYTES = 1 << 10;
+
   private record LateRefusal(long dueMillis, BooleanSupplier isAwaited, Runnable answer) {}
 
   private static final SubmissionReply QUARANTINED =
@@ -79,6 +82,13 @@ public final class AdmissionQueue {
 
   private long heldBytes;
   private long replyBytes;
+
+  /** Of the calls that have been taken and not answered. */
+  private long underWayBytes;
+
+  /** Whether every queue was last found to begin with a call that counts towards that. */
+  private boolean areAllLarge;
+
   private AdmissionSettings settings;
   private Quotas quotas;
   private Catalogue running;
@@ -244,6 +254,19 @@ public final class AdmissionQueue {
     return queuedCount;
   }
 
+  /** False if all that is queued must wait until a large call is answered. */
+  public boolean hasAnyToTake() {
+    return queuedCount > 0 && (!areAllLarge || hasRoomUnderWay());
+  }
+
+  private boolean hasRoomUnderWay() {
+    return underWayBytes < quotas.underWayBytes();
+  }
+
+  private static int countedBytesOf(SubmissionGroup.QueuedSubmission queued) {
+    return Math.max(0, SubmissionGroup.bytesOf(queued) - UNCOUNTED_BYTES);
+  }
+
   public int heldCount() {
     return heldCount;
   }
@@ -264,6 +287,7 @@ public final class AdmissionQueue {
     queues.clear();
     queuedCount = 0;
     countedCount = 0;
+    underWayBytes = 0;
     groups.forEach(this::enqueue);
     telemetry.count("submissions_requeued", queuedCount - wasQueued);
   }
@@ -320,7 +344,8 @@ public final class AdmissionQueue {
           && turn.size() < turnCount
           && count < maxCount
           && bytes <= quotas.subBatchBytes()) {
-        if (!largeCalls.admit(SubmissionGroup.bytesOf(queue.getFirst()))) {
+        if ((countedBytesOf(queue.getFirst()) > 0 && !hasRoomUnderWay())
+            || !largeCalls.admit(SubmissionGroup.bytesOf(queue.getFirst()))) {
           isPassedOver = turn.isEmpty(); // One that had a turn goes behind those that had none.
           break;
         }
@@ -337,6 +362,7 @@ public final class AdmissionQueue {
           queued.group().hadTurn(nowMillis);
           noteWait(WaitStage.QUEUE, queued.group(), nowMillis, 1);
           bytes += SubmissionGroup.bytesOf(queued);
+          underWayBytes += countedBytesOf(queued);
           count++;
         }
       }
@@ -346,6 +372,7 @@ public final class AdmissionQueue {
       internalRoom -= isRationed ? turn.size() : 0;
       turns.add(turn);
     }
+    areAllLarge = queues.isEmpty();
     queues.putAll(passedOver);
     if (!queues.isEmpty()) {
       telemetry.count("sub_batches_capped", 1);
@@ -383,6 +410,7 @@ public final class AdmissionQueue {
       handedBackCount += answer.reply() == null ? 1 : 0;
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) answer.request();
       SubmissionGroup group = queued.group();
+      underWayBytes -= countedBytesOf(queued);
       // The replies are stored, so a client that is told to retry gets the same ones later.
       if (replyBytes > settings.maxHeldBytes() && group.replyBytes() > ASSURED_REPLY_BYTES) {
         group.markFull();
@@ -507,12 +535,14 @@ public final class AdmissionQueue {
 
   /** Call it before adding to the queue. */
   private void countIn(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+    areAllLarge = false;
     queuedCount++;
     countedCount += queue.size() < MAX_COUNTED_FOR_A_CLIENT ? 1 : 0;
   }
 
   private SubmissionGroup.QueuedSubmission dequeue(
       ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+    areAllLarge = false;
     queuedCount--;
     countedCount -= queue.size() <= MAX_COUNTED_FOR_A_CLIENT ? 1 : 0;
     return queue.remove();

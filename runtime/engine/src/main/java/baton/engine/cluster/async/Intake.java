@@ -55,7 +55,7 @@ final class Intake {
   }
 
   boolean isDue(long nowNanos) {
-    return admission.queuedCount() > 0
+    return admission.hasAnyToTake()
         && (shard.room() > 0 || nowNanos >= assuredAtNanos)
         && roomInMemory() > 0;
   }

@@ -465,6 +465,32 @@ class AdmissionQueueTest {
     assertThat(received).hasSize(1_000).filteredOn(Objects::nonNull).hasSize(5);
   }
 
+  @Test
+  void largeCallsGoOutOnlyWithinThisWorkersShareOfAHostsMemory() {
+    Submission large = new Submission.Call("id", new byte[400_000]);
+    for (int i = 0; i < 10; i++) {
+      admission.admit(nextClient++, List.of(large), _ -> {});
+    }
+    List<ClientRequest> underWay = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      underWay.addAll(admission.take(32));
+    }
+    assertThat(underWay).hasSize(3);
+    assertThat(admission.hasAnyToTake()).isFalse();
+
+    admit(5);
+    assertThat(admission.hasAnyToTake()).isTrue();
+    assertThat(admission.take(32)).as("small ones pass").hasSize(5);
+
+    admission.answer(List.of(new RequestAnswer(underWay.getFirst(), null)));
+    assertThat(admission.take(32)).hasSize(1);
+    assertThat(admission.take(32)).isEmpty();
+
+    admission.generationEnded();
+    assertThat(admission.hasAnyToTake()).isTrue();
+    assertThat(admission.take(32)).isNotEmpty();
+  }
+
   private void admit(int count) {
     admission.admit(nextClient++, Collections.nCopies(count, new Submission.Lookup("id")), _ -> {});
   }
