@@ -161,8 +161,11 @@ public final class StoreTrial implements Callable<Integer> {
         continue;
       }
       int to = Math.min(keys.size(), from + groupSize);
-      for (byte[] value :
-          overlay.readAll(keys.subList(from, to).stream().map(overlay::hash).toList())) {
+      byte[][] values = new byte[to - from][];
+      overlay.readAll(
+          keys.subList(from, to).stream().map(overlay::hash).toList(),
+          (value, index) -> values[index] = value);
+      for (byte[] value : values) {
         found += value == null ? 0 : 1;
       }
     }

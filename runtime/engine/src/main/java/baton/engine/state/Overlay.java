@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The changes that batches have made and that are not yet in the worker's store, like the memtables
@@ -75,14 +76,15 @@ public final class Overlay {
     return store.isInMemory(key) || latestChangeTo(key) != null;
   }
 
-  /** Much quicker for each key than {@link #read}, since the cache misses of a group overlap. */
-  public byte[][] readAll(List<HashedKey> keys) {
-    byte[][] values = new byte[keys.size()][];
-    for (int from = 0; from < values.length; from += KEYS_IN_A_GROUP) {
-      List<HashedKey> group = keys.subList(from, Math.min(values.length, from + KEYS_IN_A_GROUP));
-      readGroup(group.toArray(new HashedKey[0]), values, from);
+  /**
+   * As {@link Store#readAll}, in any order. It is much quicker for each key than {@link #read},
+   * since the cache misses of a group overlap.
+   */
+  public void readAll(List<HashedKey> keys, ObjIntConsumer<byte[]> receiver) {
+    for (int from = 0; from < keys.size(); from += KEYS_IN_A_GROUP) {
+      List<HashedKey> group = keys.subList(from, Math.min(keys.size(), from + KEYS_IN_A_GROUP));
+      readGroup(group.toArray(new HashedKey[0]), receiver, from);
     }
-    return values;
   }
 
   /** Closes the open layer, and returns it in a form that another thread may read. */
@@ -121,7 +123,7 @@ public final class Overlay {
     openBytes += key.bytes().length;
   }
 
-  private void readGroup(HashedKey[] keys, byte[][] values, int firstValue) {
+  private void readGroup(HashedKey[] keys, ObjIntConsumer<byte[]> receiver, int firstValue) {
     long sum = 0;
     for (OverlayLayer layer : layersNewestFirst) {
       for (HashedKey key : keys) {
@@ -137,13 +139,11 @@ public final class Overlay {
         keys[unchangedCount] = keys[i];
         places[unchangedCount++] = firstValue + i;
       } else {
-        values[firstValue + i] = change.value();
+        receiver.accept(change.value(), firstValue + i);
       }
     }
-    byte[][] stored = store.readAll(Arrays.copyOf(keys, unchangedCount));
-    for (int i = 0; i < unchangedCount; i++) {
-      values[places[i]] = stored[i];
-    }
+    store.readAll(
+        Arrays.copyOf(keys, unchangedCount), (value, i) -> receiver.accept(value, places[i]));
   }
 
   private Change latestChangeTo(HashedKey key) {

@@ -1,6 +1,7 @@
 package baton.engine.state;
 
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Read access to this worker's disk, which holds entities and request records as of the last
@@ -22,13 +23,15 @@ public interface Store {
     return read(key.bytes());
   }
 
-  /** Like {@link #read} for each key, which a disk can do much faster in one go. */
-  default byte[][] readAll(HashedKey[] keys) {
-    byte[][] values = new byte[keys.length][];
+  /**
+   * Like {@link #read} for each key, which a disk can do much faster in one go. The values may not
+   * fit the heap together, so the receiver gets each in turn, with its key's index. It must not use
+   * this store.
+   */
+  default void readAll(HashedKey[] keys, ObjIntConsumer<byte[]> receiver) {
     for (int i = 0; i < keys.length; i++) {
-      values[i] = read(keys[i]);
+      receiver.accept(read(keys[i]), i);
     }
-    return values;
   }
 
   /**

@@ -36,8 +36,10 @@ class OverlayTest {
         assertThat(overlay.read(key)).isEqualTo(model.get(key));
       } else if (action < 95) {
         List<StateKey> keys = random.ints(random.nextInt(150)).mapToObj(_ -> anyKey()).toList();
-        assertThat(overlay.readAll(keys.stream().map(overlay::hash).toList()))
-            .isEqualTo(keys.stream().map(model::get).toArray());
+        byte[][] values = new byte[keys.size()][];
+        overlay.readAll(
+            keys.stream().map(overlay::hash).toList(), (read, index) -> values[index] = read);
+        assertThat(values).isEqualTo(keys.stream().map(model::get).toArray());
       } else if (action < 97) {
         cuts.add(overlay.cut());
       } else if (!cuts.isEmpty()) {

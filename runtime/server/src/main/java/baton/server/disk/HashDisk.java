@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A worker's local key-value store: an append-only log of records in mapped files ({@link
@@ -150,9 +151,9 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   @Override
-  public byte[][] readAll(HashedKey[] keys) {
+  public void readAll(HashedKey[] keys, ObjIntConsumer<byte[]> receiver) {
     try {
-      return tables.readAll(keys);
+      tables.readAll(keys, receiver);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
     }

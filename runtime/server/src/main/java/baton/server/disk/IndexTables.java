@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The index: a {@link IndexTable} for each partition that has keys. One thread at a time may change
@@ -96,8 +97,7 @@ final class IndexTables {
     }
   }
 
-  byte[][] readAll(HashedKey[] keys) throws StoreCorrupted {
-    byte[][] values = new byte[keys.length][];
+  void readAll(HashedKey[] keys, ObjIntConsumer<byte[]> receiver) throws StoreCorrupted {
     BatchedLookup group = forReaders.get();
     for (int from = 0; from < keys.length; from += MAX_KEYS) {
       long stamp = shared.readLock().acquire();
@@ -108,13 +108,12 @@ final class IndexTables {
         }
         group.findNewest();
         for (int i = 0; i < group.count(); i++) {
-          values[from + i] = valueOf(keys[from + i], group.tag(i), group.newest(i));
+          receiver.accept(valueOf(keys[from + i], group.tag(i), group.newest(i)), from + i);
         }
       } finally {
         shared.readLock().release(stamp);
       }
     }
-    return values;
   }
 
   /** The pages that reading that key would wait for next, or null if there are none. */

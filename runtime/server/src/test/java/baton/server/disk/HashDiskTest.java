@@ -594,11 +594,11 @@ class HashDiskTest {
   }
 
   private static List<byte[]> readAll(HashDisk disk, List<byte[]> keys) {
-    return Arrays.asList(
-        disk.readAll(
-            keys.stream()
-                .map(key -> HashedKey.of(key, disk.hashSeed()))
-                .toArray(HashedKey[]::new)));
+    byte[][] values = new byte[keys.size()][];
+    disk.readAll(
+        keys.stream().map(key -> HashedKey.of(key, disk.hashSeed())).toArray(HashedKey[]::new),
+        (value, i) -> values[i] = value);
+    return Arrays.asList(values);
   }
 
   private static List<byte[]> twoKeysWithOneTag(HashDisk disk) {

@@ -37,6 +37,8 @@ public final class ValueWriter {
 
   private static final int LONGEST_SHORT_STRING = 64;
 
+  private static final int MAX_IDLE_BYTES = 1 << 20;
+
   private record Waiting(TypeCodec codec, Object value) {}
 
   final CodecTable codecs;
@@ -92,6 +94,17 @@ public final class ValueWriter {
       waiting.clear();
     }
     return this;
+  }
+
+  /**
+   * Says that the bytes are no longer needed. A worker has dozens of writers, and each would
+   * otherwise keep room for the largest value that it has seen, and the last value itself.
+   */
+  public void end() {
+    if (bytes.array().length > MAX_IDLE_BYTES) {
+      bytes.release();
+      seen.clear();
+    }
   }
 
   /** Until the next {@link #begin}, constants are walked like other values, and not just named. */

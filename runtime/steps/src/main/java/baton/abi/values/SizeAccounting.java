@@ -152,6 +152,7 @@ final class SizeAccounting implements ObjectVisitor {
       arrayVersion++;
       inDoubt = true;
     }
+    writer.end();
     context.traversals.add(writer.sizeBytes());
     return writer.sizeBytes();
   }
@@ -247,6 +248,7 @@ final class SizeAccounting implements ObjectVisitor {
           }
         };
     writer.begin(scratch.clear(), whole, limitBytes()).writeState(entity);
+    writer.end();
     context.traversals.add(writer.sizeBytes());
     entity.lowerSizeBound(journal, writer.sizeBytes());
   }

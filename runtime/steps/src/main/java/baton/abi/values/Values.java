@@ -355,7 +355,9 @@ public final class Values {
         .forStorage()
         .writeState(entity);
     lastHeapBytes = stateWriter.heapBytes();
-    return stateBytes.toByteArray();
+    byte[] stored = stateBytes.toByteArray();
+    stateWriter.end();
+    return stored;
   }
 
   /** See {@link ValueWriter#canonically}. The bytes last until the next state is written. */
@@ -375,6 +377,7 @@ public final class Values {
     } catch (Unencodable _) {
       // It is in the middle of a change, and will be checked when control leaves it.
     }
+    stateWriter.end();
     context.traversals.add(stateWriter.sizeBytes());
     return stateWriter.sizeBytes();
   }

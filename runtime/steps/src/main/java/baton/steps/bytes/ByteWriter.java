@@ -12,11 +12,13 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int USUAL_CAPACITY_BYTES = 256;
+
   private byte[] bytes;
   private int size;
 
   public ByteWriter() {
-    this(256);
+    this(USUAL_CAPACITY_BYTES);
   }
 
   public ByteWriter(int capacityBytes) {
@@ -39,6 +41,12 @@ public final class ByteWriter {
   public ByteWriter clear() {
     size = 0;
     return this;
+  }
+
+  /** Like {@link #clear}, but it also gives up its array. */
+  public void release() {
+    size = 0;
+    bytes = new byte[USUAL_CAPACITY_BYTES];
   }
 
   /** Takes back everything written since the size was that. */
@@ -146,7 +154,9 @@ public final class ByteWriter {
     }
   }
 
+  /** It leaves a little room, or the few bytes after one large value would double the array. */
   private void grow(int moreBytes) {
-    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, moreBytes), 2 * bytes.length));
+    int wanted = Math.addExact(size, moreBytes + moreBytes / 64);
+    bytes = Arrays.copyOf(bytes, Math.max(wanted, 2 * bytes.length));
   }
 }

@@ -110,7 +110,10 @@ final class Homes {
   }
 
   Home withValueUnlessLarge(Home home) {
-    return isWorthReading(home) ? withValue(home) : home;
+    if (isWorthReading(home)) {
+      keepOnlySizeIfLarge(withValue(home));
+    }
+    return home;
   }
 
   /** The value stays until the next {@link #dropValues}. */
@@ -127,13 +130,24 @@ final class Homes {
   void dropValues() {
     for (Home home : bulky) {
       if (!home.isHeldBack && home.hasValue()) {
-        if (home.isFree() && home.sizeBytes() >= largeBytes) {
-          largeReads.put(home, home.storedOrNull());
-        }
-        home.unload();
+        drop(home);
       }
     }
     bulky.clear();
+  }
+
+  /** Its size is known only once it is read, and a group of messages may name dozens such. */
+  private void keepOnlySizeIfLarge(Home home) {
+    if (home.sizeBytes() >= largeBytes) {
+      drop(home);
+    }
+  }
+
+  private void drop(Home home) {
+    if (home.isFree() && home.sizeBytes() >= largeBytes) {
+      largeReads.put(home, home.storedOrNull());
+    }
+    home.unload();
   }
 
   /** A group of messages may lend many large values, each of which is then in a message too. */
@@ -168,10 +182,12 @@ final class Homes {
     if (!unread.isEmpty()) {
       List<HashedKey> keys = new ArrayList<>(unread.size());
       unread.forEach(home -> keys.add(home.storedKey));
-      byte[][] values = overlay.readAll(keys);
-      for (int i = 0; i < values.length; i++) {
-        load(unread.get(i), values[i]);
-      }
+      overlay.readAll(
+          keys,
+          (value, i) -> {
+            load(unread.get(i), value);
+            keepOnlySizeIfLarge(unread.get(i));
+          });
       unread.clear();
     }
   }

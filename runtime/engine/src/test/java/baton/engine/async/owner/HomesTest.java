@@ -8,6 +8,7 @@ import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.WrittenVersion;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,5 +47,20 @@ class HomesTest {
     homes.endEpoch();
     assertThat(homes.heldBackBytes()).isZero();
     assertThat(overlay.uncutBytes()).isGreaterThanOrEqualTo(120);
+  }
+
+  @Test
+  void aGroupOfMessagesHoldsNoLargeValueUntilItIsLent() {
+    Overlay large = new Overlay(_ -> new byte[1 << 20]);
+    Homes ofLarge = new Homes(large, new PendingIndex(large), 0, 1 << 15, new AsyncCounters());
+    List<Home> named = new ArrayList<>(List.of(ofLarge.get(record, "alone")));
+    for (int i = 0; i < 8; i++) {
+      named.add(ofLarge.open(ofLarge.newHome(record, "k" + i)));
+      ofLarge.expect(named.getLast());
+    }
+    ofLarge.readExpected();
+
+    assertThat(named).noneMatch(Home::hasValue).allMatch(home -> home.sizeBytes() == 1 << 20);
+    assertThat(ofLarge.withValue(named.getFirst()).storedOrNull()).hasSize(1 << 20);
   }
 }
