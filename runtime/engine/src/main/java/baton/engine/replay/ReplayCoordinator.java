@@ -291,7 +291,8 @@ public final class ReplayCoordinator {
   private void fetch(List<Name> names, boolean needsFirst) {
     stage = Stage.FETCHING;
     ByteWriter[] messages = new ByteWriter[owners.workerCount()];
-    long roomBytes = budgetBytes / FETCHES_IN_A_BUDGET / owners.workerCount();
+    long roomBytes =
+        Math.min(budgetBytes / owners.workerCount(), laneBudgetBytes) / FETCHES_IN_A_BUDGET;
     for (Name name : names) {
       int owner = owners.ownerOf(name.key);
       if (messages[owner] == null) {

@@ -106,7 +106,8 @@ class DecoderFuzzTest {
   void schedulerMessages() throws Exception {
     Stream<AsyncControl> messages =
         Stream.of(
-            new AsyncControl.Serve(Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true),
+            new AsyncControl.Serve(
+                Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true, 9_000),
             new AsyncControl.ReplayBatches(
                 List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
             new AsyncControl.Replayed(9, 1_000, 5, 7, true, false),

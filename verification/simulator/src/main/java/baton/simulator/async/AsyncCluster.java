@@ -5,6 +5,7 @@ import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncCounter;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.BatchReport;
+import baton.engine.async.common.PeerMemory;
 import baton.engine.async.host.BatchHost;
 import baton.engine.async.host.HostDecoder;
 import baton.engine.async.host.HostEncoder;
@@ -328,7 +329,7 @@ public final class AsyncCluster {
     int last = topology.sequencer() - 1;
     boolean isSmaller =
         own.budgets().budgetBytes() < setup.budgets.apply(indexOf(last)).budgetBytes();
-    return isSmaller ? own.withLargerHost(last) : own;
+    return isSmaller ? own.withPeers(PeerMemory.below(last)) : own;
   }
 
   private void addShard(int address) {

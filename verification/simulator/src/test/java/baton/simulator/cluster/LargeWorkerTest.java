@@ -11,6 +11,7 @@ import baton.steps.Facts;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +46,7 @@ class LargeWorkerTest {
 
   @Test
   void aReplayThatNoHeapHoldsWaitsForALargeWorker() {
-    SubmissionReply first = killAfterALargeCall(8 << 20);
+    SubmissionReply first = killAfterALargeCall(10 << 20);
 
     assertThat(notices)
         .contains(LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER)
@@ -57,7 +58,7 @@ class LargeWorkerTest {
 
   @Test
   void aSmallWorkerThatReturnsMeanwhileDoesNotKeepItOut() {
-    SubmissionReply first = killAfterALargeCall(8 << 20);
+    SubmissionReply first = killAfterALargeCall(10 << 20);
     small.getFirst().stop();
     small.getFirst().start();
     eventLoop.runFor(20 * SECOND);
@@ -100,6 +101,35 @@ class LargeWorkerTest {
     assertThat(call("a").status()).isEqualTo(SubmissionReply.Status.ABORTED);
   }
 
+  @Test
+  void smallOwnersAreAskedForTheirEntitiesInSteps() {
+    small.forEach(machine -> machine.heapBytes = 16 << 20);
+    form();
+    large.lagMicros = 5_000;
+    restart(large); // It then has none of them.
+    large.traffic = new LongSummaryStatistics();
+    List<SubmissionReply> replies = send("a");
+
+    long mostBytes = 0;
+    while (large.traffic.getSum() < 4_000_000) {
+      long before = large.traffic.getSum();
+      eventLoop.runFor(5_000);
+      mostBytes = Math.max(mostBytes, large.traffic.getSum() - before);
+    }
+
+    assertThat(mostBytes).as("within one round trip").isLessThan(1 << 20);
+    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
+    assertThat(replies.getFirst().status()).isEqualTo(SubmissionReply.Status.COMMITTED);
+  }
+
+  @Test
+  void aCallWhoseWritesTheirOwnersCouldNotHoldIsHandedBack() {
+    small.forEach(machine -> machine.heapBytes = 4 << 20);
+    form();
+
+    assertThat(call("a")).isNull();
+  }
+
   private SubmissionReply killAfterALargeCall(long smallHeapBytes) {
     form();
     cluster.machines.forEach(SimulatedMachine::stop);
@@ -131,6 +161,12 @@ class LargeWorkerTest {
 
   /** Returns null if it must be retried. */
   private SubmissionReply call(String id) {
+    List<SubmissionReply> replies = send(id);
+    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
+    return replies.getFirst();
+  }
+
+  private List<SubmissionReply> send(String id) {
     List<SubmissionReply> replies = new ArrayList<>();
     List<Submission> calls = List.of(new Submission.Call(id, LARGE_CALL));
     small
@@ -138,7 +174,6 @@ class LargeWorkerTest {
         .process()
         .orElseThrow()
         .post(worker -> worker.submit(0, calls, all -> replies.add(all[0])));
-    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
-    return replies.getFirst();
+    return replies;
   }
 }

@@ -8,7 +8,6 @@ import baton.engine.settings.Tuning;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
-import java.util.OptionalInt;
 
 /**
  * What every actor of a generation is built from. It is immutable.
@@ -16,8 +15,6 @@ import java.util.OptionalInt;
  * @param budgets this worker's budgets, and the size of its cache
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
- * @param largerHost a slow host with clearly more memory than this worker has, if there is one
- * @param lacksLargestWorker whether a worker that would be such a host is away
  * @param queuesHeavyAtOrigins false while the cluster version lacks the messages for that
  */
 public record AsyncContext(
@@ -28,8 +25,7 @@ public record AsyncContext(
     Tuning budgets,
     Batch first,
     long fingerprintKey,
-    OptionalInt largerHost,
-    boolean lacksLargestWorker,
+    PeerMemory peers,
     boolean queuesHeavyAtOrigins) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
@@ -64,12 +60,11 @@ public record AsyncContext(
         budgets,
         first,
         fingerprintKey,
-        OptionalInt.empty(),
-        /* lacksLargestWorker= */ false,
+        PeerMemory.EQUAL,
         /* queuesHeavyAtOrigins= */ true);
   }
 
-  public AsyncContext withLargerHost(int address) {
+  public AsyncContext withPeers(PeerMemory others) {
     return new AsyncContext(
         program,
         types,
@@ -78,37 +73,13 @@ public record AsyncContext(
         budgets,
         first,
         fingerprintKey,
-        OptionalInt.of(address),
-        lacksLargestWorker,
-        queuesHeavyAtOrigins);
-  }
-
-  public AsyncContext withoutLargestWorker() {
-    return new AsyncContext(
-        program,
-        types,
-        topology,
-        tuning,
-        budgets,
-        first,
-        fingerprintKey,
-        largerHost,
-        /* lacksLargestWorker= */ true,
+        others,
         queuesHeavyAtOrigins);
   }
 
   public AsyncContext withQueuesHeavyAtOrigins(boolean queues) {
     return new AsyncContext(
-        program,
-        types,
-        topology,
-        tuning,
-        budgets,
-        first,
-        fingerprintKey,
-        largerHost,
-        lacksLargestWorker,
-        queues);
+        program, types, topology, tuning, budgets, first, fingerprintKey, peers, queues);
   }
 
   /** What a request may use anywhere but on a slow host. */

@@ -874,7 +874,9 @@ public final class BatchHost {
     counters.increment(AsyncCounter.STRUCK_AS_HEAVY);
     fetcher.unpackToWrite(parcel);
     int host =
-        isSlow ? context.largerHost().orElseThrow() : context.topology().slowHostOf(outbox.self());
+        isSlow
+            ? context.peers().largerHost().orElseThrow()
+            : context.topology().slowHostOf(outbox.self());
     // Nothing counts the keys of those that wait. Those that few runs have found are soon found
     // again.
     AsyncMessage.Join join =

@@ -73,10 +73,16 @@ final class Fetcher {
   boolean askForAll(Parcel parcel, Demand demand, int weight) {
     boolean waitsForAnother = false;
     int count = demand != Demand.INSIST && parcel.awaitsFirstObject() ? 1 : parcel.pins.size();
+    long awaitedBytes = 0;
+    parcel.asksInSteps = false;
     for (int i = parcel.firstMissingIndex(); i < count; i++) {
       ObjectPin pin = parcel.pins.get(i);
       if (pin.isServed()) {
         continue;
+      } else if (awaitedBytes > context.peers().maxAwaitedBytes()) {
+        parcel.asksInSteps = true;
+        waitsForAnother = true;
+        break;
       } else if (!hasRoomFor(pin.slot) && !mayOverdraw(parcel)) {
         counters.increment(AsyncCounter.WAITS_FOR_ROOM);
         roomless.add(parcel);
@@ -90,6 +96,7 @@ final class Fetcher {
           parcel.rank,
           locates ? Demand.LOCATE : demand,
           locates ? 0 : weight);
+      awaitedBytes += bytesOf(pin.slot);
       waitsForAnother |= pin.slot.residence.isDelayed;
     }
     return waitsForAnother;

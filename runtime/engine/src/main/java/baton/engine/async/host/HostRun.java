@@ -22,7 +22,9 @@ import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Runs one request at its position, from start to end. It goes on among stand-ins if it lacks an
@@ -333,15 +335,33 @@ final class HostRun {
             }
           });
     } else if (isSlow && !isRefused && imposedAbort() instanceof Outcome imposed) {
-      boolean mayAbort = roomBytes >= MIN_BINDING_BYTES && !context.lacksLargestWorker();
-      isRefused = !mayAbort && context.largerHost().isEmpty();
+      boolean mayAbort = roomBytes >= MIN_BINDING_BYTES && !context.peers().lacksLargestWorker();
+      isRefused = !mayAbort && context.peers().largerHost().isEmpty();
       parcel.isImposed = !isRefused;
       counters.incrementIf(isOversized, AsyncCounter.OVERSIZED_REQUESTS);
       return imposed;
     }
     parcel.isImposed = false;
     keepsWrites = outcome instanceof Outcome.Committed && !call.isRead();
+    if (isSlow && keepsWrites && !hasMissed && overfillsAnOwner()) {
+      // It gets no abort, since it may fit once a worker that is away owns its share again.
+      counters.increment(AsyncCounter.OVERSIZED_REQUESTS);
+      isRefused = true;
+      keepsWrites = false;
+    }
     return outcome;
+  }
+
+  private boolean overfillsAnOwner() {
+    Map<Integer, Long> bytesByOwner = new HashMap<>();
+    for (HostedSlot slot : touched) {
+      if (slot.isChanged()) {
+        bytesByOwner.merge(
+            context.topology().ownerOf(slot.key), (long) slot.sizeBytes(), Long::sum);
+      }
+    }
+    return bytesByOwner.values().stream()
+        .anyMatch(bytes -> bytes > context.peers().maxWrittenBytes());
   }
 
   boolean dependsOnItsPlace() {
@@ -398,7 +418,7 @@ final class HostRun {
       return Verdict.MISSING;
     }
     boolean isHeavy =
-        isSlow ? parcel.isImposed && context.largerHost().isPresent() : isOverBudget();
+        isSlow ? parcel.isImposed && context.peers().largerHost().isPresent() : isOverBudget();
     return outcome != null && isHeavy ? Verdict.HEAVY : Verdict.FINISHED;
   }
 

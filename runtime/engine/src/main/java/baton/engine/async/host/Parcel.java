@@ -68,6 +68,9 @@ public final class Parcel {
   boolean hasQueued;
   boolean hasWaited;
 
+  /** Whether it asks for more objects only as others arrive. */
+  boolean asksInSteps;
+
   /** The number of its last run. */
   long lastRun;
 

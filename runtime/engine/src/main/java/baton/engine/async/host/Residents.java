@@ -107,7 +107,10 @@ final class Residents {
     endAsks(slot);
     recount(slot);
     for (ObjectPin pin : residence.pins) {
-      if (!pin.isServed() || --pin.parcel.missingCount == 0 || pin == pin.parcel.pins.getFirst()) {
+      if (!pin.isServed()
+          || --pin.parcel.missingCount == 0
+          || pin.parcel.asksInSteps
+          || pin == pin.parcel.pins.getFirst()) {
         wake(pin.parcel);
       }
     }

@@ -18,6 +18,7 @@ public sealed interface AsyncControl {
    *
    * @param foreignWorkers those that lack the batch's environment
    * @param lacksLargestWorker whether the cluster has had one that is clearly larger than any now
+   * @param smallestHeapBytes zero from a leader of 0.3.0
    */
   @Tag(1)
   record Serve(
@@ -26,7 +27,8 @@ public sealed interface AsyncControl {
       @Tag(3) int largestWorker,
       @Tag(4) long largestBudgetBytes,
       @Tag(5) List<Integer> foreignWorkers,
-      @Tag(6) boolean lacksLargestWorker)
+      @Tag(6) boolean lacksLargestWorker,
+      @Tag(7) long smallestHeapBytes)
       implements AsyncControl {}
 
   /** The replay has paused for a snapshot. */
@@ -60,8 +62,12 @@ public sealed interface AsyncControl {
   @Tag(6)
   record MemoryBudget(@Tag(1) long bytes, @Tag(2) String environment, @Tag(3) long heapBytes)
       implements AsyncControl {
-    /** Heaps that are meant to be equal differ a little. */
     boolean isClearlyBelow(long otherBytes) {
+      return isClearlyBelow(bytes, otherBytes);
+    }
+
+    /** Heaps that are meant to be equal differ a little. */
+    static boolean isClearlyBelow(long bytes, long otherBytes) {
       return otherBytes - bytes > bytes / 4;
     }
   }

@@ -70,6 +70,7 @@ final class AsyncOrdering implements Ordering {
   /** By worker, as far as they have been heard. */
   private final SortedMap<Integer, AsyncControl.MemoryBudget> budgets = new TreeMap<>();
 
+  private long smallestHeapBytes = Long.MAX_VALUE;
   private boolean areAllStarted;
 
   /** Null until every member has been heard. */
@@ -178,7 +179,8 @@ final class AsyncOrdering implements Ordering {
   void heard(int worker, AsyncControl.MemoryBudget budget) {
     budgets.put(worker, budget);
     if (budget.heapBytes() > 0) {
-      manifests.tailBudget().fitHeap(budget.heapBytes());
+      smallestHeapBytes = Math.min(smallestHeapBytes, budget.heapBytes());
+      manifests.tailBudget().fitHeap(smallestHeapBytes);
     }
     replayIfReady();
   }
@@ -361,7 +363,8 @@ final class AsyncOrdering implements Ordering {
             largestWorker,
             budgets.get(largestWorker).bytes(),
             choice.foreignWorkers(),
-            lacksLargestWorker());
+            lacksLargestWorker(),
+            smallestHeapBytes);
     AsyncContext actors = contextFrom.apply(serve);
     sequencer = new PositionSequencer(actors);
     sequencerAddress = actors.topology().sequencer();

@@ -2,7 +2,9 @@ package baton.engine.cluster.async;
 
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
+import baton.engine.async.common.PeerMemory;
 import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Topology;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.StreamOffsets;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * The scheduler in which no step waits for every worker. This class takes one member from the
@@ -324,16 +327,25 @@ public final class AsyncScheduler implements Scheduler {
     int version = context.channel().roster().version();
     AsyncContext own =
         contextFrom(serve).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
-    if (ownBudget().isClearlyBelow(serve.largestBudgetBytes())) {
-      own = own.withLargerHost(own.topology().slowHost(serve.largestWorker()));
-    } else if (serve.lacksLargestWorker()) {
-      own = own.withoutLargestWorker();
-    }
+    own = own.withPeers(peersIn(serve, own.topology()));
     actors =
         new MemberActors(
             context, own, packets, overlay, pending, this::cut, this::fail, this::runUnlessEnded);
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
+  }
+
+  private PeerMemory peersIn(AsyncControl.Serve serve, Topology topology) {
+    long smallestBytes = serve.smallestHeapBytes();
+    return new PeerMemory(
+        ownBudget().isClearlyBelow(serve.largestBudgetBytes())
+            ? OptionalInt.of(topology.slowHost(serve.largestWorker()))
+            : OptionalInt.empty(),
+        serve.lacksLargestWorker(),
+        smallestBytes > 0
+                && AsyncControl.MemoryBudget.isClearlyBelow(smallestBytes, ownBudget().heapBytes())
+            ? smallestBytes
+            : PeerMemory.NONE_SMALLER);
   }
 
   private AsyncControl.MemoryBudget ownBudget() {
