@@ -132,7 +132,6 @@ def test_a_call_that_compares_long_texts_ends(control):
     promise(site.reply("Shop/compare", *texts, 10 if control else 150_000, seconds=80), "it neither committed nor aborted in 80 s")
 
 
-@known_issue("stress-7")
 @not_in_ci(FILLS_HEAPS)
 def test_changes_to_entities_of_megabytes_fill_no_small_heap(control):
     site = laid(Site(app(CELLS), workers=4, heap_megabytes=108), 100, 20_000 if control else 2_000_000)
@@ -174,7 +173,6 @@ def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
     assert control or site.lines("replaying"), "a snapshot always came before the kill"
 
 
-@known_issue("state-6")
 @not_in_ci(FILLS_HEAPS)
 def test_a_large_workers_request_may_change_many_entities_of_small_ones(control):
     site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 150)

@@ -43,6 +43,7 @@ class CachedEntitiesTest {
                   for (int number = 0; number < pages; number++) total += at(number).count();
                   return total;
                 }
+                @Workflow public static int link(int one, int other) { return at(one).add(1) + at(other).add(1); }
                 @Workflow public static int settle(int pages) { return total(pages); }
               }
               """));
@@ -146,6 +147,29 @@ class CachedEntitiesTest {
   void andToStoreTheLargeEntitiesThatItReads() {
     assertThat(bytesChangedByABatch(SMALL.with("cacheBytes", 0)))
         .isBetween(100_000, BUDGET_BYTES / 2);
+  }
+
+  /** Nearly every page is pinned by some request that waits for room. */
+  @Test
+  void whatRequestsOverdrawInTurnDoesNotAddUp() {
+    int pageCount = 10 * PAGES_IN_A_BUDGET;
+    start(PAGES.program(), Placement.even(1), SMALL);
+    for (int number = 0; number < pageCount; number++) {
+      run(Call.of("Page", "open", number, PAGE_BYTES));
+    }
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 2 * pageCount; i++) {
+      Call link = Call.of("Page", "link", random.nextInt(pageCount), random.nextInt(pageCount));
+      cluster.submit(0, PAGES.submission("link" + i, link));
+    }
+
+    long mostBytes = 0;
+    while (cluster.unansweredCount() > 0) {
+      cluster.runBatch(0);
+      mostBytes = Math.max(mostBytes, cluster.total("lent_bytes"));
+    }
+
+    assertThat(mostBytes).isBetween((long) BUDGET_BYTES, 2L * BUDGET_BYTES);
   }
 
   private int bytesChangedByABatch(Tuning tuning) {

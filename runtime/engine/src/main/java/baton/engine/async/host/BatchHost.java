@@ -152,7 +152,7 @@ public final class BatchHost {
     fetcher = new Fetcher(context, residents, outbox, counters);
     unsaved = new UnsavedWrites(executor, outbox, counters, tuning.saveStepBytes());
     policy = new ResidentPolicy(context, residents, fetcher, unsaved, outbox, counters);
-    eviction = new Eviction(context.roomBytes(), residents, unsaved);
+    eviction = new Eviction(context.roomBytes(), residents, unsaved, fetcher);
     run = new HostRun(context, isSlow, executor, residents, policy, unsaved, counters);
     lookAhead = new LookAhead(context, executor, residents, fetcher, counters);
     convoys = new Convoys(tuning, lookAhead::explore, counters);

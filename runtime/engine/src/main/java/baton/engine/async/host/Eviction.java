@@ -20,13 +20,15 @@ final class Eviction {
   private final long roomBytes;
   private final Residents residents;
   private final UnsavedWrites unsaved;
+  private final Fetcher fetcher;
   private long bytesAfterEviction;
   private int index;
 
   /** One object that is larger than a room stays, or each of its requests would decode it. */
   private HostedSlot huge;
 
-  Eviction(long roomBytes, Residents residents, UnsavedWrites unsaved) {
+  Eviction(long roomBytes, Residents residents, UnsavedWrites unsaved, Fetcher fetcher) {
+    this.fetcher = fetcher;
     this.roomBytes = roomBytes;
     this.residents = residents;
     this.unsaved = unsaved;
@@ -44,6 +46,7 @@ final class Eviction {
           maxBytes - slackBytes, samples[SAMPLE_COUNT - SAMPLE_COUNT / SPARED_FRACTION] - 1);
       evictDownTo(maxBytes - slackBytes, residents.useClock() - 1);
       evictDownTo(maxBytes - slackBytes, Long.MAX_VALUE);
+      endOverdraft();
       bytesAfterEviction = residents.bytes();
       huge = null;
     }
@@ -63,6 +66,23 @@ final class Eviction {
         unsaved.save(slot);
         slot.dropDecoded();
         residents.recount(slot);
+      }
+    }
+  }
+
+  /**
+   * What one request has overdrawn may be pinned by others that wait for room. It would then stay
+   * while the next request overdraws, and so on without bound.
+   */
+  private void endOverdraft() {
+    for (int i = residents.count() - 1;
+        i >= 0 && bytesButTheHuge() > Fetcher.ROOMS * roomBytes;
+        i--) {
+      HostedSlot slot = residents.get(i);
+      if (slot != huge
+          && slot.allows(false)
+          && slot.residence.pins.stream().allMatch(pin -> fetcher.waitsForRoom(pin.parcel))) {
+        residents.giveBack(slot);
       }
     }
   }

@@ -227,6 +227,11 @@ final class Fetcher {
     return overdrawing == parcel || roomless.contains(parcel);
   }
 
+  /** Whether it cannot run before some other request has ended. */
+  boolean waitsForRoom(Parcel parcel) {
+    return parcel != overdrawing && parcel.missingCount > 0 && roomless.contains(parcel);
+  }
+
   /** The request has ended, or has gone to another host. */
   void left(Parcel parcel) {
     roomless.remove(parcel);
