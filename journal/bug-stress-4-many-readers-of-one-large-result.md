@@ -11,6 +11,8 @@ That reader's thread would free it only after making all its own copies.
 A response that finds no room waits. Its replies are then charged to the budget for requests, each once however many share it, and beyond half of that it gets a 503.
 A large response evicts only a client that has held memory for a second without finishing. A small one evicts at once, as before.
 
+That alone did not pass. A dump of the heap showed 511 MB of responses that had already left. The worker's thread still held their groups of calls, and each led to its response through its callback. A `CallGroup` now drops that.
+
 A 503 for every reader that finds no room would have been shorter, but would serve about a dozen of the thousand. Sending the shared bytes without a copy needs its own code for each version of HTTP, and for batches.
 
 **Test.** `HostileClientsTest.promptReadersOfOneLargeReplyAllGetItWhole` failed before.

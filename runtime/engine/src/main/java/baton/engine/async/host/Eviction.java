@@ -71,8 +71,8 @@ final class Eviction {
   }
 
   /**
-   * What one request has overdrawn may be pinned by others that wait for room. It would then stay
-   * while the next request overdraws, and so on without bound.
+   * What one request has overdrawn and used may be pinned by others that wait for room. It would
+   * then stay while the next request overdraws, and so on without bound.
    */
   private void endOverdraft() {
     for (int i = residents.count() - 1;
@@ -81,6 +81,7 @@ final class Eviction {
       HostedSlot slot = residents.get(i);
       if (slot != huge
           && slot.allows(false)
+          && slot.residence.useCount > 0
           && slot.residence.pins.stream().allMatch(pin -> fetcher.waitsForRoom(pin.parcel))) {
         residents.giveBack(slot);
       }

@@ -20,10 +20,12 @@ public final class CallGroup {
   private final long client;
   private final List<Submission> submissions;
   private final Catalogue readWith;
-  private final Consumer<CallGroup> onComplete;
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
   private volatile boolean isAbandoned;
+
+  /** Null once it has run, since it leads to the response, and the worker may hold this longer. */
+  private Consumer<CallGroup> onComplete;
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
   public CallGroup(
@@ -105,7 +107,9 @@ public final class CallGroup {
 
   private void fill(int index, Object answer) {
     if (answers.compareAndSet(index, null, answer) && unanswered.decrementAndGet() == 0) {
-      onComplete.accept(this);
+      Consumer<CallGroup> once = onComplete;
+      onComplete = null;
+      once.accept(this);
     }
   }
 }
