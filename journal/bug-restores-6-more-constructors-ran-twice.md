@@ -10,7 +10,7 @@ Without `-parameters` it skipped all constructors of a class that also has an em
 **Fix.** It converts values as a worker does (`ParameterTypes`), reads names from the table of local variables, as the compiler does (`ParameterNames`), and runs public setters.
 Guessing by types was rejected, since it refuses an ordinary `Price(long euros)`. So was ASM, which every user of the client would have to carry.
 
-**What is left.** A class with an empty constructor, compiled with neither `-g` nor `-parameters`, is still not checked. Nor are builders, or setters that are not public.
+**What is left.** A class with an empty constructor, compiled with neither `-g` nor `-parameters`, is still not checked. Nor are setters that are not public.
 
 **Tests.** `ClientValuesTest`, `ParameterNamesTest`.
 

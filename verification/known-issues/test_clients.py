@@ -3,7 +3,7 @@ import json
 import subprocess
 import time
 
-from marks import downloads, not_in_ci, promise
+from marks import downloads, known_issue, not_in_ci, promise
 from rig import Site, app, entry, settings, write
 from toolchains import CLASS_PATH, KOTLIN, jdk, kotlin, typescript_client
 
@@ -118,3 +118,14 @@ def test_a_slow_read_returns_in_a_busy_java_client(control):
       }"""))
     error = jdk("java", "-cp", "out:" + CLASS_PATH, "Main", site.url, turns)
     promise(not error, f"a read of {seconds:.0f} s gave {error}")
+
+
+@known_issue("apps-1")
+@downloads(KOTLIN)
+def test_an_unsigned_number_of_kotlin_keeps_its_value(control):
+    cents = 2_000_000_000 if control else 3_000_000_000
+    site = Site(kotlin(f"""
+      data class Receipt(val cents: UInt)
+      object Shop {{ @JvmStatic @Workflow fun buy() = Receipt({cents}u) }}""")).up()
+    receipt = site.call("Shop/buy")
+    promise(receipt == {"cents": cents}, f"{cents} cents came as {receipt}")

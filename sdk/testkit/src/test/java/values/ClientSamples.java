@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** An application whose results are compared with what the Java client makes of them. */
 public final class ClientSamples {
@@ -183,5 +184,21 @@ public final class ClientSamples {
   @Workflow
   public static String tag(Tagged tagged, Bean bean) {
     return tagged.html + bean.html;
+  }
+
+  public interface Sale {}
+
+  public record OnSale() implements Sale {}
+
+  public static final class SoldOut implements Sale {}
+
+  @Workflow
+  public static List<Sale> sales() {
+    return List.of(new OnSale(), new SoldOut());
+  }
+
+  @Workflow
+  public static Stream<String> stream() {
+    return Stream.of("a");
   }
 }

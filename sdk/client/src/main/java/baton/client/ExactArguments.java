@@ -52,6 +52,11 @@ final class ExactArguments {
           // Either this is not the worker's way, or the call aborts there.
         }
       }
+      if (change == null) {
+        Builders.rebuild(value.getClass(), ResultReader.fieldsOfArgument(json, type));
+      }
+    } catch (Remaking.Changed e) {
+      change = e.getMessage();
     } catch (ReflectiveOperationException | JsonProcessingException | IllegalArgumentException e) {
       return; // Only a worker can tell whether it can be made.
     }

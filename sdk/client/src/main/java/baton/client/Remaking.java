@@ -36,8 +36,6 @@ record Remaking(Executable maker, List<Field> fields) {
     }
   }
 
-  private static final Set<String> FACTORIES = Set.of("of", "valueOf", "create", "from");
-
   private static final int MAX_ASSIGNMENTS = 5_040;
 
   private static final ClassValue<AtomicReference<List<Remaking>>> OF_PLAIN_CLASSES =
@@ -52,11 +50,15 @@ record Remaking(Executable maker, List<Field> fields) {
     return type.isRecord() ? List.of(ofRecord(type)) : OF_PLAIN_CLASSES.get(type).get();
   }
 
+  private Class<?> type() {
+    return maker instanceof Method factory ? factory.getReturnType() : maker.getDeclaringClass();
+  }
+
   /** Puts this way first, since a class may have thousands, and an argument many objects. */
   void prefer() {
-    if (!maker.getDeclaringClass().isRecord()) {
+    if (!type().isRecord()) {
       OF_PLAIN_CLASSES
-          .get(maker.getDeclaringClass())
+          .get(type())
           .updateAndGet(
               ways ->
                   equals(ways.get(0))
@@ -77,14 +79,7 @@ record Remaking(Executable maker, List<Field> fields) {
    * may stand for any of its type.
    */
   private static Stream<Remaking> ofPlainClass(Class<?> type) {
-    Stream<Method> factories =
-        Stream.of(type.getDeclaredMethods())
-            .filter(each -> Modifier.isStatic(each.getModifiers()) && each.getReturnType() == type)
-            .filter(each -> FACTORIES.contains(each.getName()));
-    List<Executable> makers =
-        Stream.<Executable>concat(Stream.of(type.getDeclaredConstructors()), factories)
-            .filter(maker -> !Modifier.isPrivate(maker.getModifiers()))
-            .toList();
+    List<Executable> makers = Makers.of(type);
     // With a maker that takes nothing, a worker may use setters, so only names are evidence.
     boolean mayGuess = makers.stream().noneMatch(maker -> maker.getParameterCount() == 0);
     List<Remaking> ways = new ArrayList<>();
@@ -137,7 +132,7 @@ record Remaking(Executable maker, List<Field> fields) {
     Object made =
         maker instanceof Constructor<?> constructor
             ? constructor.newInstance(arguments)
-            : ((Method) maker).invoke(null, arguments);
+            : ((Method) maker).invoke(Makers.receiverOf((Method) maker), arguments);
     for (int i = 0; i < arguments.length; i++) {
       // A worker itself checks a field whose value it has converted.
       if (ParameterTypes.takesAsItIs(types[i], fields.get(i).getType())) {
@@ -151,7 +146,7 @@ record Remaking(Executable maker, List<Field> fields) {
    * Gives the fields that the maker did not take to their setters, which a worker does not check.
    */
   void setOthers(Object made, Map<Field, Object> values) throws ReflectiveOperationException {
-    for (Field field : ClientJson.fields(maker.getDeclaringClass())) {
+    for (Field field : ClientJson.fields(type())) {
       if (made != null && !fields.contains(field) && !Modifier.isTransient(field.getModifiers())) {
         for (Method method : made.getClass().getMethods()) {
           if (isSetter(method, field)) {
@@ -171,8 +166,7 @@ record Remaking(Executable maker, List<Field> fields) {
         && method.getParameterTypes()[0] == field.getType();
   }
 
-  private static void requireKept(Field field, Object made, Object given)
-      throws IllegalAccessException {
+  static void requireKept(Field field, Object made, Object given) throws IllegalAccessException {
     if (!isSame(given, contentsOf(field.get(made)))) {
       throw new Changed(field);
     }
@@ -212,7 +206,7 @@ record Remaking(Executable maker, List<Field> fields) {
   }
 
   /** A copy that is compared by its parts, since arrays, queues and plain classes are not. */
-  private static Object contentsOf(Object value) throws IllegalAccessException {
+  static Object contentsOf(Object value) throws IllegalAccessException {
     if (value == null || value instanceof Enum) {
       return value;
     } else if (value instanceof Entity || value instanceof CharSequence) {

@@ -83,6 +83,9 @@ final class ResultReader {
     Class<?> raw = type.getRawClass();
     if (raw == JsonNode.class) {
       return json;
+    } else if (json.isNull() && openParts.isExact() && details.has("lost:" + place)) {
+      throw new IllegalArgumentException(
+          "a part has no JSON form, as a stream or a lambda has none");
     } else if (OpenParts.isOpen(raw)) {
       return readOpen(json, type, place);
     } else if (raw == Optional.class) {
@@ -108,6 +111,7 @@ final class ResultReader {
       json.forEach(index -> bits.set(index.asInt()));
       return bits;
     } else if (raw == Map.Entry.class) {
+      require(json.has("key") && json.has("value"), "a part is no entry of a map");
       if (namesAnEntity(type)) { // It would be "Class/key", which may be a key as well.
         throw new IllegalArgumentException("an entity in a map's entry cannot be read");
       }

@@ -149,4 +149,15 @@ class ClientValuesTest {
     return Call.of(
         ClientSamples::tag, new ClientSamples.Tagged(constructed, List.of("t"), 1), bean);
   }
+
+  @Test
+  void theObjectsOfAnInterfaceKeepTheirClasses() {
+    assertThat(client.call(Call.of(ClientSamples::sales)))
+        .hasExactlyElementsOfTypes(ClientSamples.OnSale.class, ClientSamples.SoldOut.class);
+  }
+
+  @Test
+  void aPartWithNoFormIsNotTakenForNull() {
+    assertUnreadable(Call.of(ClientSamples::stream));
+  }
 }

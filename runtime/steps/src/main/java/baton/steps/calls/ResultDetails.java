@@ -53,8 +53,10 @@ public final class ResultDetails {
       if (shape.hasSubclass
           || shape.raw == Date.class
           || shape.isOpen
-          || (shape.raw == Pattern.class && givesFlags(shape))
+          || (shape.raw == Pattern.class && givesAllDetails(shape))
           || mayBeSorted(shape)
+          || isOwnInterface(shape)
+          || (shape.form == JsonKind.OTHER && givesAllDetails(shape))
           || (shape.form == JsonKind.OTHER && !shape.shapes.superclasses.isEmpty())
           || seen.size() > MAX_SHAPES) {
         return true;
@@ -78,7 +80,7 @@ public final class ResultDetails {
             || (shape.form == JsonKind.COLLECTION && !List.class.isAssignableFrom(shape.raw)));
   }
 
-  private static boolean givesFlags(Shape shape) {
+  private static boolean givesAllDetails(Shape shape) {
     return shape.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
   }
 
@@ -105,11 +107,29 @@ public final class ResultDetails {
     if (value instanceof Date date) {
       begin();
       add(Long.toString(date.getTime()));
-    } else if (value instanceof Pattern pattern && givesFlags(declared)) {
+    } else if (value instanceof Pattern pattern && givesAllDetails(declared)) {
       add(Integer.toString(pattern.flags()));
-    } else if (isOfSubclass(value, declared)) {
+    } else if (isOfSubclass(value, declared) || isObjectOfAnInterface(value, declared)) {
       add(value.getClass().getName());
     }
+  }
+
+  /** Marks a part that is written as null only because it has no JSON form. */
+  void noteLeftOut(Shape declared) {
+    if (givesAllDetails(declared)) {
+      add("lost:" + pointerFor(out), null);
+    }
+  }
+
+  /** An interface of the application's, whose objects do not name their classes in JSON. */
+  private static boolean isOwnInterface(Shape shape) {
+    return shape.form == JsonKind.SOME_ENTITY && shape.raw.isInterface() && givesAllDetails(shape);
+  }
+
+  private static boolean isObjectOfAnInterface(Object value, Shape declared) {
+    return isOwnInterface(declared)
+        && List.of(JsonKind.PLAIN, JsonKind.RECORD)
+            .contains(declared.ofInstance(value.getClass()).form);
   }
 
   /**

@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.Answer;
 import baton.Entity;
 import baton.abi.CompiledRecord;
 import baton.abi.JdkNames;
@@ -156,7 +157,11 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   private void writeByShape(Object value, Shape declared) {
     depth++;
     Shape actual = shapeOf(value, declared);
-    switch (actual.form) {
+    // An entry's own fields may be those of its whole map, as with Kotlin's buildMap.
+    boolean isEntry =
+        declared.raw == Map.Entry.class
+            && declared.shapes.compiler.isAtLeast(CompilerRelease.V0_3_1);
+    switch (isEntry ? JsonKind.OTHER : actual.form) {
       case BYTE, SHORT, INT, LONG -> out.number(((Number) value).longValue());
       case BOOLEAN, BIG_INTEGER, BIG_DECIMAL -> out.ascii(text(value, declared));
       case FLOAT, DOUBLE -> fraction((Number) value);
@@ -336,7 +341,12 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case BitSet bits -> indices(bits, any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
       case Throwable error -> Errors.write(out, error);
-      default -> out.ascii("null");
+      default -> {
+        if (details != null && !(value instanceof Answer)) {
+          details.noteLeftOut(any);
+        }
+        out.ascii("null");
+      }
     }
   }
 

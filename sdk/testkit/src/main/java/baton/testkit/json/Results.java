@@ -140,7 +140,8 @@ public final class Results {
       case OptionalLong optional -> only(optional.stream().boxed());
       case OptionalDouble optional -> only(optional.stream().boxed());
       case BitSet bits -> array(bits.stream().boxed().toList(), types.of(Object.class));
-      case Map.Entry<?, ?> entry when Fields.isJdk(entry) ->
+      case Map.Entry<?, ?> entry
+          when Fields.isJdk(entry) || declared.hasRawClass(Map.Entry.class) ->
           entry(entry, types.of(Object.class), types.of(Object.class));
       case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
       case Map<?, ?> map ->
@@ -157,13 +158,19 @@ public final class Results {
   private static boolean isOfSubclass(Object value, JavaType declared) {
     return switch (value) {
       case null -> false;
-      case Enum<?> _, Record _, Collection<?> _, Map<?, ?> _ -> false;
+      case Map.Entry<?, ?> _ when declared.hasRawClass(Map.Entry.class) -> false;
+      case Record _ -> kindOf(declared) == JsonKind.SOME_ENTITY;
+      case Enum<?> _, Collection<?> _, Map<?, ?> _ -> false;
       case Entity _ when !isConcreteEntity(declared) -> false;
       default ->
           !Fields.isJdk(value)
               && !value.getClass().isArray()
               && value.getClass() != declared.getRawClass();
     };
+  }
+
+  private static JsonKind kindOf(JavaType type) {
+    return JsonKind.of(type.getRawClass(), type.getRawClass().getClassLoader() != null);
   }
 
   static boolean isConcreteEntity(JavaType type) {
@@ -188,8 +195,7 @@ public final class Results {
   }
 
   private JsonNode map(Map<?, ?> map, JavaType keyType, JavaType valueType) {
-    Class<?> declaredKey = keyType.getRawClass();
-    if (JsonKind.of(declaredKey, declaredKey.getClassLoader() != null).isComposite()
+    if (kindOf(keyType).isComposite()
         || !map.keySet().stream().allMatch(Results::canBeName)
         || map.keySet().stream().map(key -> nameOf(key, keyType)).distinct().count() < map.size()) {
       ArrayNode entries = NODES.arrayNode();
