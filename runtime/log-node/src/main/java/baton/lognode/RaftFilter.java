@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.NetworkChannel;
 import org.apache.kafka.raft.RaftMessage;
 import org.apache.kafka.raft.RaftMessageQueue;
 import org.apache.kafka.raft.RaftResponse;
@@ -82,6 +83,10 @@ final class RaftFilter implements RaftMessageQueue {
     Field field = RunningKafka.opened(KafkaRaftClient.class, "messageQueue");
     standInFor((RaftMessageQueue) field.get(raft.client()));
     field.set(raft.client(), this);
+    Field channel = RunningKafka.opened(KafkaRaftClient.class, "channel");
+    channel.set(
+        raft.client(),
+        new ReaddressingChannel((NetworkChannel) channel.get(raft.client()), controllers));
   }
 
   void standInFor(RaftMessageQueue original) {

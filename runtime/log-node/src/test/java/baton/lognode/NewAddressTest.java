@@ -124,6 +124,24 @@ class NewAddressTest {
     assertThat(nodes.output()).doesNotContain("damaged");
   }
 
+  /** The node that stayed has the longest log, so it must ask for votes at a new address. */
+  @Test
+  void twoMoveAtOnceWhileTheThirdRuns() throws Exception {
+    nodes.stop(0);
+    writers.awaitProgress();
+    Thread.sleep(2_000);
+    nodes.stop(1);
+    nodes.readdress(0, 1);
+    nodes.start(1);
+    for (int poll = 0; poll < 200 && !nodes.output().contains("vouches for this one"); poll++) {
+      Thread.sleep(100);
+    }
+    nodes.start(0);
+
+    nodes.awaitReady(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
   @Test
   void aReplacementWaitsWhileTheOldNodeRuns() throws Exception {
     Process twin = nodes.startTwinOf(2);
