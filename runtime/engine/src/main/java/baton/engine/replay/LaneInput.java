@@ -39,6 +39,9 @@ final class LaneInput {
 
     int owner;
 
+    /** It counts as hot if a call of the lane before this one enters it. */
+    int hotUntilCall;
+
     /** Whether the batch that is running has claimed to write it. */
     boolean mayWrite;
 

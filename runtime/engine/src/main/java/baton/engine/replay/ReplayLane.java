@@ -13,8 +13,11 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.program.Program;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
@@ -23,8 +26,8 @@ import java.util.TreeMap;
  * the lowest batch of the cluster can always run.
  *
  * <p>It does not trust the log's keys, and never fetches. It gives up if a call uses an object in a
- * way that its batch has not claimed, or if memory runs short. No owner then keeps anything of the
- * stretch, which is run again in order.
+ * way that its batch has not claimed, or if its objects do not fit even as stored. No owner then
+ * keeps anything of the stretch, which is run again in order.
  */
 final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** A message from or to that worker. */
@@ -36,9 +39,19 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** Results leave in pieces of about this size, so that the network works while the lane does. */
   private static final int PIECE_BYTES = 64 << 10;
 
+  /** Beyond this share of its memory it drops decoded objects, so that the next call has room. */
+  private static final int CROWDED_PERCENT = 80;
+
+  /** An object that is used again within this many calls stays decoded even so. */
+  private static final int HOT_CALLS = 4;
+
   private final List<EntityType> types;
   private final LaneInput input;
   private final long budgetBytes;
+
+  /** As much as a host may have, which first ran these batches. No host runs during a replay. */
+  private final long maxHeldBytes;
+
   private final StepExecutor executor;
   private final ReplayedOutcomes outcomes;
   private final ReplayedWrites writes;
@@ -49,12 +62,16 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   private final List<Copy> written = new ArrayList<>();
 
+  /** What the running batch has entered while memory was short. */
+  private final SequencedSet<Copy> entered = new LinkedHashSet<>();
+
   // By owner: what has not been sent yet, and what it will have to hold.
   private final ByteWriter[] results;
   private final long[] resultBytes;
 
   private List<Mail> outbox = new ArrayList<>();
   private int awaitedPlans;
+  private int callNumber;
   private long heldBytes;
 
   /** The part of that which is versions in the outbox. */
@@ -66,6 +83,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   ReplayLane(Program program, LaneInput input, long fingerprintKey, long budgetBytes) {
     this.input = input;
     this.budgetBytes = budgetBytes;
+    maxHeldBytes = budgetBytes + budgetBytes / 2;
     types = program.entityTypes();
     executor = new StepExecutor(program, 0);
     outcomes = new ReplayedOutcomes(fingerprintKey);
@@ -115,6 +133,10 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     if (copy == null) {
       giveUp();
     } else {
+      if (isCrowded() && callNumber >= copy.hotUntilCall) {
+        entered.add(copy);
+      }
+      copy.hotUntilCall = callNumber + HOT_CALLS;
       int before = copy.memoryBytes();
       writes.entering(batch, copy);
       hold(copy.memoryBytes() - before);
@@ -178,10 +200,13 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     step.reads.forEach(reachable::add);
     step.writes.forEach(copy -> copy.mayWrite = true);
     for (int i = 0; i < step.calls.size() && !hasGivenUp; i++) {
+      callNumber++;
       run(step.calls.get(i));
+      dropDecoded();
     }
     if (!hasGivenUp) {
       outcomes.addWrites(writes.takeDigest());
+      dropDecoded();
     }
     pass(step.passes);
     for (Copy copy : step.reads) {
@@ -237,6 +262,29 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     messages.forEach((worker, out) -> outbox.add(new Mail(worker, out.toByteArray())));
   }
 
+  private boolean isCrowded() {
+    return heldBytes > maxHeldBytes / 100 * CROWDED_PERCENT;
+  }
+
+  /**
+   * Keeps the latest objects only as stored. Calls that take turns over more than fit then still
+   * find most of them decoded, where a replay in order would decode one for every call.
+   */
+  private void dropDecoded() {
+    for (Iterator<Copy> each = entered.iterator(); each.hasNext() && !hasGivenUp; ) {
+      Copy copy = each.next();
+      if (!copy.hasOpenChange()) {
+        each.remove();
+        if (isCrowded()) {
+          byte[] stored = encode(copy);
+          heldBytes -= copy.memoryBytes();
+          copy.load(stored);
+          heldBytes += copy.memoryBytes();
+        }
+      }
+    }
+  }
+
   /** No later batch of this lane uses it. */
   private void retire(Copy copy) {
     if (copy.isReturned) {
@@ -263,7 +311,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   private void hold(long bytes) {
     heldBytes += bytes;
-    if (heldBytes > budgetBytes) {
+    if (heldBytes > maxHeldBytes) {
       giveUp();
     }
   }

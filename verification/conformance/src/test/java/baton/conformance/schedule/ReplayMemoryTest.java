@@ -64,6 +64,8 @@ class ReplayMemoryTest {
 
                 @Workflow public static int sell(int number) { return get(Show.class, "s" + number).take(); }
 
+                public int sold() { return sold; }
+                @Workflow public static int count(int number) { return get(Show.class, "s" + number).sold(); }
                 @Workflow public static int sellTo(int number, String buyer) { return sell(number); }
 
                 @Workflow public static void failAfter(int last) {
@@ -167,6 +169,29 @@ class ReplayMemoryTest {
     other.replay(log);
 
     assertThat(census.decodedCount).isOne();
+  }
+
+  /** One worker would decode a show for every call, since it forgets all after each slice. */
+  @Test
+  void lanesGoOnIfOnlySomeOfTheirEntitiesFitDecoded() {
+    int showCount = 4 * SHOWS_IN_A_BUDGET;
+    int roundCount = 20;
+    start(SHOWS.program(), 4, Tuning.DEFAULT);
+    run(showCount, show -> Call.of("Show", "open", show, SEATS, false));
+    for (int round = 0; round < 2 * roundCount; round++) { // They become hot, and stay on hosts.
+      run(showCount, show -> Call.of("Show", "sell", show));
+    }
+    Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
+    log.clear();
+    for (int round = 0; round < roundCount; round++) {
+      run(showCount, show -> Call.of("Show", "count", show));
+    }
+
+    AsyncSimulator other = replayAndCompare(snapshot, 4);
+
+    assertThat(other.total("stretches_replayed_again")).isZero();
+    assertThat(census.decodedCount).isLessThan(showCount * roundCount * 3 / 4);
+    assertThat(census.mostAlive).isLessThanOrEqualTo(showCount * 3 / 2);
   }
 
   /** Each owner has room for its own few, and a replay would have to hold them all at once. */
