@@ -7,9 +7,8 @@
 **Cause.** A claimant counted its support among its row and its column, and the row alone is half of those.
 
 **Fix.** It pings every member, and counts them all. Above 129 workers it counts a random sample of 128.
+A member whose parent is late also pings the leader. Without that, a side with the whole row and column still took over, since nobody on the other side watched the leader.
 
 **Tests.** `theLeadersRowsLeaveALiveMajorityAlone`, in the simulator.
 
 **Cost.** Above 24 workers a claim waits for new connections to up to half of the cluster. No format changes.
-
-**Still open.** A side that has all of the leader's row and column, and a quarter of the workers, can still take over: no worker of the other side watches the leader, so none claims in time.

@@ -15,6 +15,8 @@ import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -414,15 +416,19 @@ class EvictionTest extends ClusterFixture {
     assertThat(count(LifecycleEvent.CLAIM_WON)).isLessThanOrEqualTo(2);
   }
 
-  /** Such a side has half of the leader's neighbours or more. */
+  /** Such a side has about half of the leader's neighbours, or all. */
   @ParameterizedTest
-  @ValueSource(ints = {6, 12})
-  void theLeadersRowsLeaveALiveMajorityAlone(int fewCount) {
+  @CsvSource({"1, 0", "2, 0", "0, 1", "1, 1"})
+  void theLeadersRowsLeaveALiveMajorityAlone(int rowCount, int columnCount) {
     form(30);
-    List<String> many = memberNames().subList(fewCount, 30);
-    cut(
-        IntStream.range(0, fewCount).boxed().toList(),
-        IntStream.range(fewCount, 30).boxed().toList());
+    Map<Boolean, List<Integer>> sides =
+        IntStream.range(0, 30)
+            .boxed()
+            .collect(
+                Collectors.partitioningBy(
+                    worker -> worker / 6 < rowCount || worker % 6 < columnCount));
+    List<String> many = sides.get(false).stream().map(memberNames()::get).toList();
+    cut(sides.get(true), sides.get(false));
     eventLoop.runFor(10 * SECOND);
 
     assertThat(memberNames()).containsExactlyInAnyOrderElementsOf(many);

@@ -76,6 +76,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final Outcomes outcomes;
   private final Timeouts timeouts;
   private final Periodic reminder;
+  private final Periodic leaderCheck;
   private final Set<Integer> accused = new TreeSet<>();
   private final Accusations accusations = new Accusations();
 
@@ -87,6 +88,7 @@ public final class FailoverHandler implements Links.Trouble {
 
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private Links links;
+  private int parent;
   private List<Integer> neighbours;
   private final List<Integer> electorate;
   private long troubledSince = NEVER;
@@ -134,6 +136,7 @@ public final class FailoverHandler implements Links.Trouble {
     timeouts = Timeouts.of(settings, roster.size());
     electorate = electorateOf(self, roster);
     reminder = new Periodic(clock);
+    leaderCheck = new Periodic(clock);
   }
 
   private static List<Integer> electorateOf(int self, Roster roster) {
@@ -153,7 +156,8 @@ public final class FailoverHandler implements Links.Trouble {
     tree.childrenOf(self).forEach(links::watchChild);
     if (self != BroadcastTree.LEADER) {
       List<Integer> siblings = tree.childrenOf(tree.parentOf(self));
-      links.watch(tree.parentOf(self));
+      parent = tree.parentOf(self);
+      links.watch(parent);
       if (siblings.size() > 1) {
         links.watch(siblings.get((siblings.indexOf(self) + 1) % siblings.size()));
       }
@@ -243,6 +247,11 @@ public final class FailoverHandler implements Links.Trouble {
 
   public void tick() {
     pingAllIfLeaderIsLate();
+    if (isLate(parent)
+        && links.silentMillis(BroadcastTree.LEADER) == 0
+        && leaderCheck.isDue(timeouts.heartbeatMillis())) {
+      links.pingOnce(BroadcastTree.LEADER); // All who watch it may have been cut off with it.
+    }
     if (claiming && clock.now() - troubledSince >= claimTimeoutMillis()) {
       outcomes.gaveUp("it cannot reach the log");
     }
@@ -306,9 +315,7 @@ public final class FailoverHandler implements Links.Trouble {
    * already knows who else has failed.
    */
   private void pingAllIfLeaderIsLate() {
-    boolean isLate =
-        self != BroadcastTree.LEADER
-            && 4 * links.silentMillis(BroadcastTree.LEADER) >= timeouts.silenceMillis();
+    boolean isLate = isLate(BroadcastTree.LEADER);
     if (isLate && !wasLeaderLate) {
       neighbours.forEach(links::pingOnce);
     }
@@ -321,6 +328,11 @@ public final class FailoverHandler implements Links.Trouble {
    */
   private long supporterCount() {
     return 1 + electorate.stream().filter(this::answers).count();
+  }
+
+  private boolean isLate(int ancestor) {
+    return self != BroadcastTree.LEADER
+        && 4 * links.silentMillis(ancestor) >= timeouts.silenceMillis();
   }
 
   private boolean answers(int neighbour) {
