@@ -19,93 +19,153 @@ The decisions:
 - [Cohorts: a floor under a host's throughput](340-cohorts.md)
 - [Heavy requests wait at their origins](341-heavy-requests-wait-at-their-origins.md)
 - [Three votes for the time](350-three-votes-for-the-time.md)
+- [The workers witness every reply](350-workers-witness-every-reply.md)
+- [Two waits that the witnesses do not end](351-two-waits-that-the-witnesses-do-not-end.md)
 - [Whoever waits for a peer watches it](351-whoever-waits-watches.md)
 
 The bugs of 0.3.0, and those that their fixes caused:
 
+- [Builders added a fee twice, and results lost parts or their classes](bug-apps-2-builders-and-parts-with-no-form.md)
+- [A stale `subList` ended the feed for good](bug-apps-5-stale-view-ended-the-feed.md)
+- [The hash of a `LongAdder` stopped the cluster](bug-apps-8-hash-of-an-adder.md)
+- [A Kotlin `sequence` that reads entities was refused](bug-apps-9-sequence-was-refused.md)
 - [Damage to a backup showed only at its restore](bug-backup-damage-showed-at-the-restore.md)
 - [A committed effect was never delivered](bug-callers-1-effects-that-no-sweep-found.md)
+- [A wait for a run that is not kept ended with a 404](bug-callers-11-wait-for-a-deleted-run.md)
 - [The Java client changed more kinds of result](bug-callers-2-more-results-that-the-client-changed.md)
+- [A change of generation forgot `Retry-After`](bug-check-5-retry-after-was-forgotten.md)
 - [Ordinary map keys made valid JSON fail, and stopped every worker](bug-clients-1-table-of-names.md)
 - [A worker that had missed a deploy denied a run](bug-clients-10-stale-worker-said-unknown.md)
 - [A committed answer was called refused, and an empty optional was no answer](bug-clients-11-answers-by-hand.md)
+- [An ID with a space at its end ran twice, and a respelt decimal got a 409](bug-clients-16-padded-id-and-respelt-decimal.md)
 - [An answer that waited through a deploy lost the new fields](bug-clients-17-answer-read-by-old-code.md)
+- [A slow read never returned in a busy client, and a drain failed a wait](bug-clients-22-slow-reads-and-waits.md)
+- [One caller's argument got a whole batch rejected](bug-clients-5-one-entry-rejected-its-batch.md)
 - [The Java client changed values silently](bug-clients-6-the-java-clients-values.md)
 - [cohorts-1: one timeout starves later long calls](bug-cohorts-1-one-timeout-starves-long-calls.md)
 - [core-1: one read stops a restored cluster](bug-core-1-reservations-overtake-the-clock.md)
 - [core-2: passing `this` to a busy entity filled the heap](bug-core-2-passing-this-filled-the-heap.md)
+- [core-3: a long chase began again for each link, and silenced other objects](bug-core-3-long-chase-began-again.md)
 - [core-4: a key with the time or a counter collapses a hot object](bug-core-4-keys-that-change-between-tries.md)
+- [core-5: a kill made a good call abort for good](bug-core-5-a-kill-makes-a-good-call-abort.md)
+- [The daily purge emptied state that was set aside](bug-daily-purge-emptied-a-last-copy.md)
 - [What the first fixes of the client and the commands broke](bug-edges-1-what-the-first-fixes-broke.md)
 - [A value class was read as another type](bug-edits-1-value-class-is-read-as-another.md)
 - [A default was ignored, and null landed in a type that has none](bug-edits-2-kotlin-default-is-ignored.md)
 - [A type changed where no signature showed it, and the run was stuck](bug-edits-3-user-3-hidden-type-arguments.md)
+- [A new field filled the heap](bug-edits-4-added-field-filled-the-heap.md)
 - [A stored object changed under past orders](bug-edits-5-kotlin-object-changes.md)
 - [A new property lost its initialiser](bug-edits-6-kotlin-initialiser-is-skipped.md)
 - [Stored lambdas changed places](bug-edits-7-kotlin-lambdas-change-places.md)
 - [One host's clock set the cluster's time](bug-fleet-1-one-hosts-clock-sets-the-time.md)
+- [Six workers expelled the other twenty-four](bug-fleet-2-one-row-expelled-the-majority.md)
 - [A path that dropped large packets stopped the cluster](bug-fleet-3-link-that-drops-large-packets.md)
 - [A cut that nobody noticed blocked every planned change](bug-fleet-4-unseen-cut-blocks-every-change.md)
+- [Frames for unreachable standbys filled a heap](bug-fleet-5-unsent-frames-filled-a-heap.md)
+- [A deposed leader went on granting calls](bug-fleet-6-deposed-leader-granted-permits.md)
 - [guards-1: after a crash in a rolling upgrade of the JDK, neither JDK could replay](bug-guards-1-two-jdks-in-one-generation.md)
 - [A resumed job ran a line twice](bug-guards-10-resumed-job-ran-a-line-twice.md)
+- [Without a token, any user of the host could run code on a worker](bug-guards-11-any-local-user-deployed.md)
 - [A note beside a token undid the revocation of another](bug-guards-12-a-slip-undid-a-revocation.md)
+- [An index kept a removed key as a fence](bug-guards-13-fence-kept-a-removed-key.md)
 - [Request IDs, a private key and control characters were printed](bug-guards-2-secrets-and-controls-in-output.md)
 - [A request that had begun outlasted its token](bug-guards-3-access-outlasted-a-token.md)
 - [guards-4: a replay on another JDK changed committed values, and nothing stopped](bug-guards-4-a-replay-changed-stored-values.md)
 - [guards-4b: a stored `ZonedDateTime` moved when its zone's rules changed](bug-guards-4b-a-stored-zoned-time-moved.md)
 - [`baton each` skipped entities or changed keys, and exited with 0](bug-guards-5-each-did-part-of-its-job.md)
 - [`cluster start` ignored a new token](bug-guards-6-start-ignored-a-new-token.md)
+- [A deploy did not name the code that it replaced](bug-guards-8-9-user-5-deploys-name-their-code.md)
+- [An index changed its type behind a helper, and a cast could not be removed](bug-known-index-helpers-and-unchecked-casts.md)
 - [`==` was false of one record, which an earlier version had stored as copies](bug-language-2-user-4-records-lose-their-identity.md)
 - [A deploy emptied the inherited fields of anonymous classes](bug-language-4-inherited-fields-of-anonymous-classes.md)
 - [A migrated object behaved otherwise until it was encoded again](bug-language-5-migrated-object-behaves-otherwise.md)
 - [Editing a comparison was refused, for a constant that nobody touched](bug-language-6-user-9-comparison-renames-constants.md)
+- [The values of an index that came back had no methods](bug-language-7-index-values-lost-their-methods.md)
 - [Members waited too long for a roster that was lost](bug-lasting-1-long-wait-for-a-lost-roster.md)
+- [A stored value and one kill stopped every worker](bug-ledger-1-digest-showed-what-the-jdk-shares.md)
 - [A laggard led beside two empty disks](bug-lognode-1-11-laggard-beside-two-empty-disks.md)
+- [A replaced log node crashed as it joined an old cluster](bug-lognode-10-new-node-crashed.md)
+- [Four log nodes had no way back from two lost disks](bug-lognode-12-four-nodes-had-no-way-back.md)
 - [Running processes lost a log whose nodes had all moved](bug-lognode-2-clients-lose-a-moved-log.md)
 - [A worker saw the log lose records, and served at its next start](bug-lognode-3-4-a-seen-loss-was-forgotten.md)
+- [The last moment before a blackout was lost unnoticed](bug-lognode-5-the-last-moment-was-lost.md)
+- [A worker on an empty disk served an old log before its witness had started](bug-lognode-6-an-empty-worker-started-first.md)
 - [lognode-7: a backup erased the only copy of acknowledged requests](bug-lognode-7-backup-erased-its-only-copy.md)
+- [A backup refused its folder after the log had dropped an unacknowledged record](bug-lognode-8-backup-read-a-record-that-was-dropped.md)
+- [Garbage at the end of two copies stopped the log](bug-lognode-9-garbage-after-a-power-loss.md)
 - [Workers refused the right log when it came back](bug-losses-1-right-log-was-refused.md)
 - [A second old copy of the log ended a worker's objection](bug-losses-2-second-old-copy-ended-the-objection.md)
 - [A message that overtook the roster ended the generation](bug-members-1-a-message-overtakes-the-roster.md)
 - [operator-1: a copy of a cluster's folder sent real effects](bug-operator-1-copy-of-a-folder-sent-effects.md)
+- [A purge gave up at one late trim, and kept silent about another topic](bug-operator-10-purge-gave-up.md)
 - [`baton status` succeeded while a worker was missing](bug-operator-2-status-without-a-worker.md)
+- [`baton cluster down` left workers running](bug-operator-3-cluster-down-left-workers.md)
 - [operator-4: a follower dropped the positions that it had printed](bug-operator-4-follower-dropped-printed-positions.md)
 - [operator-5: a restore into a folder named `log` was not served](bug-operator-5-restore-into-a-folder-named-log.md)
 - [operator-7: a restore named a mark past new requests](bug-operator-7-restore-named-a-late-mark.md)
+- [Erased values outlasted their bound by a sixteenth of the feed](bug-operator-8-erasure-outlasted-its-bound.md)
+- [The record of a wake kept its entity's key](bug-operator-9-record-of-a-wake-kept-its-key.md)
 - [An upgrade to HTTP/2 tunnelled through a proxy](bug-outside-1-upgrade-through-a-proxy.md)
 - [A proxy could cache a look-up, or hold back the feed](bug-outside-11-proxies-kept-responses.md)
 - [outside-12: a bucket that ignored conditional writes was accepted](bug-outside-12-bucket-that-ignores-conditions.md)
 - [outside-13: an upload that failed was listed](bug-outside-13-failed-upload-was-listed.md)
 - [outside-14: one broken response ended a follower](bug-outside-14-broken-response-ended-a-follower.md)
+- [Kafka 3 refused the far dates of records](bug-outside-15-kafka-3-refused-the-dates.md)
+- [A cache of `baton aot` crashed on an older processor](bug-outside-2-cache-held-machine-code.md)
 - ["Still in progress" became a payment's final answer](bug-outside-3-still-running-as-an-answer.md)
 - [outside-4: a follower whose token had expired never ended](bug-outside-4-follower-with-expired-keys.md)
 - [outside-5: the parts of an upload differed in size](bug-outside-5-parts-of-unequal-size.md)
 - [A command waited for ever, or gave up at once, on a broken connection](bug-outside-7-commands-and-broken-connections.md)
+- [A delivered `Effect<Void>` was repeated for ever](bug-outside-8-delivered-effect-was-repeated.md)
 - [outside-9: a backup that had succeeded blamed a second writer](bug-outside-9-lost-reply-to-the-listing.md)
+- [record-1: an entity within its limit stopped every worker for good](bug-record-1-entity-larger-than-a-file.md)
+- [After any deploy, a call aborted, or a read that writes succeeded](bug-record-2-3-a-rehash-showed.md)
 - [An answer in Latin-1 committed with U+FFFD](bug-reports-1-charset-of-an-answer.md)
 - [A placeholder inside a header was sent as it stood](bug-reports-2-placeholder-in-a-header.md)
 - [A second flag for one class dropped the first](bug-reports-7-repeated-flag.md)
+- [Refusals that missed their cause, and a request that was dropped](bug-reports-8-refusals-of-job-files.md)
 - [A restored log is taken for broken if its first leader dies early](bug-restored-log-is-taken-for-broken.md)
 - [restores-1: a job called an entity twice if its key was shared](bug-restores-1-job-called-a-shared-key-twice.md)
 - [restores-2: `baton each` refused every worker of 0.3.0](bug-restores-2-each-refused-older-workers.md)
-- [restores-3: a collection in another order passes for a retry](bug-restores-3-another-order-passes-for-a-retry.md)
+- [restores-3: a collection in another order passed for a retry](bug-restores-3-another-order-passes-for-a-retry.md)
 - [restores-4: `baton dev` founded an empty cluster around a restore](bug-restores-4-empty-cluster-around-a-restore.md)
 - [restores-5: the Java client tried a constructor in every order, for every object](bug-restores-5-constructor-tried-in-every-order.md)
+- [More constructors, and setters, changed a value twice](bug-restores-6-more-constructors-ran-twice.md)
 - [An assignment inside a block lost its place as an initialiser](bug-reviews-1-2-initialisers-inside-blocks.md)
 - [Edits to a run were refused for types that its variables never had](bug-reviews-3-4-run-variables-inferred-wrongly.md)
 - [A companion's constant counted as part of a hash code](bug-reviews-5-companion-changes-a-hash-code.md)
 - [A value record moved the other parts of a constant](bug-reviews-6-value-record-moves-places.md)
+- [Copies of a record were taken for other objects](bug-reviews-7-copies-of-records.md)
 - [A stored object changed as its property moved to the superclass](bug-reviews-8-property-moves-to-a-superclass.md)
+- [After two log nodes moved, the log never served](bug-runbook-1-two-moved-log-nodes.md)
+- [The upgrade's deploy did nothing, and succeeded](bug-runbook-2-upgrade-deployed-nothing.md)
+- [scheduler-2: under a second of work took 9 to 18 s to replay](bug-scheduler-2-a-slow-replay-of-large-entities.md)
+- [Kotlin's variables changed their types unnoticed](bug-second-1-2-reviews-9-10-kotlin-variables.md)
+- [A new field was null, or got the lambda of another constructor](bug-second-3-initialisers-were-misread.md)
 - [A new field's value was misread around a handler](bug-second-4-assignments-around-handlers.md)
+- [A record that 0.3.0 never made moved the parts of a constant](bug-second-6-unused-record-of-0-3-0.md)
 - [A stall of shared storage cost most of the workers](bug-stalls-1-4-shared-storage-cost-most-workers.md)
 - [The time stayed behind clocks that were right](bug-stalls-2-3-the-time-stayed-behind.md)
+- [state-1: the replay of a large worker's request killed the small ones](bug-state-1-replay-of-a-large-workers-request.md)
 - [A joiner's stalled disk blocked joins and leaves](bug-state-2-stalled-disk-blocks-joins-and-leaves.md)
 - [One stalled disk stopped the next generation](bug-state-3-stalled-disk-stops-the-next-generation.md)
+- [state-4: the input since the last snapshot filled every heap](bug-state-4-the-tail-fills-every-heap.md)
 - [Two workers with one name kept a cluster from starting](bug-state-5-twin-keeps-a-cluster-from-starting.md)
+- [state-6: a large worker's request overwhelmed its small owners](bug-state-6-large-request-on-small-owners.md)
+- [stress-1: large calls piled up at a hot object's host](bug-stress-1-calls-pile-up-at-a-host.md)
 - [stress-2: the cluster does not recover from too many long calls](bug-stress-2-backlog-of-long-calls.md)
+- [A job with long replies could not resume](bug-stress-3-job-with-long-replies-could-not-resume.md)
+- [stress-4: many readers of one large result killed their worker](bug-stress-4-many-readers-of-one-large-result.md)
+- [stress-7: many calls on entities of megabytes filled the heaps](bug-stress-7-entities-of-megabytes.md)
 - [stress-8: long reads are lost while their clients resend them](bug-stress-8-resent-long-reads.md)
 - [tools-1: a backup printed a position that it did not hold](bug-tools-1-backup-printed-an-open-position.md)
+- [A purge began its new files too early](bug-tools-3-purge-began-its-files-too-early.md)
 - [upgrade-1: after `baton raise-version`, a kill stopped a cluster that still ran code of 0.3.0](bug-upgrade-1-old-code-stops-after-a-raise.md)
 - [An inherited workflow compiled, and aborted at every call](bug-user-1-inherited-workflow-always-aborts.md)
+- [Unedited sources, and an edit of an inner class, were refused](bug-user-10-11-enclosing-objects.md)
+- [A `final` local changed its value in a waiting run](bug-user-2-a-folded-constant-changed.md)
+- [The worker, OpenAPI, the TypeScript client and the commands disagreed on forms](bug-user-6-forms-of-maps-and-zeros.md)
+- [A run could not be kept for ever, or add an answer to a `Long`](bug-user-7-8-ordinary-runs-failed.md)
 
 ## Bugs
 
