@@ -207,7 +207,6 @@ def test_the_input_since_the_last_snapshot_fills_no_heap(control):
     promise_enough_memory(site)
 
 
-@known_issue("scheduler-2")
 @not_in_ci("it times a failover, on eight quiet cores")
 def test_a_failover_takes_seconds_beside_large_entities_that_are_only_read(control):
     site = Site(app("""
