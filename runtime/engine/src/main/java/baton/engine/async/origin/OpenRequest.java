@@ -59,7 +59,9 @@ final class OpenRequest {
   /** How far its traveller may go. */
   int maxHops;
 
+  // When and where its traveller set out.
   long departedNanos;
+  int firstShard;
 
   /** What it counts as in its workflow's {@link WorkflowRoom}. */
   long reservedBytes;

@@ -61,6 +61,7 @@ public final class RequestOrigin {
   private final Map<String, KeyPredictor> predictors = new HashMap<>();
   private final HeldAnswers answers;
   private final AdmissionWindow window;
+  private final StalledShards stalls;
   private final Long2ObjectOpenHashMap<OpenRequest> byAge = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<OpenRequest> unsealed = new ArrayDeque<>();
   private final List<OpenRequest> unplanned = new ArrayList<>();
@@ -100,6 +101,7 @@ public final class RequestOrigin {
       AsyncContext context, AsyncOutbox outbox, CrashMarker marker, AsyncCounters counters) {
     this.context = context;
     window = new AdmissionWindow(context.topology().shardCount());
+    stalls = new StalledShards(context.topology().shardCount());
     sealPace = new SealPace(context.tuning());
     this.outbox = outbox;
     this.counters = counters;
@@ -122,7 +124,11 @@ public final class RequestOrigin {
 
   /** How many more requests could run in good time. It may be negative. */
   public int room() {
-    return window.limit() - (byAge.size() - heavyCount);
+    return window.limit() - countInWindow();
+  }
+
+  private int countInWindow() {
+    return stalls.countedOf(byAge.size() - heavyCount);
   }
 
   /** The size of the replies that wait for their manifests. */
@@ -166,7 +172,8 @@ public final class RequestOrigin {
             workflow == null ? null : policy.scoreOf(workflow));
     byAge.put(request.age, request);
     request.admittedNanos = monotonicNanos;
-    request.underWayCount = byAge.size() - heavyCount;
+    stalls.admitted(monotonicNanos);
+    request.underWayCount = countInWindow();
     if (workflow != null) {
       predict(request, workflow);
     }
@@ -379,8 +386,12 @@ public final class RequestOrigin {
         request.score == null ? context.tuning().maxHops() : request.score.length.maxHops();
     Submission submission = request.submission();
     Need first = RequestRules.firstKeyOf(submission, context.types());
+    request.firstShard = first == null ? outbox.self() : context.topology().ownerOf(first.key());
+    if (request.firstShard != outbox.self()) {
+      stalls.setOutAt(request.firstShard, request.departedNanos);
+    }
     outbox.send(
-        first == null ? outbox.self() : context.topology().ownerOf(first.key()),
+        request.firstShard,
         new AsyncMessage.Start(
             Ticket.first(
                 request.age,
@@ -396,6 +407,7 @@ public final class RequestOrigin {
   private void noteArrival(OpenRequest request, boolean isWorthAPosition) {
     counters.increment(AsyncCounter.ARRIVALS);
     request.hasArrived = true;
+    stalls.heardOf(request.firstShard);
     if (request.score != null) {
       request.score.note(isWorthAPosition);
     }
@@ -545,6 +557,7 @@ public final class RequestOrigin {
       heavyCount--;
     } else {
       window.ran(request.admittedNanos, request.underWayCount, nowNanos);
+      stalls.leftWindow(request.admittedNanos);
     }
     answers.add(batchPosition, request, reply, log);
     if (request.score != null) {
@@ -557,6 +570,7 @@ public final class RequestOrigin {
     if (!request.isHeavy) {
       request.isHeavy = true;
       heavyCount++;
+      stalls.leftWindow(request.admittedNanos);
       releaseRoom(request);
     }
   }
