@@ -77,7 +77,7 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 ## Long chains still collapse
 
 The first 20 seeds of `SlowLoansTest` had passed by luck. At 4dfdaf54 one took 117 s. At a0914db9, 13 of 110 seeds had a walk of over 30 s, and several of those were never answered.
-The bug is open, and `SlowLoansTest.knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips` shows it.
+It was [fixed later](bug-long-chains-split-between-hosts.md), and not in the way that this page proposes.
 
 Seed 20, which took 51 s, was traced batch by batch:
 

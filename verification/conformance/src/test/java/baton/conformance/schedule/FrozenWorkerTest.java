@@ -53,7 +53,11 @@ class FrozenWorkerTest {
     FleetSimulation.Measured run = run(fleet, "carry");
 
     assertThat(run.replies()).allMatch(reply -> new String(reply.body(), UTF_8).equals("1"));
-    assertThat(LongStream.of(run.answeredMicros()).skip(CALL_COUNT / 2).filter(at -> at < FREEZE_MICROS).count())
+    assertThat(
+            LongStream.of(run.answeredMicros())
+                .skip(CALL_COUNT / 2)
+                .filter(at -> at < FREEZE_MICROS)
+                .count())
         .as("answers to the second half of the calls during the freeze")
         .isGreaterThan(CALL_COUNT / 2 / 3);
   }

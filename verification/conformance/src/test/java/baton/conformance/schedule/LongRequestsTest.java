@@ -395,34 +395,18 @@ class LongRequestsTest {
     assertThat(cluster.total("heavy_requests")).isOne();
   }
 
-  /**
-   * Each walk finds its 30 keys one by one, among entities that keep changing. With few walks,
-   * single seeds differ twofold.
-   */
+  /** Each walk finds its 30 keys one by one, among entities that keep changing. */
   @ParameterizedTest
-  @CsvSource({"5, 300, 12000, 12", "20, 600, 120000, 1"})
+  @CsvSource({"5, 300, 12000, 100", "20, 600, 120000, 1"})
   void walksAmongBusyEntitiesAreNotOvertakenForLong(
       int count, int openTurns, int maxTurns, int seedCount) {
-    IntSummaryStatistics turnCounts = new IntSummaryStatistics();
     for (seed = 1; seed <= seedCount; seed++) {
       open();
-      turnCounts.accept(turnsDuringWalks(count, openTurns, 2 * maxTurns));
+
+      assertThat(turnsDuringWalks(count, openTurns, 2 * maxTurns))
+          .as("seed %d", seed)
+          .isLessThan(maxTurns);
     }
-
-    assertThat(turnCounts.getAverage()).isLessThan(maxTurns);
-  }
-
-  /** The limit that the test above asks only of the mean. */
-  @Test
-  void knownIssueAFewWalksMayBeOvertakenForTwiceAsLong() {
-    IntSummaryStatistics turnCounts = new IntSummaryStatistics();
-    for (seed = 1; seed <= 100 && turnCounts.getMax() < 12_000; seed++) {
-      open();
-      turnCounts.accept(turnsDuringWalks(5, 300, 120_000));
-    }
-
-    assertThatThrownBy(() -> assertThat(turnCounts.getMax()).isLessThan(12_000))
-        .isInstanceOf(AssertionError.class);
   }
 
   private int turnsDuringWalks(int count, int openTurns, int maxTurns) {

@@ -13,16 +13,17 @@ import baton.simulator.cluster.FleetSimulation;
 import baton.testkit.Call;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Waits in simulated time where a loan takes long, as it does among workers that are short of
- * processors, or very many. The failures are in docs/known-issues.md.
+ * processors, or very many. The failure is in docs/known-issues.md.
  */
 @Tag("campaign")
 class SlowLoansTest {
@@ -52,25 +53,19 @@ class SlowLoansTest {
   private FleetSimulation.Measured lastRun;
   private int requestCount;
 
-  /** Whether the queue collapses depends on timing. About one seed in eight does. */
-  @Test
-  void knownIssueLongChainsThroughAHotObjectWaitForEachOthersRoundTrips() {
-    OptionalInt collapsed =
-        IntStream.rangeClosed(1, 200).filter(seed -> !areWalksTimely(seed)).findFirst();
+  /** Whether the queue could collapse depends on timing, so one seed would pass by luck. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void longChainsThroughAHotObjectDoNotWaitForEachOthersRoundTrips(int seed) {
+    start(seed, Settings.DEFAULT, 5, 10 * MILLI);
 
-    assertThatThrownBy(() -> assertThat(collapsed).as("a seed with a late walk").isEmpty())
-        .hasMessageContaining("a seed with a late walk");
+    assertThat(longestWaitOfWalks(0)).as("the control").isLessThan(5 * SECOND);
+    assertThat(longestWaitOfWalks(20)).isLessThan(30 * SECOND);
+    assertThat(lastRun.counters().get("cohort_fetches")).as("round trips").isLessThan(300);
   }
 
-  private boolean areWalksTimely(int seed) {
-    start(seed, Settings.DEFAULT, 5, 10 * MILLI);
-    assertThat(longestWaitOfWalks(0)).as("the control").isLessThan(5 * SECOND);
-    try {
-      return longestWaitOfWalks(20) < 30 * SECOND;
-    } catch (AssertionError failure) {
-      assertThat(failure).hasMessageContaining("posts have no answer");
-      return false;
-    }
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Boolean.getBoolean("baton.long") ? 200 : 30);
   }
 
   private long longestWaitOfWalks(int length) {

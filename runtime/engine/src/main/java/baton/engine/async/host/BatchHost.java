@@ -74,6 +74,9 @@ public final class BatchHost {
   /** The oldest request of a convoy is made to miss each new key, though its queue moves. */
   private static final int LEADS_FOR_A_STRIKE = 4;
 
+  /** More overdue requests than this would wait too long for each other's round trips. */
+  private static final int MAX_STRAGGLERS = 8;
+
   /** Wide requests may have this many pins, however small the cache is set. */
   private static final int ASSURED_PINS = 1 << 14;
 
@@ -396,6 +399,9 @@ public final class BatchHost {
 
   /** Sends a request that has pins towards its next run, or to another host, or has it wait. */
   private void decide(Parcel parcel) {
+    if (parcel.isOverdue && mayFollowFirstObject(parcel)) {
+      endOverdue(parcel);
+    }
     if (!chases.isChasing(parcel)) {
       policy.trimGuesses(parcel);
     }
@@ -852,13 +858,26 @@ public final class BatchHost {
    * Overdue requests fetch one after another, so one that would have company tries a cohort first.
    */
   private void strike(Parcel parcel) {
-    if (parcel.isOverdue || parcel.strikeCount + 1 < tuning.strikesBeforeOverdue()) {
+    if (isStraggler(parcel)) {
+      makeOverdue(parcel);
+    } else if (parcel.isOverdue || parcel.strikeCount + 1 < tuning.strikesBeforeOverdue()) {
       parcel.strikeCount++;
     } else if (isSlow || parcel.hasRunInCohort || (overdueCount == 0 && cohorts.isEmpty())) {
       makeOverdue(parcel);
     } else {
       parcel.needsCohort = true;
     }
+  }
+
+  /**
+   * A cohort waits for no object that another holder has, so a chain among busy objects gains about
+   * one link from each. That pays only if many share those cohorts.
+   */
+  private boolean isStraggler(Parcel parcel) {
+    return !parcel.isOverdue
+        && parcel.hasRunInCohort
+        && parcel.trail != null
+        && overdueCount + cohorts.requestCount() < MAX_STRAGGLERS;
   }
 
   private void makeOverdue(Parcel parcel) {
@@ -868,6 +887,25 @@ public final class BatchHost {
     overdueCount++;
     remoteReads.forget(parcel);
     parcel.pins.forEach(ObjectPin::bar);
+  }
+
+  private boolean mayFollowFirstObject(Parcel parcel) {
+    return !isSlow
+        && parcel.kept == null
+        && parcel.hasLostFirstObject()
+        && parcel.join.moves() < tuning.maxMoves();
+  }
+
+  /**
+   * An overdue request stays on its host, and so would those that it bars. They would pull a busy
+   * object away from its queue, and that queue would pull it back. So they follow it instead.
+   */
+  private void endOverdue(Parcel parcel) {
+    parcel.pins.forEach(ObjectPin::unbar);
+    parcel.isOverdue = false;
+    parcel.strikeCount = tuning.strikesBeforeOverdue() - 1;
+    overdueCount--;
+    releaseBarred(parcel);
   }
 
   private void forwardToSlowHost(Parcel parcel) {

@@ -84,6 +84,10 @@ final class Cohorts {
     return !isOpen && waiting.isEmpty();
   }
 
+  int requestCount() {
+    return members.size() + waiting.size();
+  }
+
   /** Any request has finished on this host. */
   void noteFinished() {
     finishedCount++;

@@ -85,6 +85,10 @@ final class DryRun implements StepExecutor.Scope<HostedSlot> {
     Iterator<Parcel> each = members.iterator();
     for (int i = 0; i < count && each.hasNext() && turnsLeft > 0 && hasRoom(); i++) {
       parcel = each.next();
+      if (parcel.firstKey instanceof Need record
+          && residents.find(record.type(), record.key()) == null) {
+        found.accept(record); // A chain that was barred has let go of its ID's record too.
+      }
       if (parcel.join.submission() instanceof Submission.Call call) {
         run(
             call,

@@ -51,6 +51,10 @@ final class ObjectPin {
     slot.residence.bars.add(this);
   }
 
+  void unbar() {
+    slot.residence.bars.remove(this);
+  }
+
   /** The caller removes it from the request's list. */
   void remove() {
     List<ObjectPin> pins = slot.residence.pins;
@@ -60,7 +64,7 @@ final class ObjectPin {
       pins.set(index, last);
     }
     if (parcel.isOverdue) {
-      slot.residence.bars.remove(this);
+      unbar();
     }
     parcel.missingCount -= isServed() ? 0 : 1;
   }

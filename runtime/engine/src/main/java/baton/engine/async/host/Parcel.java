@@ -209,6 +209,10 @@ public final class Parcel {
     return remote == null && !pins.isEmpty() && !pins.getFirst().isServed();
   }
 
+  boolean hasLostFirstObject() {
+    return awaitsFirstObject() && pins.getFirst().slot.residence.hasLeft;
+  }
+
   /** Returns it as a message for the owner of its anchor. It must have no pins. */
   AsyncMessage.Join afterAnchor() {
     return new AsyncMessage.Join(
