@@ -74,3 +74,23 @@ Checkouts now wait about as long as they did, and walks longer. The pause of bat
 
 **A bug of that fix.** A refusal that is put off keeps its post, which the server's budget counts only while its connection is open. So clients that hung up could have a worker keep all that it parsed in `maxQueueMillis`.
 Such a refusal is now given at the next tick (`SheddingTest.thePostIsLetGoOnceItsConnectionHasClosed`).
+
+## A wider window while round trips are slow
+
+This attempt failed, and is not in the product. The check's plan `cold` with seed 70815 ran on four cores of a host whose load average was 60 to 190.
+A batch got its positions after 200 to 450 ms, so every request exceeded the window's target, and the window shrank to its least size.
+The cluster then ran 100 to 250 requests a second, and later 1,500 with about as many batches. Posts got their answers or a "retry" within 31 s, but their retries came too late.
+
+| the least window | a long request waited | no client was answered for |
+| --- | --- | --- |
+| allowed | 30 s | 5 s |
+| 32, as it is | 68, 53, 64 and 37 s | 1.1, 3.9, 3.9 and 2.9 s |
+| 512 | 38 s | 3.9 s |
+| up to 512, by the time that positions take | 75 s | 4.1 s |
+| up to 512, by the time that commits take | 58, 59 and 61 s | 2.7, **8.0 and 7.3 s** |
+
+In the fourth row one worker kept a narrow window, and ran a fifth as much as the others. It was probably the leader, which gets its positions with no round trip.
+The last option ran about three times as many requests in the first 15 s, but did not reliably end sooner. Twice it also caused [the silence](266-wide-requests-and-cold-starts.md#a-cold-cluster-that-is-short-of-processors) that the narrow window had cured.
+
+In the simulator, where processors are never short, it did help. The backlog of `SlowLoansTest.knownIssueABacklogWaitsLongWhereRoundTripsExceedTheWindowsTarget` ended in time, and the mean wait of `knownIssueRequestsThatShareFewColdObjectsThrash` fell from 7.3 to 1.6 s.
+So it is worth another try on quiet cores, together with a way for single calls to pass the wider window's queue.

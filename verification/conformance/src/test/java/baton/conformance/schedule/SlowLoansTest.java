@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Waits in simulated time where a loan takes long, as it does among workers that are short of
- * processors, or very many. The failure is in docs/known-issues.md.
+ * processors, or very many. The failures are in docs/known-issues.md.
  */
 @Tag("campaign")
 class SlowLoansTest {
@@ -47,6 +47,11 @@ class SlowLoansTest {
               }
               """));
   private static final int STONE_COUNT = 20_000;
+  private static final Settings PATIENT =
+      Settings.DEFAULT
+          .with("heartbeatMillis", 400)
+          .with("relayMillis", 400)
+          .with("silenceMillis", 3_000);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private FleetSimulation fleet;
@@ -72,18 +77,26 @@ class SlowLoansTest {
     return waitsOf(6_000, 100_000, _ -> Call.of("Stone", "walk", length, STONE_COUNT)).getMax();
   }
 
+  /** On cold workers that are short of processors, one round trip takes about 200 ms. */
+  @Test
+  void knownIssueABacklogWaitsLongWhereRoundTripsExceedTheWindowsTarget() {
+    assertThat(longestWaitOfABacklog(10 * MILLI)).as("the control").isLessThan(30 * SECOND);
+
+    long wait = longestWaitOfABacklog(200 * MILLI);
+
+    assertThatThrownBy(() -> assertThat(wait).as("the longest wait").isLessThan(30 * SECOND))
+        .hasMessageContaining("the longest wait");
+  }
+
+  private long longestWaitOfABacklog(long roundTripMicros) {
+    start(1, PATIENT, 5, roundTripMicros);
+    return waitsOf(60_000, 100_000, _ -> Call.of("Stone", "walk", 0, STONE_COUNT)).getMax();
+  }
+
   /** Sixteen workers with hubs stand for a thousand, where a loan lasts a quarter of a second. */
   @Test
   void knownIssueRequestsThatShareFewColdObjectsThrash() {
-    start(
-        1,
-        Settings.DEFAULT
-            .with("maxWorkersWithoutHubs", 1)
-            .with("heartbeatMillis", 400)
-            .with("relayMillis", 400)
-            .with("silenceMillis", 3_000),
-        16,
-        60 * MILLI);
+    start(1, PATIENT.with("maxWorkersWithoutHubs", 1), 16, 60 * MILLI);
 
     double amongMany = meanWaitOfPairsAmong(STONE_COUNT);
     assertThat(amongMany).as("the control").isLessThan(2 * SECOND);
