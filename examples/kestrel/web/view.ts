@@ -1,5 +1,3 @@
-import type { Seat } from "./kestrel.js";
-
 const SEATS_IN_A_ROW = 25;
 
 /** Everything that the page shows. */
@@ -9,12 +7,13 @@ export interface Page {
   freeBySection: number[];
   section: number;
   centsPerSeat: bigint;
-  /** The section's seats, as in `Section.SeatMap`. It is empty until they have arrived. */
+  /** The section's seats, as in `SeatMaps.BuyersMap`. It is empty until they have arrived. */
   seats: string;
   chosen: Set<number>;
-  readonly bought: Seat[];
   isBuying: boolean;
-  readonly brokenWatches: Set<string>;
+  connection: "Connecting…" | "Live" | "Reconnecting…" | "Not live";
+  /** Why the last read failed, or empty. */
+  problem: string;
   notice: string;
 }
 
@@ -35,12 +34,13 @@ function rowOf(seat: number): string {
 /** Buttons are changed in place, so that an update takes neither the focus nor a click that has begun. */
 export function draw(page: Page, actions: Actions): void {
   const seatsLeft = page.freeBySection.reduce((sum, free) => sum + free, 0);
-  const connection = page.brokenWatches.size > 0 ? "Reconnecting…" : page.seats ? "Live" : "Connecting…";
+  const { connection } = page;
+  const notice = `${page.notice} ${page.problem}`.trim();
   Object.assign(byId("connection"), { textContent: connection, className: connection === "Live" ? "live" : "" });
   byId("event").textContent = page.event;
   byId("buyer").textContent = `Buying as ${page.buyer}`;
   if (page.freeBySection.length > 0) byId("seats-left").textContent = `${countOfSeats(seatsLeft)} left`;
-  if (byId("notice").textContent !== page.notice) byId("notice").textContent = page.notice;
+  if (byId("notice").textContent !== notice) byId("notice").textContent = notice;
   drawSections(page, actions);
   drawSeats(page, actions);
   drawBasket(page, actions);
@@ -75,7 +75,7 @@ function drawSeats(page: Page, actions: Actions): void {
 function stateOfSeat(page: Page, seat: number): "chosen" | "free" | "mine" | "taken" {
   if (page.chosen.has(seat)) return "chosen";
   if (page.seats[seat] === ".") return "free";
-  return page.bought.some(({ section, number }) => section === page.section && number === seat) ? "mine" : "taken";
+  return page.seats[seat] === "o" ? "mine" : "taken";
 }
 
 function drawBasket(page: Page, actions: Actions): void {
@@ -89,7 +89,7 @@ function drawBasket(page: Page, actions: Actions): void {
   byId("total").textContent = dollars(page.centsPerSeat * BigInt(count));
   byId("buy").textContent = page.isBuying ? "Buying…" : count === 0 ? "Select seats" : `Buy ${countOfSeats(count)}`;
   byId("buy").toggleAttribute("disabled", page.isBuying || count === 0);
-  byId("buy").onclick = actions.buy;
+  byId("buy").onclick = (): void => actions.buy();
 }
 
 function countOfSeats(count: number): string {

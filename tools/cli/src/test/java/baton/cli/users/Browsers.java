@@ -1,16 +1,23 @@
 package baton.cli.users;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import baton.cli.Await;
 import java.io.File;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Starts a headless Chromium, or skips the test where there is none. */
 final class Browsers {
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
   private Browsers() {}
 
   static ChromeDriver newBrowser() {
@@ -31,6 +38,18 @@ final class Browsers {
     }
     var service = new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build();
     return new ChromeDriver(service, options);
+  }
+
+  static void await(Callable<String> text, String part) throws Exception {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    Await.until(
+        () -> {
+          String found = text.call();
+          if (Instant.now().isAfter(deadline)) {
+            assertThat(found).contains(part);
+          }
+          return found.contains(part);
+        });
   }
 
   static Optional<File> onPath(String name) {

@@ -1,29 +1,26 @@
 package baton.cli.users;
 
+import static baton.cli.users.Browsers.await;
 import static baton.cli.users.NodeProjects.require;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.cli.Await;
 import baton.cli.FreePorts;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 
 /** Follows docs/web.md, and then buys seats on Kestrel's seat map in a real browser. */
 @Tag("processes")
 class SeatMapTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
-
   @TempDir Path folder;
   private final int port = FreePorts.run(2);
   private final String pageUrl = "http://127.0.0.1:" + (port + 1);
@@ -52,7 +49,7 @@ class SeatMapTest {
     browser.get(pageUrl);
     awaitText("connection", "Live");
     awaitText("seats-left", "2,996 seats left");
-    awaitSeats("taken", "A1 A2 A3 A4");
+    awaitSeats("mine", "A1 A2 A3 A4");
 
     loseASeatAndBuyTheRest();
     beDeclinedInAnotherSection();
@@ -62,10 +59,19 @@ class SeatMapTest {
         .asString()
         .contains("/v1/requests/00000000", "404");
     outlastAFrozenWorker();
+    seeOnlyOnesOwnSeatsAsOwn();
+    reloadDuringAPurchase();
+    buyWithManyTabsOpen();
+    openBeforeTheEventExists();
 
     browser.get(pageUrl + "/?event=%3Cimg%20src=x%3E");
     awaitText("notice", "<img src=x>");
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+
+    browser.get(pageUrl);
+    awaitText("connection", "Live");
+    require(terminal, "kill -9 $worker");
+    awaitText("connection", "Reconnecting");
   }
 
   private void loseASeatAndBuyTheRest() throws Exception {
@@ -74,19 +80,19 @@ class SeatMapTest {
     require(terminal, "baton call Setup.buyer bob [900000] 100");
     require(terminal, "baton call Checkout.checkout bob 0 gala 2 --id rival");
     awaitText("notice", "Someone has just taken seat A5.");
-    awaitSeats("taken", "A1 A2 A3 A4 A5 A6");
+    awaitSeats("taken", "A5 A6");
 
     browser.findElement(By.id("buy")).click();
-    awaitSeats("mine", "B1 B2");
+    awaitSeats("mine", "A1 A2 A3 A4 B1 B2");
     awaitText("seats-left", "2,992 seats left");
     assertThat(require(terminal, "baton call Wallet/ada.0.balance")).isEqualTo("116000");
     require(terminal, "baton call Order/rival.cancel");
-    awaitSeats("taken", "A1 A2 A3 A4");
+    awaitSeats("taken", "");
   }
 
   private void beDeclinedInAnotherSection() throws Exception {
     browser.findElements(By.cssSelector("#sections button")).get(1).click();
-    awaitSeats("taken", "");
+    awaitSeats("mine", "");
     choose("C1", "C2", "C3");
     awaitText("total", "$390.00");
     browser.findElement(By.id("buy")).click();
@@ -104,6 +110,76 @@ class SeatMapTest {
     assertThat(require(terminal, "baton call Wallet/ada.0.balance")).isEqualTo("90000");
   }
 
+  private void seeOnlyOnesOwnSeatsAsOwn() throws Exception {
+    browser.navigate().refresh();
+    awaitSeats("mine", "A1 A2 A3 A4 B1 B2");
+    String holders = require(terminal, "baton call Section/gala.0.holders");
+    String order = new ObjectMapper().readTree(holders).get(26).asText();
+    require(terminal, "baton call Order/" + order + ".cancel");
+    require(terminal, "baton call Checkout.pick bob 0 gala '[{\"section\":0,\"number\":26}]'");
+    awaitSeats("taken", "B2");
+    awaitSeats("mine", "A1 A2 A3 A4");
+  }
+
+  private void reloadDuringAPurchase() throws Exception {
+    browser.get(pageUrl + "/?buyer=bob");
+    awaitSeats("mine", "B2");
+    long before = Long.parseLong(require(terminal, "baton call Wallet/bob.0.balance"));
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (url, options) => {
+          const response = await send(url, options);
+          if (!options?.body?.includes('"pick"')) return response;
+          document.title = 'The reply is lost';
+          return new Promise(() => {});
+        };
+        """);
+    choose("D1");
+    browser.findElement(By.id("buy")).click();
+    await(browser::getTitle, "The reply is lost");
+    browser.navigate().refresh();
+    awaitText("notice", "You have bought D1.");
+    awaitSeats("mine", "B2 D1");
+    assertThat(require(terminal, "baton call Wallet/bob.0.balance"))
+        .isEqualTo("" + (before - 14_000));
+  }
+
+  /** A browser has six connections to a server, for all of its tabs. */
+  private void buyWithManyTabsOpen() throws Exception {
+    for (int tab = 0; tab < 6; tab++) {
+      browser.switchTo().newWindow(WindowType.TAB).get(pageUrl + "/?buyer=bob");
+      awaitText("connection", "Live");
+    }
+    choose("D2");
+    browser.findElement(By.id("buy")).click();
+    awaitSeats("mine", "B2 D1 D2");
+  }
+
+  private void openBeforeTheEventExists() throws Exception {
+    browser.get(pageUrl + "/?event=late&buyer=cy");
+    awaitText("connection", "Not live");
+    awaitText("notice", "late");
+    require(terminal, "baton call Setup.event late 1 && baton call Setup.sections late 0 1");
+    awaitText("connection", "Live");
+    assertThat(browser.findElement(By.id("notice")).getText()).isEmpty();
+
+    // The dearest map to read has an order for each seat.
+    require(terminal, "baton call Setup.buyer cy [90000000] 500");
+    browser.executeScript(
+        """
+        const sale = {class: 'Checkout', method: 'express', args: ['cy', 0, 'late', 1]};
+        const body = JSON.stringify(Array.from({length: 500}, (_, seat) => ({...sale, id: `late-${seat}`})));
+        const sell = async () => {
+          const replies = await (await fetch('/v1/batch', {method: 'POST', body})).text();
+          if (replies.includes('"retry"')) setTimeout(sell, 500);
+        };
+        sell();
+        """);
+    awaitSeats("free", "");
+    assertThat(browser.findElements(By.cssSelector("#seats .mine"))).hasSize(500);
+  }
+
   private void choose(String... seats) {
     for (String seat : seats) {
       browser.findElement(By.cssSelector("[title='Seat " + seat + "']")).click();
@@ -118,17 +194,5 @@ class SeatMapTest {
 
   private void awaitText(String id, String part) throws Exception {
     await(() -> browser.findElement(By.id(id)).getText(), part);
-  }
-
-  private static void await(Callable<String> text, String part) throws Exception {
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    Await.until(
-        () -> {
-          String found = text.call();
-          if (Instant.now().isAfter(deadline)) {
-            assertThat(found).contains(part);
-          }
-          return found.contains(part);
-        });
   }
 }
