@@ -23,9 +23,17 @@ public final class LogNodeMonitor implements AutoCloseable {
    * One log node, as this worker sees it.
    *
    * @param address null if it has not been up since this worker began to look
+   * @param hasCurrentCounts false unless a majority of the nodes answers, since it takes one to
+   *     record that a stream has lost a replica or its leader
    */
   public record LogNode(
-      int id, String address, boolean up, int streams, int streamsInSync, int streamsLed) {}
+      int id,
+      String address,
+      boolean up,
+      int streams,
+      int streamsInSync,
+      int streamsLed,
+      boolean hasCurrentCounts) {}
 
   private final KafkaSettings settings;
   private volatile List<LogNode> latest = List.of();
@@ -93,11 +101,11 @@ public final class LogNodeMonitor implements AutoCloseable {
   }
 
   private void publish(Predicate<Integer> isUp) {
+    List<Integer> ids =
+        streams.stream().flatMap(stream -> stream.order().stream()).distinct().sorted().toList();
+    boolean hasMajority = 2 * ids.stream().filter(isUp).count() > ids.size();
     latest =
-        streams.stream()
-            .flatMap(stream -> stream.order().stream())
-            .distinct()
-            .sorted()
+        ids.stream()
             .map(
                 id ->
                     new LogNode(
@@ -106,7 +114,8 @@ public final class LogNodeMonitor implements AutoCloseable {
                         isUp.test(id),
                         count(stream -> stream.order().contains(id)),
                         count(stream -> stream.inSync().contains(id)),
-                        count(stream -> stream.leader() == id)))
+                        count(stream -> stream.leader() == id),
+                        hasMajority))
             .toList();
   }
 

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.batch.HotKey;
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.port.ClusterMember;
@@ -43,6 +44,8 @@ final class LoadPoller {
    * @param deferrals totals by workflow, since that worker's process began
    * @param standbySnapshotsBehind how many snapshots the oldest of its standby partitions lacks, or
    *     null if it is in no generation
+   * @param answersPerSecond null from a worker of 0.3.0, which does not tell
+   * @param isOutOfService whether it does not serve, and so does not know its backlogs
    */
   record Report(
       double visitsPerSecond,
@@ -51,7 +54,9 @@ final class LoadPoller {
       List<EffectBacklog> effectBacklogs,
       Long standbySnapshotsBehind,
       boolean isRestoring,
-      long diskStalledMillis) {}
+      long diskStalledMillis,
+      Double answersPerSecond,
+      boolean isOutOfService) {}
 
   private record Count(@Tag(1) String name, @Tag(2) long count) {}
 
@@ -62,9 +67,11 @@ final class LoadPoller {
       @Tag(4) List<Count> hottest,
       @Tag(5) List<EffectBacklog> effectBacklogs,
       @Tag(6) boolean isRestoring,
-      @Tag(7) long diskStalledMillis) {}
+      @Tag(7) long diskStalledMillis,
+      @Tag(8) Optional<Long> answered,
+      @Tag(9) boolean isOutOfService) {}
 
-  private record ReceivedReport(long nanos, long visits, Report report) {}
+  private record ReceivedReport(long nanos, long visits, Optional<Long> answered, Report report) {}
 
   private final Supplier<WorkerStatus> status;
   private final ClusterMember self;
@@ -133,7 +140,9 @@ final class LoadPoller {
                 .toList(),
             now.effectBacklogs(),
             now.gauges().getOrDefault("restoring", 0L) > 0,
-            now.gauges().getOrDefault("disk_stalled_millis", 0L));
+            now.gauges().getOrDefault("disk_stalled_millis", 0L),
+            Optional.of(now.counters().getOrDefault(AdmissionQueue.ANSWERED, 0L)),
+            !now.ready());
     return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
@@ -147,9 +156,15 @@ final class LoadPoller {
     long now = System.nanoTime();
     ReceivedReport before = receivedByAddress.get(address);
     Report report = null;
-    if (isRecent(before) && visits >= before.visits) {
+    if (isRecent(before)
+        && visits >= before.visits
+        && answer.answered().orElse(0L) >= before.answered.orElse(0L)) {
       // An idle worker still remembers the keys of its last busy batch.
       List<HotKey> current = visits == before.visits ? List.of() : hottest;
+      Double answersPerSecond =
+          answer.answered().isPresent() && before.answered.isPresent()
+              ? (answer.answered().get() - before.answered.get()) * 1e9 / (now - before.nanos)
+              : null;
       report =
           new Report(
               (visits - before.visits) * 1e9 / (now - before.nanos),
@@ -158,9 +173,11 @@ final class LoadPoller {
               answer.effectBacklogs(),
               behind,
               answer.isRestoring(),
-              answer.diskStalledMillis());
+              answer.diskStalledMillis(),
+              answersPerSecond,
+              answer.isOutOfService());
     }
-    receivedByAddress.put(address, new ReceivedReport(now, visits, report));
+    receivedByAddress.put(address, new ReceivedReport(now, visits, answer.answered(), report));
   }
 
   private static boolean isRecent(ReceivedReport received) {

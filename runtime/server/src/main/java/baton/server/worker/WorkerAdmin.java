@@ -104,6 +104,12 @@ final class WorkerAdmin implements Admin {
             members.stream()
                 .filter(member -> member.report() != null)
                 .flatMap(member -> member.report().effectBacklogs().stream())));
+    fields.put(
+        "hasAllReports",
+        status.ready()
+            && members.stream()
+                .map(MemberView::report)
+                .allMatch(report -> report != null && !report.isOutOfService()));
     return fields;
   }
 

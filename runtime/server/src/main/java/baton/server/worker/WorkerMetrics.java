@@ -80,11 +80,19 @@ final class WorkerMetrics {
       if (registered.add("log node " + node.id())) {
         logNodeGauge("up", node.id(), each -> each.up() ? 1 : 0, registry);
         logNodeGauge("streams", node.id(), LogNode::streams, registry);
-        logNodeGauge("streams_in_sync", node.id(), LogNode::streamsInSync, registry);
-        logNodeGauge("streams_led", node.id(), LogNode::streamsLed, registry);
+        logNodeGauge(
+            "streams_in_sync",
+            node.id(),
+            each -> each.hasCurrentCounts() ? each.streamsInSync() : Double.NaN,
+            registry);
+        logNodeGauge(
+            "streams_led",
+            node.id(),
+            each -> each.hasCurrentCounts() ? each.streamsLed() : Double.NaN,
+            registry);
       }
     }
-    backlogs.refresh(status.effectBacklogs());
+    backlogs.refresh(status.effectBacklogs(), status.ready());
     hottest.register(
         status.hottestKeys().stream()
             .filter(key -> key.name().length() <= MAX_LABEL_CHARS)

@@ -38,13 +38,18 @@ final class ClusterStatus {
     return json.path("hasLogNodes").asBoolean();
   }
 
+  /** A worker of 0.3.0 does not say. */
+  private boolean hasAllReports() {
+    return json.path("hasAllReports").asBoolean(true);
+  }
+
   private int memberCount() {
     return json.path("members").size();
   }
 
   /** False if asking again could tell more. */
   boolean isComplete() {
-    return isServing() && !lacksLogNodes() && silentMembers().isEmpty();
+    return isServing() && !lacksLogNodes() && silentMembers().isEmpty() && hasAllReports();
   }
 
   /** One sentence for each reason not to take a node down now. */
@@ -121,6 +126,9 @@ final class ClusterStatus {
     // A receiver's trouble is no reason to hold up a restart, so it does not fail the command.
     List<String> problems = new ArrayList<>(problems());
     problems.addAll(backlogs.warnings());
+    if (!hasAllReports()) {
+      problems.add("Not all unanswered effects are known, until every worker serves and reports.");
+    }
     // Nor is code that an earlier release compiled.
     if (json.path("hasEarlierCompilersCode").asBoolean()
         && json.at("/gauges/cluster_version").asInt() >= CompilerVersion.CLUSTER_VERSION) {
@@ -178,10 +186,12 @@ final class ClusterStatus {
   /** The count of a node that is down may be old, since it takes a live node to update it. */
   private static String logNodeRow(JsonNode node) {
     boolean isUp = node.path("up").asBoolean();
+    String inSync =
+        node.path("hasCurrentCounts").asBoolean(true) ? node.path("streamsInSync").asText() : "?";
     return ROW.formatted(
         node.path("id").asInt(),
         node.path("address").asText("?"),
         isUp ? "up" : "down",
-        isUp ? node.path("streamsInSync").asInt() + " of " + node.path("streams").asInt() : "-");
+        isUp ? inSync + " of " + node.path("streams").asInt() : "-");
   }
 }

@@ -91,6 +91,18 @@ class ClusterStatusTest {
     assertThat(starting.lines()).containsExactly("The worker that answered is not serving.");
   }
 
+  @Test
+  void saysWhatAnOutageOfTheLogHides() throws IOException {
+    String json =
+        """
+        {"phase": "recovering", "hasAllReports": false, "effectBacklogs": [], "logNodes": [
+          {"id": 1, "up": true, "streams": 12, "streamsInSync": 12, "hasCurrentCounts": false}]}""";
+
+    assertThat(new ClusterStatus(new ObjectMapper().readTree(json)).lines())
+        .anyMatch(line -> line.endsWith("? of 12"))
+        .anyMatch(line -> line.startsWith("Not all unanswered effects are known"));
+  }
+
   private static String logNode(boolean up, int streamsInSync) {
     return """
         {"id": 1, "address": "c:1", "up": %b, "streams": 12, "streamsInSync": %d}"""

@@ -24,12 +24,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
@@ -222,7 +224,8 @@ class ConsoleTest {
     client.call(Call.named("Survey", null, "open", JSON.createArrayNode()));
     client.call(Call.named("Survey", null, "sum", JSON.createArrayNode()).withId("<b>long"));
     await(
-        "#slowest", "Survey.sum <b>long \\d+ s ago( [\\d,.]+ ms){5} Heavy. Waited .* for Survey/");
+        "#slowest",
+        "Survey.sum <b>long \\d+ s ago( [\\d,.]+ ms){5} Heavy. Its own work .* It used Survey/");
     assertThat(bank.get("/metrics"))
         .contains("baton_workflow_latency_seconds_count{workflow=\"Survey.sum\"} 1");
 
@@ -295,6 +298,150 @@ class ConsoleTest {
     await("#sign-in-note", "the token has the character \u201c");
     type("token", GuardedBank.ADMIN_TOKEN);
     await("#phase", "serving");
+  }
+
+  @Test
+  void anEditedRetryKeepsItsIdAndAStoredReplySaysSo() throws Exception {
+    openConsole();
+    await("#signature", "\\w");
+    browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (options.method !== 'POST') return response;
+          window.fetch = send;
+          throw new Error('the reply is lost');
+        };
+        """);
+
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "may or may not have run");
+    type("arguments", "[\"ada\", \"bob\", 1");
+    await("#call-reply", "rejected");
+    type("arguments", "[\"ada\", \"bob\", 2]");
+    await("#call-reply", "An earlier call has run under this ID");
+    type("arguments", "[\"ada\", \"bob\", 1] ");
+    await("#call-reply", "committed");
+    type("arguments", "[\"ada\",\"bob\",1]");
+    await("#call-reply", "committed");
+
+    type("key", "bob");
+    await("#state", "cents");
+    assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
+    assertThat(textOf("#call-reply")).startsWith("This is the first reply");
+  }
+
+  @Test
+  void showsWholeValuesAndClosesWhatIsGone() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Shop.java"),
+        """
+        public class Shop {
+          public record Receipt(String order, String hold, String declined) {}
+          @baton.Workflow public static Receipt buy() { return new Receipt(null, null, "no money"); }
+          @baton.Workflow public static void pay(java.math.BigDecimal sum) { throw new IllegalStateException(); }
+        }
+        """);
+    openConsole();
+    await("#signature", "\\w");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    SoftAssertions softly = new SoftAssertions();
+
+    browser.executeScript("document.forms.call.elements.workflow.value = 'Shop.buy'");
+    type("arguments", "[]");
+    await("#call-reply", "no money");
+    WebElement reply = browser.findElement(By.id("call-reply"));
+    softly
+        .assertThat(reply.getDomProperty("clientHeight"))
+        .isEqualTo(reply.getDomProperty("scrollHeight"));
+
+    browser.executeScript("document.forms.call.elements.workflow.value = 'Shop.pay'");
+    type("arguments", "[20.00]");
+    await("#abort-groups", "Shop.pay");
+    browser.executeScript("document.querySelector('#abort-groups button').click()");
+    await("#abort", "arguments");
+    softly.assertThat(textOf("#abort")).contains("[20.00]");
+
+    // The answer of a worker that has restarted.
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) =>
+          path === 'v1/admin/aborts' ? Response.json({groups: [], silentWorkers: []}) : send(path, options);
+        """);
+    await("#abort-groups", "No request has aborted");
+    softly.assertThat(textOf("#abort-details")).isEmpty();
+
+    softly
+        .assertThat(
+            evaluate(
+                """
+        const {showCallable} = await import('./console/call.js');
+        showCallable([{name: 'Bank.open', isStatic: true, signature: 'open'}]);
+        return `[${document.forms.call.elements.workflow.value}] ${text('signature')}`;
+        """))
+        .startsWith("[] A deploy has removed");
+
+    browser.get(bank.url + "/console/");
+    softly.assertThat(bank.get("/console/")).contains("<html");
+    softly.assertAll();
+    Await.until(() -> !browser.findElements(By.id("phase")).isEmpty());
+    await("#phase", "serving");
+  }
+
+  @Test
+  void countsAnswersAndSaysWhatItDoesNotKnow() throws Exception {
+    openConsole();
+    await("#effect-backlogs", "No effect is waiting");
+    SoftAssertions softly = new SoftAssertions();
+
+    softly
+        .assertThat(
+            evaluate(
+                """
+        const {showTraffic} = await import('./console/traffic.js');
+        const members = [60, 40].map(answersPerSecond => ({report: {answersPerSecond}}));
+        showTraffic({hasAllReports: true, members, counters: {requests_ordered: 1e12}, http: {}});
+        return text('throughput');
+        """))
+        .isEqualTo("100");
+
+    String show =
+        """
+        const {showCluster} = await import('./console/cluster.js');
+        showCluster({hasAllReports: false, members: [], events: [], effectBacklogs: [], hasLogNodes: true, logNodes: [], %s});
+        return %s;
+        """;
+    softly
+        .assertThat(evaluate(show.formatted("", "text('effect-backlogs')")))
+        .startsWith("Unknown");
+    softly.assertThat(evaluate(show.formatted("", "text('deferrals')"))).startsWith("Unknown");
+    softly
+        .assertThat(evaluate(show.formatted("", "text('log-nodes')")))
+        .doesNotContain("baton dev");
+    String survivor =
+        "logNodes: [{id: 1, up: true, streams: 12, streamsInSync: 12, hasCurrentCounts: false}]";
+    softly.assertThat(evaluate(show.formatted(survivor, "text('log-nodes')"))).contains("unknown");
+    String hotNode =
+        "members: [{report: {hottest: [{name: '$IndexNode/a', transactionCount: 1e12}]}}]";
+    softly
+        .assertThat(
+            evaluate(show.formatted(hotNode, "document.getElementById('hottest').innerHTML")))
+        .contains("$IndexNode/a")
+        .doesNotContain("$IndexNode/a</button>");
+    softly.assertAll();
+  }
+
+  /** Runs the body of an async function. No poll can come after its last await. */
+  private String evaluate(String body) {
+    return (String)
+        browser.executeScript(
+            "const text = id => document.getElementById(id).innerText; return (async () => {"
+                + body
+                + "})()");
   }
 
   private void failARead(int number) {

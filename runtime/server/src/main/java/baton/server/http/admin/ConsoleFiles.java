@@ -20,8 +20,9 @@ public final class ConsoleFiles {
 
   private ConsoleFiles() {}
 
+  /** The folder itself leads to the page, whose relative links would not work from there. */
   public static Response get(String name) {
-    return LOADED.computeIfAbsent(name, ConsoleFiles::load);
+    return LOADED.computeIfAbsent(name.isEmpty() ? "moved.html" : name, ConsoleFiles::load);
   }
 
   private static Response load(String name) {

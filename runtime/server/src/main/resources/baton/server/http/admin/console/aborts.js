@@ -1,7 +1,7 @@
 // Recent aborts by workflow and error. A group leads to its requests, and a request to its stack trace.
 
 import {get} from './api.js';
-import {byId, formatCount, html, replaceRows, replaceUnlessPressed} from './dom.js';
+import {byId, formatCount, formatTime, html, replaceRows, replaceUnlessPressed} from './dom.js';
 
 /** Every poll asks every worker. */
 const POLL_MILLIS = 3000;
@@ -11,24 +11,33 @@ let openGroup;
 let openRequest;
 
 const nameOf = group => `${group.workflow}: ${group.error}`;
-const formatTime = millis => new Date(millis).toLocaleString('sv');
 
 export async function pollAborts() {
   if (performance.now() - polledMillis < POLL_MILLIS) return;
   polledMillis = performance.now();
   const {status, body, text} = await get('v1', 'admin', 'aborts');
+  const isComplete = status === 200 && body.silentWorkers.length === 0;
+  byId('aborts-missing').hidden = isComplete;
+  byId('aborts-missing').textContent = status === 200
+    ? `No answer from ${body.silentWorkers.join(', ')}, so some may be missing.`
+    : `This list may be out of date: ${body.error.message}`;
   if (status !== 200 || text === groupsText) return;
-  byId('aborts-missing').hidden = body.silentWorkers.length === 0;
-  byId('aborts-missing').textContent = `No answer from ${body.silentWorkers.join(', ')}, so some may be missing.`;
   const head = html('tr', {}, html('th', {}, 'workflow'), html('th', {}, 'error'),
     html('th', {class: 'number'}, 'replies'), html('th', {class: 'number'}, 'last'));
   // By name, so that a row does not move from under the pointer.
   const rows = body.groups.toSorted((a, b) => nameOf(a).localeCompare(nameOf(b))).map(groupRow);
   const open = body.groups.find(group => nameOf(group) === openGroup);
-  if (replaceRows('abort-groups', rows.length > 0 ? [head, ...rows] : [], 'No request has aborted since these workers started.')) {
+  const whenEmpty = isComplete ? 'No request has aborted since these workers started.' : 'Unknown.';
+  if (replaceRows('abort-groups', rows.length > 0 ? [head, ...rows] : [], whenEmpty)) {
     groupsText = text;
   }
   if (open) showRequests(open);
+  else closeGroup();
+}
+
+function closeGroup() {
+  openGroup = openRequest = undefined;
+  byId('abort-details').hidden = true;
 }
 
 function groupRow(group) {
@@ -54,7 +63,7 @@ async function showRequests(group) {
   openGroup = nameOf(group);
   const {status, body, text} = await get('v1', 'admin', 'aborts', group.workflow, group.error);
   if (openGroup !== nameOf(group)) return;
-  const buttons = (status === 200 ? parseKeepingLongs(text).requests : []).map(request => {
+  const buttons = (status === 200 ? parseKeepingDigits(text).requests : []).map(request => {
     const onclick = () => {
       markCurrent(byId('abort-requests'), button);
       showRequest(group, request);
@@ -70,10 +79,10 @@ async function showRequests(group) {
   buttons[0]?.click();
 }
 
-/** Plain parsing would round a long among the arguments. */
-function parseKeepingLongs(text) {
-  const isRounded = value => typeof value === 'number' && !Number.isSafeInteger(value);
-  return JSON.parse(text, (_, value, context) => (context && isRounded(value) ? JSON.rawJSON(context.source) : value));
+/** Plain parsing would round a long among the arguments, and drop the zeros of 20.00. */
+function parseKeepingDigits(text) {
+  return JSON.parse(text, (_, value, context) =>
+    (context && typeof value === 'number' && String(value) !== context.source ? JSON.rawJSON(context.source) : value));
 }
 
 async function showRequest(group, request) {

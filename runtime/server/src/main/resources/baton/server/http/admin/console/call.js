@@ -1,7 +1,7 @@
 // The form that calls a workflow.
 
 import {indent, post} from './api.js';
-import {byId, replaceOptions, showWaiting} from './dom.js';
+import {byId, formatTime, replaceOptions, showWaiting} from './dom.js';
 
 const HORIZON_MARGIN_MILLIS = 60_000;
 const form = byId('call');
@@ -9,6 +9,8 @@ const fields = form.elements;
 const output = byId('call-reply');
 let workflows = [];
 let made = {};
+let idInDoubt;
+let answeredId;
 let horizonMillis = 0;
 
 const chosen = () => workflows[fields.workflow.selectedIndex];
@@ -21,7 +23,8 @@ export function showCallable(deployed) {
 
 fields.workflow.onchange = () => {
   fields.target.hidden = chosen()?.isStatic ?? true;
-  byId('signature').textContent = chosen()?.signature ?? '';
+  byId('signature').textContent = chosen()?.signature
+    ?? (workflows.length > 0 ? 'A deploy has removed the chosen workflow. Choose another.' : '');
 };
 
 byId('new-call').onclick = () => {
@@ -35,22 +38,43 @@ form.onsubmit = async event => {
   const [className, method] = chosen().name.split('.');
   const path = [className, ...(chosen().isStatic ? [] : [fields.target.value]), method];
   fields.callId.value = fields.callId.value.trim();
-  const id = idFor(JSON.stringify([path, fields.arguments.value]));
+  const id = idFor(JSON.stringify([path, withoutSpaces(fields.arguments.value)]));
   showWaiting(output);
   setBusy(true);
   const {status, body, text} = await post(fields.callToken.value, id, fields.arguments.value, 'v1', 'call', ...path);
   setBusy(false);
   horizonMillis = body.horizon ?? horizonMillis;
-  const advice = 'The call may or may not have run. Press Call to send it again with the same ID.';
-  const isInDoubt = status === 0 || status === 503;
+  const isFinal = status === 200 || status === 422;
+  if (status === 0 || status >= 500) idInDoubt = id;
+  else if (isFinal && id === idInDoubt) idInDoubt = undefined;
   // The reason comes first, since the box may be too short for the whole reply.
-  output.textContent = [body.error?.message, isInDoubt ? advice : text && indent(text)].filter(Boolean).join('\n');
+  output.textContent = [body.error?.message, noteOn(id, status, body), text && indent(text)].filter(Boolean).join('\n');
+  if (isFinal) answeredId = id;
   output.className = status === 200 ? '' : 'bad';
 };
 
-/** The same call keeps its ID, so that a double click or a retry takes effect once. The operator's own ID always stands. */
+const withoutSpaces = json => json.replace(/("(?:[^"\\]|\\.)*")|\s/g, '$1');
+
+/** Says whether and when the call ran, since a stored reply looks just like a new one. */
+function noteOn(id, status, reply) {
+  if (status === 409) return 'An earlier call has run under this ID. Press New call to send another.';
+  if (id === idInDoubt) {
+    return 'The call may or may not have run. Press Call to send it again with the same ID, or New call for another.';
+  }
+  if (reply.position === undefined || reply.time === undefined) return null;
+  return id === answeredId
+    ? `This is the first reply, of ${formatTime(reply.time)}. Press New call to run it again.`
+    : `It ran at ${formatTime(reply.time)}.`;
+}
+
+/**
+ * The same call keeps its ID, so that a double click or a retry takes effect once. A call in doubt keeps it through
+ * any edit, since only the worker can tell whether two texts mean the same. The operator's own ID always stands.
+ */
 function idFor(call) {
-  if (fields.callId.value === '' || (fields.callId.value === made.id && call !== made.call)) {
+  const id = fields.callId.value;
+  if (id === made.id && id === idInDoubt) made.call = call;
+  if (id === '' || (id === made.id && call !== made.call)) {
     made = {id: datedId(), call};
     fields.callId.value = made.id;
   }

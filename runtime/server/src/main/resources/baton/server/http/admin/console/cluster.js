@@ -1,33 +1,40 @@
 // The workers, the hottest objects, the dearest workflows, and what has happened to the cluster.
 
 import {byId, formatCount, html, replaceRows} from './dom.js';
-import {inspect} from './lookups.js';
+import {linkTo} from './lookups.js';
 
 const HOTTEST_SHOWN = 6;
 const HOTTEST_POLLS = 5;
 const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped|failed|quarantined/;
+const UNKNOWN = 'Unknown, until every worker serves and has reported.';
 
 let recentHottest = [];
 
 export function showCluster(status) {
   showWorkers(status);
-  showLogNodes(status.logNodes);
-  showHottest(status.members);
-  showDeferrals(status.members);
+  showLogNodes(status);
+  showHottest(status);
+  showDeferrals(status);
   showEvents(status.events);
-  showEffectBacklogs(status.effectBacklogs);
+  showEffectBacklogs(status);
 }
 
-function showEffectBacklogs(backlogs) {
+/** Fills a table that is made from the workers' reports. A missing report is not an empty one. */
+function showReported(id, rows, hasAllReports, whenEmpty) {
+  const caveat = html('tr', {}, html('td', {class: 'bad', colspan: 5}, 'Some may be missing, until every worker serves and has reported.'));
+  replaceRows(id, hasAllReports || rows.length === 0 ? rows : [caveat, ...rows], hasAllReports ? whenEmpty : UNKNOWN);
+}
+
+function showEffectBacklogs({effectBacklogs, hasAllReports}) {
   const head = html('tr', {}, html('th', {}, 'class'),
     ...['pending', 'failing', 'oldest'].map(title => html('th', {class: 'number'}, title)), html('th', {}, 'last error'));
-  const rows = backlogs.map(backlog => html('tr', {},
+  const rows = effectBacklogs.map(backlog => html('tr', {},
     html('td', {}, backlog.type),
     html('td', {class: 'number'}, formatCount(backlog.count)),
     html('td', {class: 'number'}, formatCount(backlog.failing)),
     html('td', {class: 'number'}, `${formatCount(Math.floor(backlog.ageMillis / 1000))} s`),
     html('td', {class: 'bad'}, backlog.lastError)));
-  replaceRows('effect-backlogs', rows.length > 0 ? [head, ...rows] : [], 'No effect is waiting for an answer.');
+  showReported('effect-backlogs', rows.length > 0 ? [head, ...rows] : [], hasAllReports, 'No effect is waiting for an answer.');
 }
 
 function showWorkers({members, name}) {
@@ -45,17 +52,17 @@ function showWorkers({members, name}) {
   byId('workers').replaceChildren(head, ...rows);
 }
 
-function showLogNodes(nodes) {
+function showLogNodes({logNodes, hasLogNodes}) {
   const head = html('tr', {}, html('th', {}, 'node'), html('th', {}),
     html('th', {class: 'number'}, 'streams in sync'), html('th', {class: 'number'}, 'leads'));
-  const rows = nodes.map(node => html('tr', {},
+  const rows = logNodes.map(node => html('tr', {},
     html('td', {}, node.id, ' ', html('span', {class: 'quiet'}, node.address ?? '')),
     html('td', {}, html('span', {class: `pill ${node.up ? 'good' : 'bad'}`}, node.up ? 'up' : 'no answer')),
     html('td', {class: `number ${node.streamsInSync < node.streams ? 'bad' : ''}`},
-      node.up ? `${node.streamsInSync} of ${node.streams}` : '–'),
-    html('td', {class: 'number'}, node.up ? node.streamsLed : '–')));
+      !node.up ? '–' : node.hasCurrentCounts ? `${node.streamsInSync} of ${node.streams}` : 'unknown'),
+    html('td', {class: 'number'}, node.up && node.hasCurrentCounts ? node.streamsLed : '–')));
   replaceRows('log-nodes', rows.length > 0 ? [head, ...rows] : [],
-    'None has answered. Under baton dev there are none, and the log is in local files.');
+    hasLogNodes ? 'None has answered yet.' : 'Under baton dev there are none, and the log is in local files.');
 }
 
 /** The log keeps the hash of the running version only. */
@@ -69,7 +76,7 @@ export function showVersions(deployPositions, codeHash) {
 }
 
 /** A report covers a short time, and objects move about, so take each key's recent peak. */
-function showHottest(members) {
+function showHottest({members, hasAllReports}) {
   const reported = members.flatMap(member =>
     (member.report?.hottest ?? []).map(key => ({...key, worker: member.name})));
   recentHottest = [...recentHottest, reported].slice(-HOTTEST_POLLS);
@@ -79,14 +86,14 @@ function showHottest(members) {
     .filter((key, index, all) => all.findIndex(other => other.name === key.name) === index)
     .slice(0, HOTTEST_SHOWN);
   const rows = keys.map(key => html('tr', {},
-    html('td', {}, html('button', {class: 'link', onclick: () => inspect(key.name)}, key.name)),
+    html('td', {}, linkTo(key.name)),
     html('td', {class: 'quiet number'}, key.worker),
     meter(key.transactionCount / keys[0].transactionCount, 'first'),
     html('td', {class: 'number'}, formatCount(key.transactionCount))));
-  replaceRows('hottest', rows, 'No two transactions have shared an object lately.');
+  showReported('hottest', rows, hasAllReports, 'No two transactions have shared an object lately.');
 }
 
-function showDeferrals(members) {
+function showDeferrals({members, hasAllReports}) {
   const totals = new Map();
   for (const [workflow, count] of members.flatMap(member => Object.entries(member.report?.deferrals ?? {}))) {
     totals.set(workflow, count + (totals.get(workflow) ?? 0));
@@ -96,7 +103,7 @@ function showDeferrals(members) {
     html('td', {}, workflow),
     meter(count / sorted[0][1], 'first'),
     html('td', {class: 'number'}, formatCount(count))));
-  replaceRows('deferrals', rows, 'Every request has fitted its first batch.');
+  showReported('deferrals', rows, hasAllReports, 'Every request has fitted its first batch.');
 }
 
 function showEvents(events) {

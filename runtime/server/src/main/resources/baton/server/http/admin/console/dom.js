@@ -42,11 +42,11 @@ export function replaceUnlessPressed(parent, children) {
 
 const nameOf = button => button.title || button.textContent;
 
-/** The choice stays if it is still offered. */
+/** The choice stays if it is still offered. Otherwise nothing is chosen, since the operator chose no other. */
 export function replaceOptions(select, names) {
-  const chosen = select.value;
+  const chosen = select.length > 0 ? select.value : names[0];
   select.replaceChildren(...names.map(name => html('option', {}, name)));
-  if (names.includes(chosen)) select.value = chosen;
+  select.selectedIndex = names.indexOf(chosen);
 }
 
 /** Replaces the last answer, which would otherwise pass for that of the new question. */
@@ -60,6 +60,8 @@ export function formatCount(value) {
   if (!Number.isFinite(value)) return '–';
   return value.toLocaleString('en', {maximumFractionDigits: value < 10 ? 1 : 0});
 }
+
+export const formatTime = millis => new Date(millis).toLocaleString('sv');
 
 export function formatMillis(value) {
   return Number.isFinite(value) ? `${formatCount(value)} ms` : '–';

@@ -1,7 +1,7 @@
 // The forms: an object by its name, a request by its ID, and the timers and effects that are pending.
 
 import {get, getWith, indent} from './api.js';
-import {byId, replaceOptions, showWaiting} from './dom.js';
+import {byId, html, replaceOptions, showWaiting} from './dom.js';
 
 const objectForm = byId('inspect');
 const requestForm = byId('look-up');
@@ -9,6 +9,13 @@ const latestAsked = new Map();
 
 export function showEntityClasses(names) {
   replaceOptions(objectForm.elements.className, names);
+}
+
+/** A node of an index is plain text, since it is no entity and has no fields to show. */
+export function linkTo(name) {
+  return name.startsWith('$IndexNode/')
+    ? html('span', {}, name, ' ', html('span', {class: 'quiet'}, 'part of an index'))
+    : html('button', {class: 'link', onclick: () => inspect(name)}, name);
 }
 
 /** The name is "Class/key". */

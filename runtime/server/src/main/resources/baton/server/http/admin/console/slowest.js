@@ -1,7 +1,7 @@
 // The slowest recent call of each workflow: where its time went, and what it waited for.
 
 import {formatCount, formatMillis, html, replaceRows} from './dom.js';
-import {inspect} from './lookups.js';
+import {linkTo} from './lookups.js';
 
 const STAGES = ['queue', 'run', 'commit', 'reply'];
 
@@ -20,10 +20,11 @@ function row({workflow, id, ageMillis, stages}) {
     html('td', {}, ...(stages.host ? causes(stages.host) : [])));
 }
 
+/** A heavy call's time includes its own runs, so it cannot be put down to the object. */
 function causes({millis, attemptCount, isHeavy, object, workflow}) {
   return [
-    `${isHeavy ? 'Heavy. ' : ''}Waited ${formatMillis(millis)}`,
-    ...(object ? [' for ', html('button', {class: 'link', onclick: () => inspect(object)}, object)] : []),
+    `${isHeavy ? 'Heavy. Its own work and any waits took' : 'Waited'} ${formatMillis(millis)}`,
+    ...(object ? [isHeavy ? '. It used ' : ' for ', linkTo(object)] : []),
     workflow ? ` behind ${workflow}` : '',
     attemptCount > 1 ? `, and ran ${formatCount(attemptCount)} times.` : '.',
   ];

@@ -34,8 +34,9 @@ function sample(before, after, elapsedSeconds, seconds) {
   const hasReplies = rate('http', 'committed') + rate('http', 'aborted') + rate('http', 'read') > 0;
   return {
     seconds,
-    // Not the position, which jumps after a restore and in a replay.
-    throughput: rate('counters', 'requests_ordered'),
+    // Answers and not positions, since a deferred request takes a position for each try.
+    throughput: after.hasAllReports
+      ? after.members.reduce((sum, {report}) => sum + (report.answersPerSecond ?? NaN), 0) : NaN,
     answered: rate('counters', 'submissions_answered'),
     aborted: rate('http', 'aborted'),
     retried: rate('http', 'retry'),
