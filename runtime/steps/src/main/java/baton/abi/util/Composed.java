@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.charges.Caseless;
 import baton.abi.charges.Chains;
 import baton.abi.charges.JdkLoops;
 import baton.abi.codec.Encodable;
@@ -130,7 +131,7 @@ public abstract class Composed implements Tracked, Encodable {
     JdkLoops.comparing(left);
     return order == null
         ? ((Comparable<Object>) left).compareTo(right)
-        : ((Comparator<Object>) order).compare(left, right);
+        : Caseless.order((Comparator<Object>) order).compare(left, right);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.charges.Caseless;
 import baton.abi.charges.JdkLoops;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
@@ -165,7 +166,9 @@ public class PriorityQueue<E> extends SequenceQueue<E> {
   @SuppressWarnings("unchecked")
   private int compare(E first, E second) {
     JdkLoops.comparing(first);
-    return order == null ? ((Comparable<E>) first).compareTo(second) : order.compare(first, second);
+    return order == null
+        ? ((Comparable<E>) first).compareTo(second)
+        : Caseless.order(order).compare(first, second);
   }
 
   @Override

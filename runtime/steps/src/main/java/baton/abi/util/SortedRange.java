@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.charges.Caseless;
 import baton.abi.charges.JdkLoops;
 import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
@@ -45,7 +46,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
     Comparator<? super K> comparator = root.order;
     return comparator == null
         ? ((Comparable<Object>) first).compareTo(second)
-        : comparator.compare((K) first, (K) second);
+        : Caseless.order(comparator).compare((K) first, (K) second);
   }
 
   /** The key's index among all the root's entries, or the complement of where it would go. */

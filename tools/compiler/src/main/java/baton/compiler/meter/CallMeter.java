@@ -47,6 +47,13 @@ final class CallMeter {
   private static final Charge PRINTED = Charge.named("Nesting.printed", 1);
   private static final Charge DEEP = Charge.named("Nesting.deep", 1);
   private static final Charge DEEP_ELEMENTS = Charge.named("Nesting.deepElements", 1);
+  private static final Charge ORDER = Charge.named("Caseless.order", 1);
+  private static final Type COMPARATOR = Type.getObjectType("java/util/Comparator");
+
+  /** The methods that use a comparator and never store it. The stand-ins charge for the others. */
+  private static final Pattern COMPARES =
+      Pattern.compile("compare|mismatch|binarySearch|sort(ed)?|(min|max)(By)?");
+
   private static final String STREAM = "java/util/stream/BaseStream";
 
   /**
@@ -136,6 +143,7 @@ final class CallMeter {
             .find(hierarchy.supertypes(call.owner), call.name, call.desc)
             .orElse(isStreamSource ? STREAM_SOURCE : FREE);
     List<Term> terms = new ArrayList<>(listed.terms());
+    terms.addAll(COMPARES.matcher(call.name).matches() ? ordersOf(call) : List.of());
     terms.addAll(isLink(result) ? linksOf(call) : List.of());
     terms.addAll(
         watchesTables && JdkTables.isLookup(call, hierarchy) ? WATCHED.terms() : List.of());
@@ -157,6 +165,12 @@ final class CallMeter {
 
   private boolean hasSize(Type type) {
     return type.getSort() == Type.ARRAY || isSubtype(type, HAS_SIZE);
+  }
+
+  private static List<Term> ordersOf(MethodInsnNode call) {
+    return operandsOf(call, COMPARATOR::equals).stream()
+        .map(order -> new Term(order, ORDER, List.of(order)))
+        .toList();
   }
 
   private List<Term> linksOf(MethodInsnNode call) {
