@@ -8,7 +8,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from harness.cluster import sized_like_cluster_up
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import JAVA_OPTIONS, Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
 from toolchains import slow_syncs
 
@@ -111,7 +111,6 @@ def test_many_readers_of_one_large_result_fill_no_heap(control):
         promise_enough_memory(site)
 
 
-@known_issue("stress-5")
 @not_in_ci(FILLS_HEAPS)
 def test_a_text_that_is_handed_down_a_long_chain_fills_no_heap(control):
     site = laid(Site(app(CELLS), workers=3, heap_megabytes=614), 1000)
@@ -119,7 +118,70 @@ def test_a_text_that_is_handed_down_a_long_chain_fills_no_heap(control):
     promise_enough_memory(site)
 
 
-@known_issue("stress-6")
+KEEPERS = """
+  static final class Link extends Entity {
+    Link(String key) { super(key); }
+    static Link at(int n) { return find(Link.class, "" + n).orElseGet(() -> new Link("" + n)); }
+    int pass(long[] values, int left) { return (left == 0 ? 0 : at(left).pass(values, left - 1)) + values.length; }
+  }
+  static class Own<V> extends TreeMap<Integer, V> {}
+  static final java.util.regex.Pattern GROUPS = java.util.regex.Pattern.compile("(a)".repeat(100));
+  @Workflow public static int copies(int count) { return Link.at(0).pass(new long[count / 4], 300); }
+  @Workflow public static int matchers(int count) {
+    List<Object> kept = new ArrayList<>();
+    for (int i = 0; i < count; i++) kept.add(GROUPS.matcher("a"));
+    return kept.size();
+  }
+  @Workflow public static int groups(int count) {
+    var inner = java.util.stream.Collectors.groupingBy((Integer i) -> i, Own::new, java.util.stream.Collectors.toSet());
+    return java.util.stream.IntStream.range(0, count).boxed()
+        .collect(java.util.stream.Collectors.groupingBy(i -> i, Own::new, inner)).size();
+  }
+  @Workflow public static int garbage(int count) {
+    int groups = 0;
+    for (int i = 0; i < count; i++) groups += GROUPS.matcher("a").groupCount() / 100;
+    return groups;
+  }
+  // The undo log keeps each element that is overwritten.
+  @Workflow public static int overwritten(int count) {
+    int groups = 0;
+    Object[] last = new Object[1];
+    for (int i = 0; i < count; i++, groups++) last[0] = GROUPS.matcher("a");
+    return groups;
+  }
+"""
+
+
+@not_in_ci(FILLS_HEAPS)
+def test_a_call_that_keeps_what_no_price_counts_aborts_for_good(control):
+    site = Site(app(KEEPERS), *NO_EVICTIONS, workers=2, heap_megabytes=400).up()
+    for workflow in "copies", "matchers", "groups", "overwritten":
+        reply = site.reply("Shop/" + workflow, 1000 if control else 4_000_000, id=workflow, seconds=40)
+        promise_enough_memory(site)
+        promise(reply and (control or reply["error"]["type"] == "baton.LimitExceeded"), f"{workflow} gave {reply}")
+    promise(site.outcome("Shop/garbage", 1_000_000) == 1_000_000, "a gigabyte of garbage aborted its call")
+
+
+@not_in_ci(FILLS_HEAPS)
+def test_a_small_field_that_is_added_to_millions_of_objects_fills_no_heap(control):
+    source = """
+      static final class Product { %s }
+      static final class Shelf extends Entity {
+        final List<Product> products = new ArrayList<>();
+        Shelf(String key, int count) { super(key); for (int i = 0; i < count; i++) products.add(new Product()); }
+        int count() { return products.size(); }
+      }
+      @Workflow public static void open(int count) { new Shelf("s", count); }
+      @Workflow public static int count() { return Entity.get(Shelf.class, "s").count(); }
+    """
+    site = Site(app(source % ""), *NO_EVICTIONS, workers=1, heap_megabytes=400).up()
+    site.call("Shop/open", 1000 if control else 500_000)
+    assert site.deploy(app(source % "".join(f"long[] sold{n} = new long[24];" for n in range(6))))
+    reply = site.reply("Shop/count", seconds=40)
+    promise_enough_memory(site)
+    promise(reply, "it neither committed nor aborted")
+
+
 @not_in_ci("it waits a fixed time for an answer")
 def test_a_call_that_compares_long_texts_ends(control):
     site = Site(app("""@Workflow public static int compare(String upper, String lower, int times) {

@@ -71,6 +71,14 @@ public interface Host {
     return true;
   }
 
+  /**
+   * Whether a visit may be stopped because the heap is nearly full. It then ends as over a limit
+   * with {@link Runner#foundHeapFull}, and the host must not use its outcome.
+   */
+  default boolean guardsHeap() {
+    return false;
+  }
+
   /** Makes that cell current. If it is on another worker, returns null and changes nothing. */
   Cell enter(EntityType type, String key);
 

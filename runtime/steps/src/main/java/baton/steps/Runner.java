@@ -41,7 +41,8 @@ public interface Runner {
    * What the last visit's transaction had used when that visit ended.
    *
    * @param turns in all its visits so far
-   * @param allocatedBytes in the last visit alone, or what it added to entities if that is more
+   * @param allocatedBytes in the last visit alone, with what its parked frames may hold of its
+   *     message, or what it added to entities if that is more
    * @param walkedBytes of the state that the last visit decoded or searched, its largest walk apart
    * @param exceededLimit whether the last visit was stopped by one of the {@link Limits}
    * @param readTime whether the last visit asked for the time
@@ -49,6 +50,19 @@ public interface Runner {
   record Usage(
       long turns, long allocatedBytes, long walkedBytes, boolean exceededLimit, boolean readTime) {
     public static final Usage NONE = new Usage(0, 0, 0, false, false);
+  }
+
+  /** Whether the last visit was stopped as {@link Host#guardsHeap} allows. */
+  default boolean foundHeapFull() {
+    return false;
+  }
+
+  /**
+   * Whether that visit itself had filled the heap. This collects garbage, so clear the undo log
+   * first.
+   */
+  default boolean hadFilledHeap() {
+    return false;
   }
 
   default Usage usage() {

@@ -38,6 +38,12 @@ public final class ImposedAborts {
             .formatted(megabytes, megabytes * Runner.HEAP_BYTES_FOR_A_STORED_BYTE));
   }
 
+  public static Outcome.Aborted filledHeap() {
+    return abort(
+        "the request keeps more in memory than a worker can hold, such as copies of large values"
+            + " that passed between entities; keep fewer, or give the workers more memory");
+  }
+
   public static Outcome.Aborted searchedTooMuch(long maxBytes) {
     return abort(
         ("the request needs over %d MB of its entities' state to be searched, as each array that"

@@ -61,6 +61,11 @@ public final class StepExecutor {
       return true;
     }
 
+    /** See {@link Host#guardsHeap}. */
+    default boolean guardsHeap() {
+      return false;
+    }
+
     /** See {@link Host#position}. */
     default long position(Facts facts) {
       return facts.position();
@@ -180,6 +185,16 @@ public final class StepExecutor {
 
   public Runner.Usage usage() {
     return runner.usage();
+  }
+
+  /** See {@link Runner#foundHeapFull}. */
+  public boolean foundHeapFull() {
+    return runner.foundHeapFull();
+  }
+
+  /** See {@link Runner#hadFilledHeap}. */
+  public boolean hadFilledHeap() {
+    return runner.hadFilledHeap();
   }
 
   public long callCount() {
@@ -308,6 +323,11 @@ public final class StepExecutor {
       }
       marker.markHeavy();
       return true;
+    }
+
+    @Override
+    public boolean guardsHeap() {
+      return scope.guardsHeap();
     }
 
     @Override

@@ -60,6 +60,8 @@ public final class ValueReader {
   /** Null unless a deploy is searching the state. */
   private KindCensus census;
 
+  private Runnable beforeGrowing = () -> {};
+
   public ValueReader(CodecTable codecs, EntityStubs stubs) {
     this.codecs = codecs;
     this.stubs = stubs;
@@ -69,6 +71,14 @@ public final class ValueReader {
   public ValueReader thawing(LongPredicate names) {
     thaws = names;
     return this;
+  }
+
+  /**
+   * Runs that check, which may throw, before each copy of a new field's initial value. Those can
+   * make a state far larger than its stored form.
+   */
+  public void checkGrowthWith(Runnable check) {
+    beforeGrowing = check;
   }
 
   /** Has that census count what is read from now on. */
@@ -154,6 +164,7 @@ public final class ValueReader {
 
   /** Reads a value that was written apart from the state that is being read. */
   Object readInitialValue(String field, byte[] storedForm) {
+    beforeGrowing.run();
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;

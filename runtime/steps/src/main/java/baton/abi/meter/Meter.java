@@ -48,6 +48,8 @@ public final class Meter {
    */
   private static final long HEAVY_BYTES = 16 << 20;
 
+  private static final long TICKS_BETWEEN_HEAP_CHECKS = 1 << 16;
+
   public final ChainLengths chains = new ChainLengths();
 
   /** The streams that the JDK knows to be sorted or distinct, which cost less to make distinct. */
@@ -58,6 +60,8 @@ public final class Meter {
   private long bytesLeft;
   private long heavyBelowBytesLeft;
   private BooleanSupplier allowsHeavy = () -> true;
+  private long checkBelowTicksLeft;
+  private BooleanSupplier fillsHeap = () -> false;
   private int depthLimit;
   private Abort pending;
 
@@ -83,6 +87,7 @@ public final class Meter {
   public void begin(Limits limits) {
     this.limits = limits;
     ticksLeft = tickLimit();
+    scheduleHeapCheck();
     bytesLeft = byteLimit();
     heavyBelowBytesLeft = bytesLeft - HEAVY_BYTES;
     depthLimit = limits.depth();
@@ -100,6 +105,11 @@ public final class Meter {
     allowsHeavy = allows;
   }
 
+  /** Sets whom to ask every few thousand turns. If the answer is yes, it ends as over a limit. */
+  public void askWhetherHeapFills(BooleanSupplier fills) {
+    fillsHeap = fills;
+  }
+
   /** Writes what has been used, for the next worker to carry on from. */
   public void save(ByteWriter out) {
     out.writeUnsigned(tickLimit() - ticksLeft);
@@ -114,6 +124,7 @@ public final class Meter {
   public void restore(Limits limits, ByteReader in) {
     begin(limits);
     ticksLeft -= in.readUnsigned();
+    scheduleHeapCheck();
     bytesLeft -= in.readUnsigned();
     long packed = in.readUnsigned();
     deepest = (char) packed;
@@ -203,6 +214,7 @@ public final class Meter {
     ByteWriter used = new ByteWriter();
     save(used);
     long heavyBelow = heavyBelowBytesLeft;
+    long checkBelow = checkBelowTicksLeft;
     ticksLeft = HUGE;
     bytesLeft = HUGE;
     depthLimit = limits.depth();
@@ -211,6 +223,7 @@ public final class Meter {
     Abort raised = pending;
     restore(limits, new ByteReader(used.toByteArray()));
     heavyBelowBytesLeft = heavyBelow;
+    checkBelowTicksLeft = checkBelow;
     pending = raised;
     return turns;
   }
@@ -231,6 +244,20 @@ public final class Meter {
       throw limitExceeded("over " + limits.loopTurns() + " loop turns");
     }
     ticksLeft -= ticks;
+    if (ticksLeft < checkBelowTicksLeft) {
+      checkHeap();
+    }
+  }
+
+  private void checkHeap() {
+    scheduleHeapCheck();
+    if (fillsHeap.getAsBoolean()) {
+      throw limitExceeded("more memory than this worker has room for");
+    }
+  }
+
+  private void scheduleHeapCheck() {
+    checkBelowTicksLeft = ticksLeft - TICKS_BETWEEN_HEAP_CHECKS;
   }
 
   /** The amount is from 0 to {@link #HUGE}. */

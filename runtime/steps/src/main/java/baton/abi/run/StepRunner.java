@@ -7,6 +7,7 @@ import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
 import baton.abi.codec.Unencodable;
+import baton.abi.meter.HeapWatch;
 import baton.abi.meter.Meter;
 import baton.abi.values.BorrowedOriginals;
 import baton.abi.values.Borrows;
@@ -39,12 +40,23 @@ final class StepRunner implements Runner {
   private final Completion completion;
   private final Continuation rest = new Continuation();
   private final boolean usesFibers;
+  private final HeapWatch heap = new HeapWatch();
   private long allocatedBeforeVisit;
+  private boolean isVisiting;
+  private boolean isDecodingForUse;
+  private boolean isStoppedForHeap;
+
+  /** The size of the last visit's message, if it has parked frames that may hold copies from it. */
+  private long parkedBytes;
+
+  private long receivedBytes;
 
   StepRunner(CompiledProgram program, Host host) {
     execution = new Execution(program, host);
     execution.values.open(program.codecs());
     execution.meter.askBeforeHeavy(() -> host == null || host.allowsHeavy());
+    execution.meter.askWhetherHeapFills(this::stopsForHeap);
+    execution.values.checkDecodedGrowthWith(this::requireRoomToDecode);
     messages = new Messages(execution);
     borrows = execution.values.borrows;
     completion = new Completion(execution, messages);
@@ -76,6 +88,7 @@ final class StepRunner implements Runner {
   public Outcome resume(Parking parking, Facts facts, byte[] message) {
     Context outer = beginVisit(facts, (ParkedFrames) parking, ((ParkedFrames) parking).originals);
     try {
+      receivedBytes = message.length;
       messages.receive(facts, message, rest);
       execution.readOnly.watch(execution.program.endpoint(execution.transaction.endpoint));
       allocatedBeforeVisit = execution.meter.allocatedBytes();
@@ -95,6 +108,11 @@ final class StepRunner implements Runner {
 
   private Context beginVisit(Facts facts, ParkedFrames parking, BorrowedOriginals originals) {
     execution.beginVisit(facts);
+    heap.beginVisit();
+    isVisiting = true;
+    isStoppedForHeap = false;
+    receivedBytes = 0;
+    parkedBytes = 0;
     execution.journal.use(parking.uncertainMarks);
     borrows.beginVisit(execution.host, originals);
     return Context.install(execution);
@@ -108,7 +126,9 @@ final class StepRunner implements Runner {
   }
 
   private void endVisit(Context outer, ParkedFrames parking) {
+    isVisiting = false;
     parking.endVisit(borrows.endVisit());
+    parkedBytes = parking.isEmpty() ? 0 : receivedBytes;
     if (execution.cell != null) {
       execution.reenter(null);
     }
@@ -233,14 +253,51 @@ final class StepRunner implements Runner {
     return execution.meter.verdict(execution.thrown);
   }
 
+  /** Only a decoding for the visit's own use may be stopped, and none that saves a state. */
+  private void requireRoomToDecode() {
+    if (isDecodingForUse && stopsForHeap()) {
+      throw new IllegalStateException("the heap has no room for its new fields");
+    }
+  }
+
+  private boolean stopsForHeap() {
+    Host host = execution.host;
+    // An aborted visit is on its way out, and must not be interrupted again.
+    if (!isVisiting
+        || execution.meter.pending() != null
+        || !(host.isUnderBudget() || host.guardsHeap())) {
+      return false;
+    } else if (isStoppedForHeap) {
+      return true;
+    }
+    heap.sample();
+    isStoppedForHeap =
+        host.isUnderBudget()
+            ? heap.isHeavy()
+            : heap.isFull(execution.meter.limits().allocatedBytes());
+    return isStoppedForHeap;
+  }
+
+  @Override
+  public boolean foundHeapFull() {
+    return isStoppedForHeap;
+  }
+
+  @Override
+  public boolean hadFilledHeap() {
+    return heap.wasTheCause(execution.meter.limits().allocatedBytes());
+  }
+
   @Override
   public Usage usage() {
     Meter meter = execution.meter;
     return new Usage(
         meter.turns(),
-        Math.max(meter.allocatedBytes() - allocatedBeforeVisit, execution.values.grownBytes()),
+        Math.max(
+            meter.allocatedBytes() - allocatedBeforeVisit + parkedBytes,
+            execution.values.grownBytes()),
         execution.traversals.chargedBytes(),
-        meter.pending() instanceof LimitExceeded,
+        isStoppedForHeap || meter.pending() instanceof LimitExceeded,
         execution.transaction.hasReadTime);
   }
 
@@ -301,7 +358,13 @@ final class StepRunner implements Runner {
 
   @Override
   public Entity decode(EntityType type, String key, byte[] state) {
-    Entity entity = decode(type, key, state, null);
+    Entity entity;
+    isDecodingForUse = true;
+    try {
+      entity = decode(type, key, state, null);
+    } finally {
+      isDecodingForUse = false;
+    }
     if (((CompiledEntity) entity).batonSizeBound == CompiledEntity.UNKNOWN_SIZE) {
       // A request that changed it would be acknowledged, and then could not be stored.
       throw new UnreadableState(

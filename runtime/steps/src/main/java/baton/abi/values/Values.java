@@ -428,7 +428,13 @@ public final class Values {
 
   /** Gives a stub its stored state. It journals nothing and runs none of the application's code. */
   public void decode(Entity stub, byte[] state) {
-    stateReader.readState(stub, state);
+    try {
+      stateReader.readState(stub, state);
+    } catch (RuntimeException problem) {
+      // Or else the reader would keep all that it has made, which may be most of the heap.
+      var _ = stateReader.begin(new ByteReader(state), MarkWord.IN_STATE);
+      throw problem;
+    }
     if (!context.isLegacy()) {
       stateReader.identifyLocks(stub, state);
     }
@@ -444,9 +450,15 @@ public final class Values {
     try {
       stateWriter.begin(stateBytes.clear(), ObjectVisitor.PLAIN, Long.MAX_VALUE).writeState(entity);
       entity.batonSizeBound = stateWriter.sizeBytes();
+      lastHeapBytes = Math.max(lastHeapBytes, stateWriter.heapBytes());
     } catch (Unencodable _) {
       // Its size stays unknown, and so no request may use it.
     }
+  }
+
+  /** See {@link ValueReader#checkGrowthWith}. */
+  public void checkDecodedGrowthWith(Runnable check) {
+    stateReader.checkGrowthWith(check);
   }
 
   /** Has that census count the states that are decoded from now on. */

@@ -265,7 +265,7 @@ class LateChargesTest {
     assertThat(limitedWorker().run(workflow, "[]")).isEqualTo("\"{0=5000, 1=5000, 2=5000}\"");
   }
 
-  /** In docs/known-issues.md. Under the default limits, each can fill a heap of a gigabyte. */
+  /** In docs/known-issues.md. Only the guard for the heap stops these, at the cost of a pause. */
   @ParameterizedTest
   @ValueSource(strings = {"keptMatchers", "keptOwnGroups", "keptCopies"})
   void knownIssueSomeObjectsAreKeptForFarLessThanTheirSize(String workflow) {

@@ -11,6 +11,7 @@ import baton.engine.async.common.SlotList;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.ImposedAborts;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
@@ -235,6 +236,9 @@ final class Chases {
     /** Null before the first step. */
     private Outcome.Call awaited;
 
+    /** What its steps have allocated or parked. Each has its own copy of the arguments. */
+    private long madeBytes;
+
     private long turnCount;
     private long writtenClasses;
     private int uncheckedLinkCount;
@@ -253,6 +257,8 @@ final class Chases {
       return !executors.isFull()
           || (isSlow
               && !waitsForRoom(parcel)
+              && madeBytes
+                  <= ImposedAborts.maxGrownBytes(facts, context.budgets().budgetBytes()) / 2
               && copiedBytes - largestBytes <= context.budgets().budgetBytes());
     }
 
@@ -286,6 +292,7 @@ final class Chases {
                   this, parking, nextFacts(), (Submission.Call) parcel.join.submission())
               : executor.resume(this, parking, nextFacts(), awaited.message());
       lease.countLastVisit();
+      madeBytes += executor.usage().allocatedBytes();
       turnCount = executor.usage().turns();
       parcel.trail.isTooHeavy = executor.usage().exceededLimit();
       if (!(outcome instanceof Outcome.Call call)) {

@@ -341,6 +341,8 @@ final class HostRun {
       counters.incrementIf(isOversized, AsyncCounter.OVERSIZED_REQUESTS);
       return imposed;
     }
+    // If others had filled the heap, the request may well fit another time.
+    isRefused |= isSlow && executor.foundHeapFull();
     parcel.isImposed = false;
     keepsWrites = outcome instanceof Outcome.Committed && !call.isRead();
     if (isSlow && keepsWrites && !hasMissed && overfillsAnOwner()) {
@@ -390,6 +392,10 @@ final class HostRun {
     long maxWalkedBytes = scope.maxWalkedBytes(facts);
     if (isOversized) {
       return ImposedAborts.oversized(roomBytes);
+    } else if (executor.foundHeapFull()) {
+      undo();
+      executor.undo().clear();
+      return executor.hadFilledHeap() ? ImposedAborts.filledHeap() : null;
     }
     return executor.usage().walkedBytes() > maxWalkedBytes
         ? ImposedAborts.searchedTooMuch(maxWalkedBytes)
@@ -651,6 +657,11 @@ final class HostRun {
       return isSlow
           ? ImposedAborts.maxWalkedBytes(given, roomBytes)
           : StepExecutor.Scope.super.maxWalkedBytes(given);
+    }
+
+    @Override
+    public boolean guardsHeap() {
+      return isSlow;
     }
 
     @Override
