@@ -1,5 +1,7 @@
 package baton.engine.cluster.async;
 
+import static baton.engine.async.common.Invariants.require;
+
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.order.PositionSequencer;
 import baton.engine.async.wire.Envelope;
@@ -32,6 +34,7 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.replay.InputReader;
 import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +117,7 @@ final class AsyncOrdering implements Ordering {
   private long snapshotCount;
 
   /** The workers that have no room for more changes until their disks have caught up. */
-  private int fullCount;
+  private final BitSet fullWorkers = new BitSet();
 
   private boolean needsCut;
   private boolean isDraining;
@@ -404,8 +407,10 @@ final class AsyncOrdering implements Ordering {
     manifests.tick();
   }
 
-  void fullOfChanges(boolean isFull) {
-    fullCount += isFull ? 1 : -1;
+  void fullOfChanges(int worker, boolean isFull) {
+    require(
+        fullWorkers.get(worker) != isFull, "a worker reports only a change of its room", worker);
+    fullWorkers.set(worker, isFull);
   }
 
   void cutWanted(long number) {
@@ -423,7 +428,7 @@ final class AsyncOrdering implements Ordering {
     boolean isPaused =
         isDraining
             || needsCut
-            || fullCount > 0
+            || !fullWorkers.isEmpty()
             || manifests.tailBudget().isSpent()
             || placedCount - snapshotCount >= settings.maxUnsnapshotted();
     if (sequencer == null || !sequencer.hasSeals() || (isPaused && sequencer.allowsCut())) {

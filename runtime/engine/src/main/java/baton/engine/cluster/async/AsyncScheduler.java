@@ -1,5 +1,7 @@
 package baton.engine.cluster.async;
 
+import static baton.engine.async.common.Invariants.require;
+
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.AsyncTuning;
 import baton.engine.async.common.PeerMemory;
@@ -80,6 +82,7 @@ public final class AsyncScheduler implements Scheduler {
   private AsyncOrdering ordering;
 
   private long cutNumber;
+  private long storedNumber;
   private long wantedCutNumber;
   private long replayStuckAt;
   private boolean allowsHeavy = true;
@@ -98,6 +101,7 @@ public final class AsyncScheduler implements Scheduler {
     overlay = new Overlay(context.ports().disk());
     pending = new PendingIndex(overlay);
     cutNumber = context.snapshot().number();
+    storedNumber = cutNumber;
   }
 
   @Override
@@ -178,7 +182,11 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   @Override
-  public void stored() {
+  public void stored(long number) {
+    require(
+        number == ++storedNumber && number <= cutNumber,
+        "each cut is stored once, and in order",
+        number);
     overlay.dropOldestCut();
   }
 
@@ -318,7 +326,7 @@ public final class AsyncScheduler implements Scheduler {
       case AsyncControl.CutReplay() -> cut(overlay.cut());
       case AsyncControl.Closed closed -> ordering.closed(from, closed);
       case AsyncControl.CutWanted(long number) -> ordering.cutWanted(number);
-      case AsyncControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(isFull);
+      case AsyncControl.FullOfChanges(boolean isFull) -> ordering.fullOfChanges(from, isFull);
     }
   }
 

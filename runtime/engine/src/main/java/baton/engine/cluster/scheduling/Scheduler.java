@@ -32,8 +32,11 @@ public interface Scheduler {
 
   void tick();
 
-  /** Says that the disk has the oldest {@link Ready.Cut} that is still in memory. */
-  void stored();
+  /**
+   * Says that the disk has the oldest {@link Ready.Cut} that is still in memory, which has that
+   * number.
+   */
+  void stored(long number);
 
   /** While not allowed, requests that could fill the heap are handed back to their clients. */
   void allowHeavyRequests(boolean allowed);

@@ -151,7 +151,7 @@ public final class DeltaWriter {
   public void diskProgressed() {
     long watermark = localStore.lowestWatermark(owned);
     for (; storedNumber < Math.min(watermark, cutNumber); storedNumber++) {
-      scheduler.stored();
+      scheduler.stored(storedNumber + 1);
     }
     if (unsent != null && watermark >= unsent.number() - 1) {
       reports.add(channel.self(), unsent);
