@@ -1,5 +1,5 @@
 # UNTESTED: never applied to a cluster. See ../README.md.
-# The workers. Change `replicas` at any time: a pod hands its partitions over when it is stopped.
+# The workers. Change `replicas` by one at a time, and `--expect-workers` with it. A pod hands its partitions over when it is stopped.
 apiVersion: v1
 kind: Service
 metadata:
@@ -81,7 +81,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
-          resources: # No CPU limit: one throttled worker holds up every batch.
+          resources: # No CPU limit: one throttled worker holds up every snapshot, and the requests that need its objects.
             requests: {cpu: "2", memory: 8Gi}
             limits: {memory: 8Gi}
           volumeMounts:

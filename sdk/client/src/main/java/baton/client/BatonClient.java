@@ -14,7 +14,8 @@ import java.util.concurrent.Semaphore;
  * repeats a call under the same ID, to other workers, until it has an answer or its deadline comes.
  *
  * <p>A call ends with its result, the workflow's exception (see {@link Aborted}), {@link Rejected},
- * {@link Expired} or {@link InDoubt}. Calls that are in flight together run in no promised order.
+ * {@link Expired}, {@link InDoubt}, or {@link UnreadableResult} if it committed a result that this
+ * client cannot read. Calls that are in flight together run in no promised order.
  */
 public final class BatonClient implements AutoCloseable {
   private static final int MAX_UNANSWERED = 100_000;

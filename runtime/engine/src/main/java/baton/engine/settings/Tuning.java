@@ -26,7 +26,7 @@ public record Tuning(
     @Agreed @Range(min = 1, max = 10_000) int maxHops,
     @Help(
             "The memory for the entities of one request, or of one slice of a replay, on a "
-                + "worker. A request whose entities do not fit it aborts.")
+                + "worker. A request whose entities do not fit it aborts. By default it is a sixteenth of the heap, shown here for 2 GB.")
         @Range(min = 1 << 10, max = Range.HEAP)
         long budgetBytes,
     @Range(min = 1) long budgetTurns,
