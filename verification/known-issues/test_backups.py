@@ -3,7 +3,7 @@ import json
 import re
 import signal
 
-from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from marks import NEEDS_KAFKA, not_in_ci, promise
 from rig import COUNTER, Site, app, attempt, baton, begin, wait
 
 
@@ -49,7 +49,6 @@ def test_the_feed_from_a_restores_mark_has_every_new_request(control):
     promise("sale" in ids, f"the feed from {mark} lacks the first new request")
 
 
-@known_issue("tools-7")
 @not_in_ci(NEEDS_KAFKA)
 def test_undoing_the_last_deploy_keeps_the_one_before(control):
     first, second, third = (app("@Workflow public static int version() { return %d; }" % number) for number in (1, 2, 3))

@@ -363,6 +363,22 @@ class FeedAndBackupTest {
   }
 
   @Test
+  void twoDeploysWithNoRequestBetweenThemCanBeUndoneApart() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addSome();
+    for (String version : List.of("two", "six")) {
+      run("deploy", Tallies.writeSource(folder.resolve(version), version), "--url", url);
+    }
+
+    var backup = Commands.run("backup", "--log", data, "-o", folder.resolve("backup"));
+
+    assertThat(backup.errors().lines().filter(line -> line.contains("a deploy after position")))
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aPurgeRemovesTheKeyOfAnEntityThatWoke() throws Exception {
     Path data = folder.resolve("data");
     start(data, "one", 600);

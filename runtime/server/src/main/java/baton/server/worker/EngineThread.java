@@ -1,6 +1,8 @@
 package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.admission.AdmissionQueue;
@@ -15,7 +17,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -111,6 +115,15 @@ final class EngineThread {
     return status() instanceof WorkerStatus now
         ? now.gauges().getOrDefault(WorkerStatus.LOG_TIME, 0L)
         : 0;
+  }
+
+  /** Makes a batch that changes nothing, and gives a position in it. Empty if it found no place. */
+  CompletableFuture<OptionalLong> takePosition() {
+    List<Submission> lookup = List.of(new Submission.Lookup("unused-" + UUID.randomUUID()));
+    CompletableFuture<SubmissionReply[]> replies = new CompletableFuture<>();
+    post(running -> running.submit(0, lookup, replies::complete));
+    return replies.thenApply(
+        all -> all[0] == null ? OptionalLong.empty() : OptionalLong.of(all[0].position()));
   }
 
   /** Whether the worker is a member, and has served within that time. */

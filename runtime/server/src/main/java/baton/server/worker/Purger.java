@@ -1,7 +1,5 @@
 package baton.server.worker;
 
-import baton.engine.batch.Submission;
-import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.LogUnavailable;
@@ -16,7 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -142,12 +140,10 @@ final class Purger {
    * and an idle cluster has none.
    */
   long moveHorizon() throws InterruptedException {
-    List<Submission> anything = List.of(new Submission.Lookup("purge-" + UUID.randomUUID()));
     while (true) {
-      CompletableFuture<SubmissionReply[]> replies = new CompletableFuture<>();
-      engine.post(worker -> worker.submit(0, anything, replies::complete));
-      if (replies.join()[0] instanceof SubmissionReply reply) {
-        return reply.position();
+      OptionalLong position = engine.takePosition().join();
+      if (position.isPresent()) {
+        return position.getAsLong();
       }
       Thread.sleep(POLL_MILLIS);
     }

@@ -152,11 +152,16 @@ final class WorkerAdmin implements Admin {
     metrics.refresh(registry);
   }
 
+  /** A restore knows a deploy only by the position before it, so no two may have the same. */
   @Override
   public CompletableFuture<DeployResult> deploy(DeployRequest request, BooleanSupplier isAwaited) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
     engine.post(worker -> worker.deploy(request, result::complete, isAwaited));
-    return result;
+    return result.thenCompose(
+        outcome ->
+            request.mode() == DeployRequest.Mode.SWITCH && outcome.refusal().isEmpty()
+                ? engine.takePosition().thenApply(_ -> outcome)
+                : result);
   }
 
   @Override
