@@ -53,7 +53,7 @@ final class ExactArguments {
         }
       }
       if (change == null) {
-        Builders.rebuild(value.getClass(), ResultReader.fieldsOfArgument(json, type));
+        ArgumentBuilders.rebuild(value.getClass(), ResultReader.fieldsOfArgument(json, type));
       }
     } catch (Remaking.Changed e) {
       change = e.getMessage();

@@ -28,7 +28,7 @@ final class Makers {
             .toList();
     List<Executable> published =
         visible.stream().filter(each -> Modifier.isPublic(each.getModifiers())).toList();
-    if (published.isEmpty() && Builders.startOf(type).isPresent()) {
+    if (published.isEmpty() && ArgumentBuilders.startOf(type).isPresent()) {
       return List.of();
     } else if (!published.isEmpty() && published.stream().allMatch(Method.class::isInstance)) {
       return published;

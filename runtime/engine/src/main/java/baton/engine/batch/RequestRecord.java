@@ -3,6 +3,7 @@ package baton.engine.batch;
 import baton.engine.state.Change;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
 import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.InternalCall;
@@ -49,9 +50,16 @@ public record RequestRecord(long fingerprint, SubmissionReply reply, byte[] inte
     }
     byte[] value = change.value();
     ByteReader in = new ByteReader(value);
-    in.skip(Long.BYTES);
-    var _ = readReply(in);
-    return in.hasMore() ? new Change(change.key(), Arrays.copyOf(value, in.position())) : change;
+    try {
+      in.skip(Long.BYTES);
+      var _ = readReply(in);
+      int end = in.position();
+      return in.hasMore() && InternalCall.isInternal(in.readBytes())
+          ? new Change(change.key(), Arrays.copyOf(value, end))
+          : change;
+    } catch (MalformedBytes _) {
+      return change; // One unreadable record must not stop every base and compaction.
+    }
   }
 
   public static void writeReply(ByteWriter out, SubmissionReply reply) {

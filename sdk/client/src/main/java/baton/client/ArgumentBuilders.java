@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Makes an argument again by its class's builder, as a worker does. */
-final class Builders {
-  private Builders() {}
+final class ArgumentBuilders {
+  private ArgumentBuilders() {}
 
   /** The static method or the constructor that gives a new builder, and takes nothing. */
   static Optional<Executable> startOf(Class<?> type) {
