@@ -60,6 +60,11 @@ class ClusterTest {
     assertThat(bank.version()).as("a start deploys nothing").isEqualTo("one");
 
     bank.moveSome();
+    while (countReplays() == 0) { // Each fault so far came just after a snapshot.
+      killAll();
+      up(application, 7);
+      bank.moveSome();
+    }
     assertThat(cluster("down").status()).isZero();
     long replayCount = countReplays();
     assertThat(replayCount).isPositive();
