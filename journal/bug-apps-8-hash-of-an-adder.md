@@ -6,7 +6,7 @@
 
 **Cause.** Every `Number` was taken to hash by its value, but an adder hashes by its address.
 
-**Fix.** A number without a `hashCode` of its own hashes to zero, like any such object. It goes by no compiler version, since the old result could never be replayed.
+**Fix.** A number without a `hashCode` of its own hashes to zero, like any such object. It first went by no compiler version, [which was wrong](bug-sweeps-6-log-with-adders-did-not-replay.md).
 
 **Tests.** `HashesTest.aNumberThatIsEqualOnlyToItselfHashesToZero`.
 

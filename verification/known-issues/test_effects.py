@@ -2,7 +2,7 @@
 import time
 
 from harness.network import connections, dropping
-from marks import not_in_ci, promise
+from marks import known_issue, not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -68,3 +68,29 @@ def test_a_deposed_generation_does_not_add_to_the_rate(control):
         most = max(sum(start <= each < start + 1 for each in times) for start in list(times))
         promise(most <= 50, f"the provider got {most} calls in a second, at a rate of 40")
         assert control or site.serves(one), "the lone worker did not take over"
+
+
+ASKER = """
+  public record Answer(%s) {}
+  public record Question() implements Effect<Answer> {}
+  @Workflow public static void ask() { new Asker("a"); }
+  static class Asker extends Entity implements Sender { Asker(String key) { super(key); send(new Question()); } }"""
+
+
+def test_retry_after_counts_in_a_response_that_does_not_fit(control):
+    deliveries = []
+    url = receiver(lambda event: deliveries.append(event) or response(500 if control else 202, "", "Retry-After: 3600"))
+    site = Site(app(ASKER % "String receipt"), "--effect", "Question=" + url).up()
+    site.call("Shop/ask")
+    assert wait(site.pending_errors)
+    promise(not wait(lambda: len(deliveries) > 2, 8), "told to wait an hour, it came again and again")
+
+
+@known_issue("sweeps-3")
+def test_a_long_error_page_is_an_answer_if_its_status_is_enough(control):
+    deliveries, page = [], "<html>" + "x" * (200_000 if control else 300_000)
+    url = receiver(lambda event: deliveries.append(event) or response(404, page))
+    site = Site(app(ASKER % "int httpStatus"), "--effect", "Question=" + url, "--effect-answers", "Question=404").up()
+    site.call("Shop/ask")
+    assert wait(lambda: len(deliveries) > 2 or (deliveries and not site.get("/v1/admin/pending")["pending"]))
+    promise(len(deliveries) <= 2, site.pending_errors())

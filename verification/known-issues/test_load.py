@@ -310,3 +310,16 @@ def test_an_entity_within_a_raised_limit_can_be_stored(control):
         assert wait(lambda: site.lines(stop) or site.reply("Diary/d/write", "x" if control else "\u0436", id=f"p{page}", seconds=10))
     assert wait(lambda: site.lines(stop) or send(site.url, "/v1/admin/entities/Diary")[0] == 200)  # That returns after a snapshot.
     promise(not wait(lambda: site.lines(stop), 5), site.lines(stop))
+
+
+@known_issue("sweeps-4")
+def test_one_request_removes_25000_rising_keys_of_an_index(control):
+    site = Site(app("""
+      static final Index<Integer> SEATS = Index.named("seats");
+      @Workflow public static void fill(int from) { for (int i = from; i < from + 5000; i++) SEATS.put(i, i); }
+      @Workflow public static void clear(int first, int step) { for (int i = 0; i < 25_000; i++) SEATS.remove(first + i * step); }""")).up()
+    for first in range(0, 30_000, 5000):
+        site.call("Shop/fill", first)
+    outcome = site.outcome("Shop/clear", *((26_000, -1) if control else (1000, 1)))
+    assert outcome in (None, "baton.LimitExceeded"), outcome
+    promise(outcome is None, outcome)

@@ -1,7 +1,9 @@
 package baton.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.steps.UnreadableState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +91,33 @@ class ExportedFieldsTest {
     assertThat(testkit.exported("Board/a"))
         .contains("\"scores\":[9,8,7,10]", "\"top\":\"$stale\"", "\"shown\":\"$stale\"");
     assertThat(testkit.state()).containsKey("Board/a");
+  }
+
+  /** The feed and exports go on after that exception, and after no other. */
+  @Test
+  void anErrorBehindAViewMakesItsEntityUnreadable(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("Box.java"),
+        """
+        import java.util.*;
+
+        public class Box extends baton.Entity {
+          static class Counted extends AbstractList<Integer> {
+            public int size() { return 1; }
+            public Integer get(int index) { throw new AssertionError(); }
+          }
+
+          List<Integer> items = Collections.unmodifiableList(new Counted());
+
+          Box(String key) { super(key); }
+
+          @baton.Workflow public static void open() { new Box("a"); }
+        }
+        """);
+    CompiledTestkit testkit = (CompiledTestkit) Testkit.compiled(folder);
+    testkit.run(Call.of("Box", "open")).result();
+
+    assertThatThrownBy(() -> testkit.exported("Box/a")).isInstanceOf(UnreadableState.class);
   }
 
   @Test

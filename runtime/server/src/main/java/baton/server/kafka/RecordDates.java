@@ -40,32 +40,33 @@ final class RecordDates {
   private static final long SEGMENT_MILLIS = 1_000;
   private static final String SEGMENT_TIME = "segment.ms";
   private static final String MAX_AHEAD = "message.timestamp.after.max.ms";
+  private static final String OLDER_LIMIT = "message.timestamp.difference.max.ms";
   private static final String TYPE = "message.timestamp.type";
   private static final String UNLIMITED = Long.toString(Long.MAX_VALUE);
 
-  /** Kafka 3 takes the largest value for none, and then applies its brokers' older limit. */
+  /**
+   * Kafka 3 takes the largest value for none, and then applies {@link #OLDER_LIMIT}. This is set
+   * only where that limits anything, since 0.3.0 refuses such a topic.
+   */
   private static final String ANY_LEAD = Long.toString(Long.MAX_VALUE - 1);
 
   /** Brokers learn of a new setting a moment after Kafka has accepted it. */
   private static final long SPREAD_MILLIS = 1_000;
 
-  private static final Map<String, String> REQUIRED =
-      Map.of(MAX_AHEAD, ANY_LEAD, TYPE, "CreateTime");
-
   private RecordDates() {}
 
   static Map<String, String> settingsOfANewTopic() {
-    return withSegmentTime(Long.toString(SEGMENT_MILLIS));
+    return withSegmentTime(required(UNLIMITED), Long.toString(SEGMENT_MILLIS));
   }
 
   /** A Kafka before 3.6 lacks one of these settings, and by default takes any date. */
   static List<String> flaws(Config config) {
-    return REQUIRED.entrySet().stream()
+    return requiredOf(config).entrySet().stream()
         .filter(
             required ->
                 config.get(required.getKey()) instanceof ConfigEntry entry
                     && !required.getValue().equals(entry.value())
-                    && !UNLIMITED.equals(entry.value()))
+                    && !ANY_LEAD.equals(entry.value()))
         .map(required -> required.getKey() + " must be " + required.getValue())
         .sorted()
         .toList();
@@ -80,19 +81,23 @@ final class RecordDates {
    */
   static boolean adopt(Admin admin, KafkaSettings settings, Config config)
       throws ExecutionException, InterruptedException {
-    if (!(config.get(MAX_AHEAD) instanceof ConfigEntry entry)
-        || entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG) {
+    if (!(config.get(MAX_AHEAD) instanceof ConfigEntry entry)) {
       return false;
     }
+    boolean isIgnored = hasOlderLimit(config) && UNLIMITED.equals(entry.value());
+    if (entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG && !isIgnored) {
+      return false;
+    }
+    Map<String, String> required = requiredOf(config);
     try {
-      alter(admin, settings, withSegmentTime(UNLIMITED));
-      LOG.info("Set {} on {}", REQUIRED, settings);
+      alter(admin, settings, withSegmentTime(required, UNLIMITED));
+      LOG.info("Set {} on {}", required, settings);
       return true;
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof RetriableException) {
         throw failure;
       }
-      LOG.warn("Cannot set {} on {}: {}", REQUIRED, settings, failure.getCause().getMessage());
+      LOG.warn("Cannot set {} on {}: {}", required, settings, failure.getCause().getMessage());
       return false;
     }
   }
@@ -179,8 +184,20 @@ final class RecordDates {
     }
   }
 
-  private static Map<String, String> withSegmentTime(String millis) {
-    Map<String, String> values = new HashMap<>(REQUIRED);
+  private static boolean hasOlderLimit(Config config) {
+    return config.get(OLDER_LIMIT) instanceof ConfigEntry entry && !UNLIMITED.equals(entry.value());
+  }
+
+  private static Map<String, String> requiredOf(Config config) {
+    return required(hasOlderLimit(config) ? ANY_LEAD : UNLIMITED);
+  }
+
+  private static Map<String, String> required(String leadMillis) {
+    return Map.of(MAX_AHEAD, leadMillis, TYPE, "CreateTime");
+  }
+
+  private static Map<String, String> withSegmentTime(Map<String, String> required, String millis) {
+    Map<String, String> values = new HashMap<>(required);
     values.put(SEGMENT_TIME, millis);
     return values;
   }

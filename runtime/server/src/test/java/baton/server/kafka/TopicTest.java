@@ -6,6 +6,8 @@ import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -57,6 +59,30 @@ class TopicTest {
 
     assertThat(Topic.streamsThatNeedOneZone(new TopicDescription("log", false, streams)))
         .containsExactly(1);
+  }
+
+  @Test
+  void aNewTopicHasTheOnlyLeadThatTheLastReleaseAccepts() {
+    assertThat(RecordDates.settingsOfANewTopic())
+        .containsEntry("message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
+  }
+
+  @Test
+  void thatLeadIsAFlawOnlyWhereKafkaWouldApplyItsOlderLimit() {
+    assertThat(flawsWith(Long.MAX_VALUE, Long.MAX_VALUE)).isEmpty();
+    assertThat(flawsWith(Long.MAX_VALUE - 1, Long.MAX_VALUE)).isEmpty();
+    assertThat(flawsWith(Long.MAX_VALUE - 1, 1_000)).isEmpty();
+    assertThat(flawsWith(Long.MAX_VALUE, 1_000))
+        .containsExactly("message.timestamp.after.max.ms must be " + (Long.MAX_VALUE - 1));
+  }
+
+  private static List<String> flawsWith(long lead, long olderLimit) {
+    return RecordDates.flaws(
+        new Config(
+            List.of(
+                new ConfigEntry("message.timestamp.after.max.ms", Long.toString(lead)),
+                new ConfigEntry(
+                    "message.timestamp.difference.max.ms", Long.toString(olderLimit)))));
   }
 
   /** One broker for each letter, which is its zone. */

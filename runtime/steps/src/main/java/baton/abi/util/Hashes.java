@@ -5,7 +5,9 @@ import baton.abi.MethodTest;
 import baton.abi.Replaces;
 import baton.abi.codec.Encodable;
 import baton.abi.journal.Tracked;
+import baton.abi.values.Context;
 import baton.abi.values.HashEscapes;
+import baton.steps.release.CompilerRelease;
 import java.math.MathContext;
 import java.text.CompactNumberFormat;
 import java.text.DecimalFormatSymbols;
@@ -32,11 +34,7 @@ public final class Hashes {
 
   @Replaces(value = Objects.class, name = "hashCode")
   public static int of(Object value) {
-    // A LongAdder is a number too, but is equal only to itself.
-    if (value instanceof String
-        || value instanceof Integer
-        || value instanceof Long
-        || (value instanceof Number && HAS_OWN_HASH.get(value.getClass()))) {
+    if (value instanceof String || (value instanceof Number && !isAdder(value))) {
       return value.hashCode();
     }
     return switch (value) {
@@ -67,6 +65,17 @@ public final class Hashes {
       case Comparator<?> _, Record _ when value.getClass().getClassLoader() == null -> 0;
       default -> HAS_OWN_HASH.get(value.getClass()) ? value.hashCode() : 0;
     };
+  }
+
+  /**
+   * Whether it is a number that is equal only to itself, as a {@code LongAdder} is. Jars before
+   * 0.3.1 hash it by its address, since a replay of their tables must meet no more collisions.
+   */
+  static boolean isAdder(Object value) {
+    return value instanceof Number
+        && !(value instanceof Integer || value instanceof Long)
+        && !HAS_OWN_HASH.get(value.getClass())
+        && Context.runningCompiler().isAtLeast(CompilerRelease.V0_3_1);
   }
 
   @Replaces(Object.class)

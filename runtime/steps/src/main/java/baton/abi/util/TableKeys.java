@@ -25,7 +25,7 @@ final class TableKeys {
   static boolean hasNoHashOfItsOwn(Object key) {
     return !(key instanceof String)
         && !(key instanceof Entity)
-        && key instanceof Tracked
+        && (key instanceof Tracked || Hashes.isAdder(key))
         && HAS_DEFAULT_HASH.get(key.getClass());
   }
 

@@ -112,6 +112,11 @@ public final class StateJson {
       new StateJson(json, text, length, entity, isOutdated).writeFields(entity, entity.getClass());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Error e) {
+      // A view runs the application's collection behind it, which may throw anything, or abort.
+      throw new IllegalStateException(e);
     }
     return escapeLoneSurrogates(text.toString());
   }

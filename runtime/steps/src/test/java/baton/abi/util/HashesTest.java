@@ -2,6 +2,8 @@ package baton.abi.util;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.values.Context;
+import baton.steps.release.CompilerRelease;
 import java.math.MathContext;
 import java.time.chrono.IsoChronology;
 import java.util.List;
@@ -20,5 +22,30 @@ class HashesTest {
   @Test
   void aNumberThatIsEqualOnlyToItselfHashesToZero() {
     assertThat(Hashes.of(new LongAdder())).isZero();
+  }
+
+  /** Collisions are charged for, so a large set of them would abort. */
+  @Test
+  void aTableStillSpreadsSuchNumbers() {
+    LongAdder adder = new LongAdder();
+    assertThat(TableKeys.hashOf(adder)).isEqualTo(adder.hashCode());
+  }
+
+  @Test
+  void theLastReleasesJarsHashThemAsTheyDid() {
+    Context outer =
+        Context.install(
+            new Context(List.of(), null) {
+              @Override
+              public CompilerRelease compiler() {
+                return CompilerRelease.V0_3_0;
+              }
+            });
+    try {
+      LongAdder adder = new LongAdder();
+      assertThat(Hashes.of(adder)).isEqualTo(adder.hashCode());
+    } finally {
+      Context.install(outer);
+    }
   }
 }

@@ -422,8 +422,8 @@ final class EffectDeliveries {
                 && (isClosed || !isFirstWithItsKey(delivery))
             ? accepted.asProvisionalFailure()
             : response;
-    if (meant instanceof Failed failure && failure.retryAfterMillis() > 0) {
-      askedWaits.asked(delivery.effect.id(), failure.retryAfterMillis());
+    if (meant instanceof Failed failure) {
+      noteWait(delivery, failure);
     }
     if (isClosed) {
       return;
@@ -442,14 +442,13 @@ final class EffectDeliveries {
   }
 
   private void submitAnswer(EffectClass its, Delivery delivery, Accepted response) {
-    int status = response.status();
     InternalCall.Answer answer;
     try {
       answer = answerIn(delivery, response);
     } catch (RuntimeException | StackOverflowError unfit) {
       // Reading changes nothing, so no response, however odd, is a reason to stop the worker.
       String reason = unfit instanceof BadCall ? unfit.getMessage() : unfit.toString();
-      failed(its, delivery, new Failed("the answer does not fit: " + reason, status, 0, false));
+      rejected(its, delivery, response, "the answer does not fit: " + reason);
       return;
     }
     int bytes = answer.json().length();
@@ -459,7 +458,7 @@ final class EffectDeliveries {
         leaderClock.getAsLong(),
         reply -> {
           its.throttle.answerEnded(bytes);
-          answered(its, delivery, status, reply);
+          answered(its, delivery, response, reply);
         });
     postWhatFits(its);
   }
@@ -475,13 +474,27 @@ final class EffectDeliveries {
         sender.typeName(), sender.key(), delivery.effect, response.status(), response.body());
   }
 
-  private void answered(EffectClass its, Delivery delivery, int status, SubmissionReply reply) {
+  private void answered(
+      EffectClass its, Delivery delivery, Accepted response, SubmissionReply reply) {
     if (reply != null && (reply.isGap() || reply.status() == SubmissionReply.Status.COMMITTED)) {
       telemetry.count(reply.isGap() ? "answers_repeated" : "answers_committed", 1);
       release(delivery);
       postWhatFits(its);
     } else {
-      failed(its, delivery, new Failed(Backoff.errorOf(reply), status, 0, false));
+      rejected(its, delivery, response, Backoff.errorOf(reply));
+    }
+  }
+
+  /** A response that turns out to be no answer may still have asked for a wait, as a 202 does. */
+  private void rejected(EffectClass its, Delivery delivery, Accepted response, String reason) {
+    Failed failure = new Failed(reason, response.status(), response.retryAfterMillis(), false);
+    noteWait(delivery, failure);
+    failed(its, delivery, failure);
+  }
+
+  private void noteWait(Delivery delivery, Failed failure) {
+    if (failure.retryAfterMillis() > 0) {
+      askedWaits.asked(delivery.effect.id(), failure.retryAfterMillis());
     }
   }
 
