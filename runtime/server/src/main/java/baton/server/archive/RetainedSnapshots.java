@@ -1,6 +1,7 @@
 package baton.server.archive;
 
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -55,9 +56,14 @@ public final class RetainedSnapshots {
   public Optional<Snapshot> lastBefore(long endPosition) {
     long oldest = latest.oldestKeptNumber();
     Snapshot found = latest;
-    while (found.position() > endPosition && found.number() > oldest) {
-      Snapshot far = get(Math.max(oldest, found.number() - SnapshotIndex.REACH));
-      found = far.position() > endPosition ? far : get(found.number() - 1);
+    try {
+      while (found.position() > endPosition && found.number() > oldest) {
+        Snapshot far = get(Math.max(oldest, found.number() - SnapshotIndex.REACH));
+        found = far.position() > endPosition ? far : get(found.number() - 1);
+      }
+    } catch (LogTrimmed overtaken) {
+      // A stride goes further back than the one that is wanted, which may well be kept.
+      throw new LogUnavailable("the log was trimmed while it was searched", overtaken);
     }
     return found.position() > endPosition ? Optional.empty() : Optional.of(found);
   }
