@@ -8,6 +8,7 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
@@ -200,5 +201,21 @@ public final class ClientSamples {
   @Workflow
   public static Stream<String> stream() {
     return Stream.of("a");
+  }
+
+  public static final class Receipt {
+    public final Object lock = new Object();
+    public final DateTimeFormatter format = DateTimeFormatter.ISO_DATE;
+    public long cents = 5;
+  }
+
+  @Workflow
+  public static Receipt receipt() {
+    return new Receipt();
+  }
+
+  @Workflow
+  public static int groups(List<Collection<String>> groups) {
+    return groups.size();
   }
 }

@@ -5,6 +5,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,24 @@ final class ArgumentBuilders {
                 .flatMap(each -> Stream.of(each.getDeclaredConstructors())))
         .filter(each -> each.getParameterCount() == 0)
         .findFirst();
+  }
+
+  /** Of the private fields that its builder takes. A worker needs that, or a parameter for each. */
+  static long countFieldsWithoutSetters(Class<?> type) {
+    Executable start = startOf(type).orElse(null);
+    if (start == null) {
+      return 0;
+    }
+    Class<?> builder =
+        start instanceof Method method ? method.getReturnType() : start.getDeclaringClass();
+    return ClientJson.fields(type).stream()
+        .filter(field -> Modifier.isPrivate(field.getModifiers()))
+        .filter(field -> setterOf(builder, field).isPresent())
+        .filter(
+            field ->
+                methodsOf(field.getDeclaringClass())
+                    .noneMatch(each -> each.getName().equalsIgnoreCase("set" + field.getName())))
+        .count();
   }
 
   /** Throws {@link Remaking.Changed} if a field that the builder takes ends with another value. */
@@ -61,7 +80,7 @@ final class ArgumentBuilders {
         .filter(each -> each.getParameterCount() == 1)
         .filter(each -> ParameterTypes.takesAsItIs(each.getParameterTypes()[0], field.getType()))
         .filter(each -> each.getName().matches("(?i)(set|with)?" + Pattern.quote(field.getName())))
-        .findFirst();
+        .min(Comparator.comparing(each -> each.getParameterTypes()[0] == Object.class));
   }
 
   private static Optional<Method> finishOf(Class<?> builder, Class<?> type) {

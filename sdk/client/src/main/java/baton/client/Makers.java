@@ -28,12 +28,22 @@ final class Makers {
             .toList();
     List<Executable> published =
         visible.stream().filter(each -> Modifier.isPublic(each.getModifiers())).toList();
-    if (published.isEmpty() && ArgumentBuilders.startOf(type).isPresent()) {
+    int parameterCount = visible.stream().mapToInt(Executable::getParameterCount).sum();
+    if ((published.isEmpty() && ArgumentBuilders.startOf(type).isPresent())
+        || ArgumentBuilders.countFieldsWithoutSetters(type) > parameterCount) {
       return List.of();
-    } else if (!published.isEmpty() && published.stream().allMatch(Method.class::isInstance)) {
+    } else if (published.stream().allMatch(Method.class::isInstance)
+        && published.stream().anyMatch(each -> mayNameOnlyFields(each, type))) {
       return published;
     }
     return visible.isEmpty() ? ofKotlin(type) : visible;
+  }
+
+  /** A worker prefers a constructor to a factory whose parameter is named after no field. */
+  private static boolean mayNameOnlyFields(Executable factory, Class<?> type) {
+    List<String> fields = ClientJson.fields(type).stream().map(Field::getName).toList();
+    return ParameterNames.of(factory).stream()
+        .allMatch(name -> fields.contains(name) || name.matches("arg\\d+"));
   }
 
   /** Null for a static factory, and else Kotlin's companion object. */

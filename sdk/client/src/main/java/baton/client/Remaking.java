@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -146,17 +147,20 @@ record Remaking(Executable maker, List<Field> fields) {
    * Gives the fields that the maker did not take to their setters, which a worker does not check.
    */
   void setOthers(Object made, Map<Field, Object> values) throws ReflectiveOperationException {
+    Map<Field, Object> given = new LinkedHashMap<>();
     for (Field field : ClientJson.fields(type())) {
       if (made != null && !fields.contains(field) && !Modifier.isTransient(field.getModifiers())) {
         for (Method method : made.getClass().getMethods()) {
           if (isSetter(method, field)) {
-            Object given = contentsOf(values.get(field));
+            given.put(field, contentsOf(values.get(field)));
             method.setAccessible(true);
             method.invoke(made, values.get(field));
-            requireKept(field, made, given);
           }
         }
       }
+    }
+    for (Map.Entry<Field, Object> each : given.entrySet()) {
+      requireKept(each.getKey(), made, each.getValue()); // A later setter may have changed it.
     }
   }
 

@@ -22,28 +22,30 @@ import java.util.function.Supplier;
 final class UnorderedArray extends ArrayNode {
   private static final long serialVersionUID = 1;
 
-  private final boolean isSet;
+  private final boolean isSetWithoutOrder;
 
-  private UnorderedArray(boolean isSet) {
+  private UnorderedArray(boolean isSetWithoutOrder) {
     super(ClientJson.MAPPER.getNodeFactory());
-    this.isSet = isSet;
+    this.isSetWithoutOrder = isSetWithoutOrder;
   }
 
   /** An empty array for the elements of that container, which is of this class if need be. */
   static ArrayNode emptyFor(Object container, JavaType declared) {
-    boolean isUnordered =
-        (declared.hasRawClass(Collection.class) || declared.hasRawClass(Iterable.class))
-            && container instanceof Collection<?> collection
-            && (collection instanceof Set
-                || !collection.spliterator().hasCharacteristics(Spliterator.ORDERED));
-    return isUnordered
-        ? new UnorderedArray(container instanceof Set)
-        : ClientJson.MAPPER.createArrayNode();
+    if ((declared.hasRawClass(Collection.class) || declared.hasRawClass(Iterable.class))
+        && container instanceof Collection<?> collection) {
+      boolean isSet = collection instanceof Set;
+      boolean lacksOrder = !collection.spliterator().hasCharacteristics(Spliterator.ORDERED);
+      if (isSet || lacksOrder) {
+        return new UnorderedArray(isSet && lacksOrder);
+      }
+    }
+    return ClientJson.MAPPER.createArrayNode();
   }
 
   /**
-   * The JSON pointers of those whose order means nothing. A map's values may be paired by position
-   * with another array of their size, such as its keys, and then their order does count.
+   * The JSON pointers of those whose order means nothing. A map's values, or a set that keeps an
+   * order, may be paired by position with another array of their size, and then their order does
+   * count.
    */
   static List<String> pointersIn(JsonNode arguments) {
     Map<Integer, Integer> countsBySize = new HashMap<>();
@@ -57,7 +59,7 @@ final class UnorderedArray extends ArrayNode {
         JsonPointer::empty,
         (array, at) -> {
           if (array instanceof UnorderedArray unordered
-              && (unordered.isSet || countsBySize.get(array.size()) == 1)) {
+              && (unordered.isSetWithoutOrder || countsBySize.get(array.size()) == 1)) {
             pointers.add(at.get().toString());
           }
         });

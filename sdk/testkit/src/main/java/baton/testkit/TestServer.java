@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Lets a {@code BatonClient} call a testkit, so that code which uses the client can be tested with
@@ -84,7 +85,8 @@ public final class TestServer implements AutoCloseable {
       Answered first = answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call)));
       boolean isRetry =
           Arrays.equals(first.identity, identity)
-              || UnorderedArrays.OF_OTHER_CLIENTS.stream()
+              || IntStream.range(0, UnorderedArrays.GUESSES)
+                  .mapToObj(UnorderedArrays::guess)
                   .anyMatch(other -> Arrays.equals(first.identity, identityOf(call, other)));
       return isRetry ? first.reply : rejected(id, "conflict", "this ID was used for another call");
     } catch (BadCall mistake) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -159,5 +160,40 @@ class ClientValuesTest {
   @Test
   void aPartWithNoFormIsNotTakenForNull() {
     assertUnreadable(Call.of(ClientSamples::stream));
+  }
+
+  @Test
+  void aResultMayHaveALockOrAFormatter() {
+    assertThat(client.call(Call.of(ClientSamples::receipt)).cents).isEqualTo(5);
+  }
+
+  @Test
+  void theOrderOfALinkedSetCountsBesideAListOfItsSize() {
+    List<String> names = List.of("a", "b");
+
+    assertThat(groups(List.of(new LinkedHashSet<>(names), names))).isEqualTo(2);
+    assertThatThrownBy(() -> groups(List.of(new LinkedHashSet<>(names.reversed()), names)))
+        .isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  void aRetryNeedNotSayWhichCollectionWasASet() {
+    List<String> list = List.of("a");
+
+    assertThat(groups(List.of(list, new HashSet<>(list), list, new HashSet<>(list)))).isEqualTo(4);
+    assertThat(groups(List.of(list, list, list, list))).isEqualTo(4);
+  }
+
+  @Test
+  void knownIssueARetryMustSayWhichOfFiveCollectionsWasASet() {
+    List<String> list = List.of("a");
+
+    assertThat(groups(List.of(list, list, list, list, new HashSet<>(list)))).isEqualTo(5);
+    assertThatThrownBy(() -> groups(List.of(list, list, list, list, list)))
+        .isInstanceOf(Rejected.class);
+  }
+
+  private int groups(List<Collection<String>> groups) {
+    return client.call(Call.of(ClientSamples::groups, groups).withId("groups"));
   }
 }

@@ -67,6 +67,13 @@ class RetriesTest extends ServerFixture {
   }
 
   @Test
+  void aCallWithASetAndAListMayBeRetriedAlone() throws IOException {
+    assertThat(inBatch("a", "[['ann','bob'],[1,900]]", "'/1'")).isEqualTo("committed");
+    assertThat(alone("a", "[['ann','bob'],[1,900]]")).isEqualTo("committed");
+    assertThat(alone("a", "[['bob','ann'],[1,900]]")).isEqualTo("rejected");
+  }
+
+  @Test
   void aDecimalMayBeSpeltOtherwise() throws IOException {
     assertThat(alone("a", "[[],[12.50,100,0.00,1e30]]")).isEqualTo("committed");
     assertThat(alone("a", "[[],[12.5,1e2,0,10.0e29]]")).isEqualTo("committed");

@@ -1,7 +1,10 @@
 package baton.steps.calls;
 
+import baton.Answer;
 import baton.Entity;
+import baton.abi.JdkNames;
 import baton.steps.release.CompilerRelease;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +115,13 @@ public final class ResultDetails {
     } else if (isOfSubclass(value, declared) || isObjectOfAnInterface(value, declared)) {
       add(value.getClass().getName());
     }
+  }
+
+  /** A caller loses nothing of the result with a lock or a formatter. */
+  public static boolean mayHoldData(Object value) {
+    return !(value instanceof Answer
+        || value instanceof DateTimeFormatter
+        || JdkNames.nameForPeople(value.getClass()).equals(Object.class.getName()));
   }
 
   /** Marks a part that is written as null only because it has no JSON form. */

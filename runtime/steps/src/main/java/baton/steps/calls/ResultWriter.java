@@ -1,6 +1,5 @@
 package baton.steps.calls;
 
-import baton.Answer;
 import baton.Entity;
 import baton.abi.CompiledRecord;
 import baton.abi.JdkNames;
@@ -342,7 +341,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
       case Throwable error -> Errors.write(out, error);
       default -> {
-        if (details != null && !(value instanceof Answer)) {
+        if (details != null && ResultDetails.mayHoldData(value)) {
           details.noteLeftOut(any);
         }
         out.ascii("null");

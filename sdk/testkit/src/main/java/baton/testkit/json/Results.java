@@ -2,7 +2,6 @@ package baton.testkit.json;
 
 import static baton.testkit.json.Json.NODES;
 
-import baton.Answer;
 import baton.Entity;
 import baton.Run;
 import baton.RunStatus;
@@ -10,6 +9,7 @@ import baton.World;
 import baton.steps.calls.ClassDetails;
 import baton.steps.calls.JsonKind;
 import baton.steps.calls.KeyOrders;
+import baton.steps.calls.ResultDetails;
 import baton.steps.calls.TextForms;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
@@ -107,6 +107,9 @@ public final class Results {
   }
 
   private JsonNode node(Object value, JavaType declared) {
+    if (value != null && !ResultDetails.mayHoldData(value)) {
+      return NODES.nullNode();
+    }
     boolean isOpen = value != null && ClassDetails.isOpen(declared.getRawClass());
     if (isOpen) {
       classes.noteValue(value);
@@ -123,7 +126,6 @@ public final class Results {
     }
     return switch (value) {
       case null -> NODES.nullNode();
-      case Answer<?> _ -> NODES.nullNode();
       case Boolean flag -> NODES.booleanNode(flag);
       case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
       case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());

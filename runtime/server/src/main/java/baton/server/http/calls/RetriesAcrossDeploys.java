@@ -10,8 +10,11 @@ import baton.steps.calls.CallBytes;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -169,8 +172,26 @@ final class RetriesAcrossDeploys {
               .filter(each -> CallBytes.hasCollection(each.call().call()))
               .map(Rereading::index)
               .toList();
-      for (UnorderedArrays other : UnorderedArrays.OF_OTHER_CLIENTS) {
-        rereadings.addAll(reread(withCollections, catalogue, _ -> other, reader));
+      rereadings.addAll(withEachGuess(withCollections, catalogue, reader));
+    }
+    return rereadings;
+  }
+
+  /** An entry drops out once a guess repeats a reading, since it then has no further array. */
+  private static List<Rereading> withEachGuess(
+      List<Integer> indexes, Catalogue catalogue, CallEntry.Reader reader) {
+    List<Rereading> rereadings = new ArrayList<>();
+    Set<Map.Entry<Integer, ByteBuffer>> seen = new HashSet<>();
+    List<Integer> open = indexes;
+    for (int i = 0; i < UnorderedArrays.GUESSES; i++) {
+      int number = i;
+      List<Rereading> guessed = reread(open, catalogue, _ -> UnorderedArrays.guess(number), reader);
+      open = new ArrayList<>();
+      for (Rereading each : guessed) {
+        if (seen.add(Map.entry(each.index(), ByteBuffer.wrap(each.call().call())))) {
+          rereadings.add(each);
+          open.add(each.index());
+        }
       }
     }
     return rereadings;
