@@ -377,6 +377,24 @@ class WitnessTest {
   }
 
   @Test
+  void aDiskWhoseEverySyncIsSlowOnlyDelaysReplies() {
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    sendWhileASyncTakesSixSeconds(); // The first looks like a stall.
+
+    assertThat(sendWhileASyncTakesSixSeconds()).hasSize(1).doesNotContainNull();
+  }
+
+  private List<SubmissionReply> sendWhileASyncTakesSixSeconds() {
+    witness.disk.stall.begin();
+    List<SubmissionReply> replies = send(witness);
+    eventLoop.runFor(6 * SECOND);
+    witness.disk.stall.end();
+    eventLoop.runFor(SECOND);
+    return replies;
+  }
+
+  @Test
   void itServesTheRightLogThoughThatLacksAClaimWhichItMadeInAnotherCopy() {
     cluster.settings = Settings.DEFAULT;
     cluster.log.showsLosses = true;

@@ -41,6 +41,8 @@ public final class ReplyGate {
 
   private boolean isSyncing;
   private boolean hasSyncedInThisTick;
+  private long syncBeganAt;
+  private long lastSyncMillis;
   private long heldCount;
   private long heldBytes;
 
@@ -86,9 +88,14 @@ public final class ReplyGate {
         || heldBytes >= settings.admission().maxHeldBytes();
   }
 
-  /** Clients that wait for a stalled disk are told to retry, which another worker can answer. */
+  /**
+   * Clients that wait for a stalled disk are told to retry, which another worker can answer. The
+   * time of two syncs comes on top, since on a disk that is only slow every retry needs them too.
+   */
   public void tick() {
-    long overdueMillis = clock.now() - settings.membership().slownessMillis() / 2;
+    long slownessMillis = settings.membership().slownessMillis();
+    long overdueMillis =
+        clock.now() - slownessMillis / 2 - 2 * Math.min(lastSyncMillis, slownessMillis);
     while (!held.isEmpty() && held.element().sinceMillis() < overdueMillis) {
       Held overdue = removeOldest();
       telemetry.count("submissions_handed_back", overdue.replies().length);
@@ -103,12 +110,14 @@ public final class ReplyGate {
       return;
     }
     isSyncing = true;
+    syncBeganAt = clock.now();
     hasSyncedInThisTick = true;
     jobs.insist(_ -> notes.sync().orElseThrow(), this::release);
   }
 
   private void release(Acknowledgment onDisk) {
     isSyncing = false;
+    lastSyncMillis = clock.now() - syncBeganAt;
     synced = onDisk;
     while (!held.isEmpty() && onDisk.covers(held.element().needed())) {
       Held next = removeOldest();
