@@ -21,6 +21,7 @@ import baton.steps.upgrade.IndexUse;
 import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.KotlinClasses;
 import baton.steps.upgrade.LargeInitialValues;
+import baton.steps.upgrade.LastDeploy;
 import baton.steps.upgrade.Literals;
 import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
@@ -53,7 +54,10 @@ public final class Compatibility {
   /** The same for a version before the present one, and the code that a review gave. */
   public static List<String> checkEarlier(Program earlier, Program reviewed) {
     return metered(
-        reviewed, () -> Upgrade.obstaclesFromEarlier(versionOf(earlier), versionOf(reviewed)));
+        reviewed,
+        () ->
+            Upgrade.obstaclesFromEarlier(
+                versionOf(earlier), versionOf(reviewed), deployOf(reviewed)));
   }
 
   /** Comparing two constants may run the application's code, such as a list's own iterator. */
@@ -125,6 +129,9 @@ public final class Compatibility {
     added.put(CodeGraph.RESOURCE, hashes.nextGraph().toBytes());
     added.put(HashChanges.RESOURCE, hashes.toBytes());
     added.put(LargeInitialValues.RESOURCE, changes.largeInitialValues().toBytes());
+    boolean isRecompilation = present.isOfEarlierCompiler() && !isEdited(present, compiled);
+    added.put(
+        LastDeploy.RESOURCE, new LastDeploy(isRecompilation, consent.droppedWaits()).toBytes());
     added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
@@ -136,7 +143,7 @@ public final class Compatibility {
             .flatMap(List::stream)
             .toList(),
         Stream.of(
-                WaitChanges.obstaclesToDropping(present.codecs(), consent),
+                WaitChanges.obstaclesToDropping(present.codecs(), consent, deployOf(present)),
                 obstacles,
                 hashes.obstacles(),
                 binarySearches,
@@ -190,6 +197,10 @@ public final class Compatibility {
     } finally {
       Context.install(outer);
     }
+  }
+
+  private static LastDeploy deployOf(Program program) {
+    return LastDeploy.fromBytes(program.resource(LastDeploy.RESOURCE));
   }
 
   private static Version versionOf(Program program) {

@@ -86,9 +86,10 @@ public final class Upgrade {
    * the meaning of every stored name, but an object still has the fields that its last writer gave
    * it.
    */
-  public static List<String> obstaclesFromEarlier(Version earlier, Version next) {
+  public static List<String> obstaclesFromEarlier(
+      Version earlier, Version next, LastDeploy deploy) {
     Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
-    upgrade.checkLayouts();
+    upgrade.checkLayouts(!deploy.isRecompilation());
     return List.copyOf(upgrade.obstacles);
   }
 
@@ -117,7 +118,7 @@ public final class Upgrade {
                     waits.obstacles(wait, old.inferredTypes(), nextVersion.inferredTypes())));
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
-    checkLayouts();
+    checkLayouts(true);
     return List.copyOf(obstacles);
   }
 
@@ -356,7 +357,8 @@ public final class Upgrade {
     }
   }
 
-  private void checkLayouts() {
+  /** A recompilation uses what is stored as the running code does, so refusing it helps nobody. */
+  private void checkLayouts(boolean mayHaveNewUses) {
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
       if (WaitChanges.isWait(type) && !waits.obstacles(type).isEmpty()) {
@@ -377,6 +379,18 @@ public final class Upgrade {
         obstacles.addAll(waits.obstaclesToConstants(type, old.literals(), nextVersion.literals()));
       }
     }
+    if (mayHaveNewUses) {
+      checkUses();
+    }
+    Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
+    stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
+    SubtypeIndex read = new SubtypeIndex(readAs.keySet());
+    stored.arrayComponents().forEach(each -> checkSubtypes(each, "an array", read, readAs));
+    checkSubtypes(Comparator.class, "a sorted collection", read, readAs);
+    old.codecs().classes().forEach(this::checkOptIns);
+  }
+
+  private void checkUses() {
     indexes.kept().forEach(this::checkIndex);
     obstacles.addAll(
         identities.obstaclesToComparisons(
@@ -384,12 +398,6 @@ public final class Upgrade {
             nextVersion.fieldUses(),
             (was, now) ->
                 new ConstantChanges(mapping, codeChanges, kotlin, stored).isReadAs(was, now)));
-    Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
-    stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
-    SubtypeIndex read = new SubtypeIndex(readAs.keySet());
-    stored.arrayComponents().forEach(each -> checkSubtypes(each, "an array", read, readAs));
-    checkSubtypes(Comparator.class, "a sorted collection", read, readAs);
-    old.codecs().classes().forEach(this::checkOptIns);
   }
 
   private void checkIndex(IndexChanges.Kept index) {

@@ -48,9 +48,14 @@ public final class WaitChanges {
     return without(present, consent.droppedWaits());
   }
 
-  /** A sentence for each dropped wait that the running code does not know, as after a typo. */
-  public static List<String> obstaclesToDropping(CodecTable present, AcceptedLosses consent) {
+  /**
+   * A sentence for each dropped wait that the running code does not know, as after a typo. The last
+   * deploy may be repeated.
+   */
+  public static List<String> obstaclesToDropping(
+      CodecTable present, AcceptedLosses consent, LastDeploy last) {
     return consent.droppedWaits().stream()
+        .filter(name -> !last.droppedWaits().contains(name))
         .filter(
             name ->
                 present

@@ -54,8 +54,9 @@ public final class FindLiterals {
 
   /**
    * A class file does not say which locals are final, so one that is never read counts as folded.
+   * So does a flag in Kotlin, which folds its tests but not its other uses.
    */
-  static Optional<Literal> of(LocalVariableNode variable) {
+  static Optional<Literal> of(LocalVariableNode variable, boolean isKotlin) {
     boolean isRead = false;
     for (AbstractInsnNode each = variable.start; each != variable.end; each = each.getNext()) {
       if (assigns(each, variable)) {
@@ -63,7 +64,7 @@ public final class FindLiterals {
       }
       isRead |= each instanceof VarInsnNode load && load.var == variable.index;
     }
-    boolean isFolded = !isRead;
+    boolean isFolded = !isRead || (isKotlin && variable.desc.equals("Z"));
     return Optional.ofNullable(variable.start.getPrevious())
         .filter(store -> assigns(store, variable))
         .flatMap(FindLiterals::storedBy)

@@ -6,6 +6,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
+import baton.compiler.application.ValueClasses;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -173,7 +174,7 @@ final class SiteReader {
   private Map<String, Literal> literalsAt(MethodInsnNode call) {
     Map<String, Literal> literals = new LinkedHashMap<>();
     for (LocalVariableNode variable : recipes.variablesAt(call)) {
-      FindLiterals.of(variable)
+      FindLiterals.of(variable, ValueClasses.isKotlin(method.owner()))
           .ifPresent(value -> literals.put(fieldNameOf(variable, call), value));
     }
     return literals;

@@ -8,7 +8,6 @@ import baton.compiler.code.ReachingDefinitions;
 import baton.steps.upgrade.InferredType;
 import baton.steps.upgrade.InferredType.Trait;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -116,7 +115,22 @@ final class VariableTraits {
   private boolean mayGiveNull(AbstractInsnNode maker) {
     return (maker.getOpcode() == Opcodes.ACONST_NULL
             || declarations.typeGivenBy(maker).filter(Parameter::isNullable).isPresent())
-        && usesOf(Set.of(maker), earlierCode).noneMatch(Use::tests);
+        && Stream.concat(
+                Stream.of(maker), earlierCode.stream().filter(each -> readOneProperty(each, maker)))
+            .flatMap(each -> usesOf(Set.of(each), earlierCode))
+            .noneMatch(Use::tests);
+  }
+
+  /** After a test of one read, a smart cast lets Kotlin leave the other untested. */
+  private static boolean readOneProperty(AbstractInsnNode first, AbstractInsnNode second) {
+    if (first instanceof FieldInsnNode a && second instanceof FieldInsnNode b) {
+      return a.owner.equals(b.owner) && a.name.equals(b.name);
+    }
+    return first instanceof MethodInsnNode a
+        && second instanceof MethodInsnNode b
+        && (a.name + a.desc).matches("get\\w+\\(\\).*")
+        && a.owner.equals(b.owner)
+        && a.name.equals(b.name);
   }
 
   private boolean givesReadOnly(AbstractInsnNode maker) {
@@ -127,9 +141,10 @@ final class VariableTraits {
         .isPresent();
   }
 
+  /** An operand that only some of them can have made is another variable. */
   private Stream<Use> usesOf(Set<AbstractInsnNode> made, List<AbstractInsnNode> code) {
     return code.stream()
         .flatMap(Use::of)
-        .filter(use -> !Collections.disjoint(made, origins.ofOperand(use.user, use.depth)));
+        .filter(use -> !made.isEmpty() && origins.ofOperand(use.user, use.depth).containsAll(made));
   }
 }

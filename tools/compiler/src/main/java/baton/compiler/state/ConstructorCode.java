@@ -6,7 +6,9 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -81,9 +83,25 @@ final class ConstructorCode {
                     .distinct()
                     .count()
                 == 1
-            && upToAssignment(field, statements::targetsOf)
+            && upToAssignment(field, index -> targetsOutside(alone, index))
                 .noneMatch(index -> Instructions.isReturn(statements.at(index)));
     return isFixed ? alone.getFirst().orElseThrow() : statements.feeding(assignments);
+  }
+
+  /** If one of those assignments itself throws, the deploy finds that out as it runs the copy. */
+  private List<Integer> targetsOutside(List<Optional<BitSet>> assignments, int index) {
+    return mayThrow(statements.at(index))
+            && assignments.stream().noneMatch(each -> each.orElseThrow().get(index))
+        ? statements.targetsOf(index)
+        : flow.successors(index);
+  }
+
+  private boolean mayThrow(AbstractInsnNode instruction) {
+    return switch (instruction.getOpcode()) {
+      case GETSTATIC -> false;
+      case PUTFIELD -> !flow.operand(instruction, 1).isThis();
+      default -> instruction.getOpcode() > LDC && !(instruction instanceof VarInsnNode);
+    };
   }
 
   /** The instructions that those edges lead to while the field has not been assigned. */

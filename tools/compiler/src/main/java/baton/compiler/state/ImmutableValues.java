@@ -1,10 +1,12 @@
 package baton.compiler.state;
 
 import baton.compiler.application.Hierarchy;
+import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Types;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -37,10 +39,12 @@ record ImmutableValues(Hierarchy hierarchy) {
                     .allMatch(field -> includeAllOf(Type.getType(field.desc), seen))));
   }
 
-  /** Whether the instruction makes one of the JDK's unmodifiable collections. */
-  static boolean isMadeBy(AbstractInsnNode instruction) {
+  /** Whether the instruction makes one of the JDK's unmodifiable collections, of such values. */
+  boolean isMadeBy(AbstractInsnNode instruction, MethodFlow flow) {
     return instruction instanceof MethodInsnNode call
         && call.owner.matches("java/util/(List|Set|Map)")
-        && call.name.equals("of");
+        && call.name.equals("of")
+        && IntStream.range(0, Type.getArgumentCount(call.desc))
+            .allMatch(depth -> includeAllOf(flow.operand(call, depth).type()));
   }
 }

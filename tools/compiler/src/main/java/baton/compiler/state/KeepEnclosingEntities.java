@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
 import baton.steps.upgrade.FieldUses;
 import org.objectweb.asm.Opcodes;
@@ -15,7 +16,8 @@ import org.objectweb.asm.tree.MethodNode;
  * release 18 on if nothing reads it. A later version may begin to read it in stored objects.
  *
  * <p>Any other enclosing object would have to be stored whole, and so is not kept. Nor is that of a
- * class with a superclass or a subclass, where the field could change which field hides which.
+ * class with a superclass or a subclass, where the field could change which field hides which. Nor
+ * is a {@code Deletable}, since no other entity could then store the inner object.
  */
 public final class KeepEnclosingEntities {
   private static final String FIELD = "this$0";
@@ -31,11 +33,17 @@ public final class KeepEnclosingEntities {
             .filter(
                 inner -> inner.name.equals(type.name) && (inner.access & Opcodes.ACC_STATIC) == 0)
             .filter(inner -> inner.outerName != null && hierarchy.isEntity(inner.outerName))
+            .filter(inner -> !mayBeDeletable(inner.outerName, hierarchy))
             .filter(_ -> hierarchy.subtypes(type.name).stream().allMatch(type::equals))
             .forEach(inner -> addField(type, Type.getObjectType(inner.outerName)));
       }
     }
     hierarchy.forgetAnswers();
+  }
+
+  private static boolean mayBeDeletable(String entity, Hierarchy hierarchy) {
+    return hierarchy.subtypes(entity).stream()
+        .anyMatch(each -> hierarchy.isSubtype(each.name, OptIns.DELETABLE));
   }
 
   private static void addField(ClassNode type, Type outer) {

@@ -117,7 +117,7 @@ final class Statements {
           && storesSeenBy(index).anyMatch(slice::get)
           && !immutables.includeAllOf(before(index).getLocal(load.var).type())
           && !storesSeenBy(index)
-              .allMatch(store -> ImmutableValues.isMadeBy(at(store).getPrevious()))) {
+              .allMatch(store -> immutables.isMadeBy(at(store).getPrevious(), flow))) {
         users.set(index);
       }
     }

@@ -457,4 +457,26 @@ class DeployTest {
 
     assertThat(read("ann")).isEqualTo("one");
   }
+
+  @Test
+  void anInitialiserIncludesChangesToWhatAnUnmodifiableListHolds() {
+    start(shop("", "0"));
+    String constructor =
+        "super(key); var all = List.of(new int[1], new int[1]); all.get(0)[0] = 3; bins = all;";
+    accept(shop("List<int[]> bins;", "bins.get(0)[0]").replace("super(key);", constructor));
+
+    assertThat(read("ann")).isEqualTo("3");
+  }
+
+  @Test
+  void anAssignmentInATryCountsIfNothingBeforeItCanThrow() {
+    start(shop("", "0"));
+    String constructor =
+        "super(key); try { most = 100; tags = new ArrayList<>(); Long.parseLong(key); } catch (NumberFormatException e) {}";
+    accept(
+        shop("long most; List<String> tags;", "Arrays.asList(most, tags)")
+            .replace("super(key);", constructor));
+
+    assertThat(read("ann")).isEqualTo("[100, []]");
+  }
 }

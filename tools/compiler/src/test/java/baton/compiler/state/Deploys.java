@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import baton.abi.EntityType;
+import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.Jars;
 import baton.abi.run.Compatibility;
@@ -65,6 +66,12 @@ final class Deploys {
     }
     entries.remove(resource);
     jar = Jars.of(entries);
+    present = Programs.load(jar);
+  }
+
+  /** Marks the running jar as one from the compiler of 0.3.0. */
+  void backdate() {
+    jar = new JarLoader(jar).with(Map.of(CompilerVersion.RESOURCE, new byte[] {1}));
     present = Programs.load(jar);
   }
 

@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,5 +63,15 @@ class FoldedConstantsTest {
       deploys.wake("Job", "a");
       assertThat(deploys.read("look", "[\"a\"]")).isEqualTo(expected);
     }
+  }
+
+  /** Nothing uses the variable any more, so the deploy should be accepted. */
+  @Test
+  void knownIssueAVariableThatIsNoLongerUsedIsTakenForAConstant() {
+    Deploys deploys = new Deploys(SOURCE.formatted("", "long n = 0; n++; pause(); return n;"));
+    deploys.write("begin", "[]");
+
+    assertThat(deploys.deploy(SOURCE.formatted("", "long n = 0; pause(); return 1L;")))
+        .anyMatch(obstacle -> obstacle.contains("as a constant"));
   }
 }

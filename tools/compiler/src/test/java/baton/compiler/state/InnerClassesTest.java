@@ -97,4 +97,27 @@ class InnerClassesTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
     return Compiler.compile(classes);
   }
+
+  @Test
+  void anInnerObjectThatDoesNotUseItsDeletableMayBeStoredElsewhere() {
+    Deploys deploys =
+        new Deploys(
+            """
+            public class Main { @Workflow public static void buy() { new Order("o", new Cart("c").line()); } }
+            class Cart extends Entity implements Deletable { class Line {} Cart(String key) { super(key); } Line line() { return new Line(); } }
+            class Order extends Entity { Cart.Line line; Order(String key, Cart.Line line) { super(key); this.line = line; } }
+            """);
+
+    assertThat(deploys.write("buy", "[]")).isEqualTo("null");
+  }
+
+  /** No source refers to the entity, so the deploy should be accepted. */
+  @Test
+  void knownIssueAnEntityWithAStoredInnerObjectCannotBecomeDeletable() {
+    Deploys deploys = new Deploys(SOURCE);
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(SOURCE.replace("Entity {", "Entity implements Deletable {")))
+        .anyMatch(obstacle -> obstacle.contains("cannot become Deletable"));
+  }
 }

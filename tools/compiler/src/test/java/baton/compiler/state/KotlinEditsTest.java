@@ -116,6 +116,12 @@ class KotlinEditsTest {
     assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
   }
 
+  @Test
+  void knownIssueAConstantIntThatARunComparesMayChange(@TempDir Path folder) throws IOException {
+    String statements = "val x = «3¦0»; await(\"go\") { isSignalled }; listOf(x, x > 0)";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
+  }
+
   private static void assertWronglyAccepted(String source, Path folder) throws IOException {
     List<Cell> cells = List.of(new Cell("", "", source));
     Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));

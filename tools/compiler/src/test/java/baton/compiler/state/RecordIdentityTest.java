@@ -2,6 +2,8 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.run.Compatibility;
+import baton.steps.run.Programs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -271,5 +273,21 @@ class RecordIdentityTest {
     assertThat(deploys.deploy(SOURCE.replace("\"none\"", "\"nil\"").formatted(body, RECORD)))
         .isEmpty();
     assertThat(deploys.read("ask", "[]")).isEqualTo("false");
+  }
+
+  @Test
+  void aComparisonThat030AcceptedDoesNotStopTheFirstDeployAfterAnUpgrade() {
+    Deploys deploys = stored(SOURCE);
+    byte[] first = deploys.jar();
+    String comparing =
+        SOURCE
+            .replace("\"none\"", "\"nil\"")
+            .formatted("return \"\" + (none == Main.NONE);", RECORD);
+    deploys.force(comparing);
+    deploys.backdate();
+
+    assertThat(deploys.deploy(comparing)).isEmpty();
+    assertThat(Compatibility.checkEarlier(Programs.load(first), Programs.load(deploys.jar())))
+        .isEmpty();
   }
 }

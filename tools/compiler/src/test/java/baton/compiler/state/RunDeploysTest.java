@@ -363,4 +363,14 @@ class RunDeploysTest {
     deploys.wake("Job", key);
     return deploys.read("look", "[\"" + key + "\"]");
   }
+
+  @Test
+  void aDeployThatRemovesAWaitMayBeRepeated() {
+    waitIn(FIRST);
+    String renamed = source(FIRST.replace("\"go\"", "\"on\""));
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(deploys.deployDroppingWaits(renamed, "Job.go")).isEmpty();
+    }
+  }
 }
