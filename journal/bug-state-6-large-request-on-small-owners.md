@@ -15,4 +15,4 @@ A replay also fetches by the smallest budget now.
 **Cost.** Such a request takes a round trip for each step. One message has a new field, which 0.3.0 drops.
 
 **What is left.** An owner holds a request's changes twice, plain and compressed, until their snapshot is on its disk. If the generation changes in that time, the replay writes them again, perhaps to fewer owners, and can fill a small heap.
-We saw that once, on crowded cores. What a request *adds* to entities does not count towards the three eighths.
+We saw that once, on crowded cores. What a request *adds* [counts too](bug-heaps-2-sizes-after-a-large-request.md).

@@ -89,6 +89,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final List<ReplaySlot> written = new ArrayList<>();
   private Batch batch;
   private Outcome.Call waiting;
+  private boolean hasOutgrownWorker;
 
   /** The copy that was entered last, and its size before that decoded it. */
   private ReplaySlot uncounted;
@@ -203,7 +204,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   private boolean mustGiveUp() {
-    return isSoleHost ? footprint.exceedsWorker() : isFull();
+    return isSoleHost ? hasOutgrownWorker || footprint.exceedsWorker() : isFull();
   }
 
   private boolean isFull() {
@@ -263,6 +264,12 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       executor.undo().revert(0, executor.undo().mark());
       forgetRun();
       return proceed(); // All its objects are here now, so it will not wait again.
+    }
+    if (isSoleHost
+        && outcome instanceof Outcome.Committed
+        && footprint.hasOutgrownWorker(executor, facts, written)) {
+      hasOutgrownWorker = true;
+      return false;
     }
     waiting = outcome instanceof Outcome.Call next ? next : null;
     if (waiting == null) {

@@ -67,7 +67,7 @@ public final class Growth {
   }
 
   /** The scheduler has made room for the object as it was. */
-  private static long beyondItsShare(ValueSlot slot, long bytes) {
+  public static long beyondItsShare(ValueSlot slot, long bytes) {
     return Math.max(0, bytes - (long) Runner.HEAP_BYTES_FOR_A_STORED_BYTE * slot.memoryBytes());
   }
 }

@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -20,13 +21,21 @@ class LargeWorkerTest {
   private static final byte[] LARGE_CALL =
       RelayProgram.message(1, IntStream.range(0, 80).mapToObj(post -> "p" + post).toList());
 
+  private static final int POST_BYTES = 100_000;
+
+  /** The size that a post claims after a call. */
+  private long measuredBytes = POST_BYTES;
+
   /** A relay does not say that it has read the time, which a slow host must know. */
-  private static final Program TIMELESS =
+  private final Program timeless =
       new InterceptedProgram(
-          new RelayProgram(0, 100_000),
+          new RelayProgram(0, POST_BYTES),
           (runner, method, arguments) -> {
             if (method.getName().matches("start|resume")) {
               arguments[1] = new Facts(0, 0, 0, 0, ((Facts) arguments[1]).limits());
+            } else if (method.getName().equals("measure")
+                || (method.getName().equals("sizeBoundOf") && measuredBytes > POST_BYTES)) {
+              return measuredBytes;
             }
             return method.invoke(runner, arguments);
           });
@@ -39,7 +48,7 @@ class LargeWorkerTest {
               .with("expectedWorkers", 3)
               .with("allocatedBytes", 1 << 20)
               .with("budgetBytes", 1 << 20),
-          new SimulatedReleases(List.of(TIMELESS), () -> {}));
+          new SimulatedReleases(List.of(timeless), () -> {}));
   private final List<SimulatedMachine> small = List.of(cluster.addMachine(), cluster.addMachine());
   private final SimulatedMachine large = cluster.addMachine();
   private final List<LifecycleEvent> notices = new ArrayList<>();
@@ -130,7 +139,52 @@ class LargeWorkerTest {
     assertThat(call("a")).isNull();
   }
 
+  @Test
+  void aCallThatEmptiesItsEntitiesFitsAnyOwner() {
+    small.forEach(machine -> machine.heapBytes = 4 << 20);
+    form();
+    measuredBytes = 0;
+
+    assertThat(call("a")).isNotNull();
+  }
+
+  @Test
+  void aCallThatAddsMoreThanTheOwnersCouldHoldIsHandedBack() {
+    small.forEach(machine -> machine.heapBytes = 16 << 20);
+    form();
+    measuredBytes = 10 * POST_BYTES;
+
+    assertThat(call("a")).isNull();
+  }
+
+  @Test
+  void aReplayThatAddsMoreThanAHeapHoldsWaitsForALargeWorker() {
+    SubmissionReply first = killAfterALargeCall(16 << 20, 550_000);
+
+    assertThat(notices).contains(LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER);
+
+    restart(large);
+    assertThat(call("a").body()).isEqualTo(first.body());
+  }
+
+  @Test
+  void knownIssueALargeWorkerThatHasGoneForGoodIsAwaitedForEver() {
+    form();
+    large.process().orElseThrow().post(worker -> worker.leave(() -> {}));
+    eventLoop.runFor(20 * SECOND);
+    large.stop();
+    eventLoop.runFor(60 * SECOND);
+    SubmissionReply reply = call("a");
+
+    assertThatThrownBy(() -> assertThat(reply).as("the abort").isNotNull())
+        .hasMessageContaining("the abort");
+  }
+
   private SubmissionReply killAfterALargeCall(long smallHeapBytes) {
+    return killAfterALargeCall(smallHeapBytes, POST_BYTES);
+  }
+
+  private SubmissionReply killAfterALargeCall(long smallHeapBytes, long postBytes) {
     form();
     cluster.machines.forEach(SimulatedMachine::stop);
     cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
@@ -140,6 +194,7 @@ class LargeWorkerTest {
     cluster.noticeObserver = notices::add;
     SubmissionReply reply = call("a");
     assertThat(reply.status()).isEqualTo(SubmissionReply.Status.COMMITTED);
+    measuredBytes = postBytes;
     large.stop();
     eventLoop.runFor(90 * SECOND);
     return reply;
@@ -149,7 +204,9 @@ class LargeWorkerTest {
     large.settings = () -> cluster.settings.with("budgetBytes", 64 << 20);
     small.forEach(SimulatedMachine::start);
     restart(large);
-    call("create");
+    measuredBytes = 0; // No owner is too small for the set-up.
+    assertThat(call("create")).isNotNull();
+    measuredBytes = POST_BYTES;
     eventLoop.runFor(5 * SECOND);
   }
 

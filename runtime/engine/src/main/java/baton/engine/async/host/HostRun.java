@@ -22,9 +22,7 @@ import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Runs one request at its position, from start to end. It goes on among stand-ins if it lacks an
@@ -345,25 +343,16 @@ final class HostRun {
     isRefused |= isSlow && executor.foundHeapFull();
     parcel.isImposed = false;
     keepsWrites = outcome instanceof Outcome.Committed && !call.isRead();
-    if (isSlow && keepsWrites && !hasMissed && overfillsAnOwner()) {
+    if (isSlow
+        && keepsWrites
+        && !hasMissed
+        && OwnerLoads.isAnyTooLarge(context, executor, touched)) {
       // It gets no abort, since it may fit once a worker that is away owns its share again.
       counters.increment(AsyncCounter.OVERSIZED_REQUESTS);
       isRefused = true;
       keepsWrites = false;
     }
     return outcome;
-  }
-
-  private boolean overfillsAnOwner() {
-    Map<Integer, Long> bytesByOwner = new HashMap<>();
-    for (HostedSlot slot : touched) {
-      if (slot.isChanged()) {
-        bytesByOwner.merge(
-            context.topology().ownerOf(slot.key), (long) slot.sizeBytes(), Long::sum);
-      }
-    }
-    return bytesByOwner.values().stream()
-        .anyMatch(bytes -> bytes > context.peers().maxWrittenBytes());
   }
 
   boolean dependsOnItsPlace() {
