@@ -323,6 +323,7 @@ public final class FaultSimulation {
           return condition.getAsBoolean();
         };
     if (!eventLoop.runUntil(withAWorker, micros)) {
+      eventLoop.trace("settings", cluster.settings.toString());
       cluster
           .processes()
           .forEach(

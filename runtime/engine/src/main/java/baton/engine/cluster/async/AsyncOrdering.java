@@ -36,6 +36,7 @@ import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -111,10 +112,11 @@ final class AsyncOrdering implements Ordering {
   private long placedEnd;
 
   // Positions that were given to requests: all, those before the latest cut, and before the
-  // snapshot.
+  // snapshot. A batch that has logged nothing counts as one.
   private long placedCount;
   private long cutCount;
   private long snapshotCount;
+  private final Map<Long, Long> sizesOfOpenBatches = new HashMap<>();
 
   /** The workers that have no room for more changes until their disks have caught up. */
   private final BitSet fullWorkers = new BitSet();
@@ -385,6 +387,13 @@ final class AsyncOrdering implements Ordering {
 
   void closed(int worker, AsyncControl.Closed closed) {
     delays.closed(closed.firstPosition(), worker, clock.monotonicNanos());
+    long size = sizesOfOpenBatches.remove(closed.firstPosition());
+    if (closed.parts().isEmpty()) {
+      // It adds nothing to a replay. If it counted in full, retries and strikes alone would keep
+      // the cluster waiting for snapshots.
+      placedCount -= size - 1;
+      cutCount -= closed.firstPosition() < cutPosition ? size - 1 : 0;
+    }
     boolean wasReserving = !sequencer.allowsCut();
     sequencer.reported(closed.firstPosition());
     sendOutput();
@@ -462,6 +471,7 @@ final class AsyncOrdering implements Ordering {
       } else {
         delays.placed(firstPosition, clock.monotonicNanos());
         placedCount += range.endPosition() - firstPosition;
+        sizesOfOpenBatches.put(firstPosition, range.endPosition() - firstPosition);
         context.telemetry().count("batches_opened", 1);
         context.telemetry().count("positions_opened", range.endPosition() - firstPosition);
       }

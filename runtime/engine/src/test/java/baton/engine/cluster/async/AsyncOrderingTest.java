@@ -72,6 +72,19 @@ class AsyncOrderingTest {
     assertThat(ordering.progress().needsCut()).isTrue();
   }
 
+  @Test
+  void aBatchThatLogsNothingCountsAsOneRequest() {
+    seal(150, 0);
+    assertThat(ordering.progress().needsCut()).isTrue();
+
+    ordering.closed(0, new AsyncControl.Closed(0, List.of(), List.of(), 0, 0));
+    seal(98, 0);
+    assertThat(ordering.progress().needsCut()).isFalse();
+
+    seal(1, 0);
+    assertThat(ordering.progress().needsCut()).isTrue();
+  }
+
   private void skipAndPlace(int requestCount) {
     seal(1, LEAD);
     assertThat(ordering.progress().allowsCut()).isFalse();
