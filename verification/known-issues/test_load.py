@@ -312,7 +312,6 @@ def test_an_entity_within_a_raised_limit_can_be_stored(control):
     promise(not wait(lambda: site.lines(stop), 5), site.lines(stop))
 
 
-@known_issue("sweeps-4")
 def test_one_request_removes_25000_rising_keys_of_an_index(control):
     site = Site(app("""
       static final Index<Integer> SEATS = Index.named("seats");

@@ -50,6 +50,8 @@ public record RequestLine(WorkloadCall call, int phase, boolean isLoad, double a
               .filter(text -> !text.isBlank())
               .map(RequestLine::parse)
               .toList();
+    } catch (UsageException refusal) {
+      throw new UsageException(file + ": " + refusal.getMessage(), refusal);
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
         throw new UsageException(file + " is not UTF-8 text; save it with that encoding.", e);

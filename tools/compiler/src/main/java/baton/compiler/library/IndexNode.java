@@ -82,19 +82,23 @@ public final class IndexNode extends Entity implements Deletable {
     return true;
   }
 
-  /** Reads the first leaf of the range. The fence is where this node ends, or null. */
-  IndexSlice scan(String root, IndexScan scan, String fence, int atMost) {
+  /**
+   * Reads the first leaf of the range. The fence is where this node ends for the scan, or null.
+   *
+   * @param lowerFence a prefix of this node's lowest key
+   */
+  IndexSlice scan(String root, IndexScan scan, String fence, String lowerFence, int atMost) {
     int height = Math.min(level, atMost);
     if (height == 0) {
-      return read(root, scan, fence);
+      return read(root, scan, fence, lowerFence);
     }
     int at = childIndex(scan.isReversed() ? scan.before() : scan.from(), scan.isReversed());
     int edge = scan.isReversed() ? at : at + 1;
     String nearer = edge == 0 || edge >= keys.size() ? fence : keys.get(edge);
-    return childAt(at).scan(root, scan, nearer, height - 1);
+    return childAt(at).scan(root, scan, nearer, at == 0 ? lowerFence : keys.get(at), height - 1);
   }
 
-  private IndexSlice read(String root, IndexScan scan, String fence) {
+  private IndexSlice read(String root, IndexScan scan, String fence, String lowerFence) {
     int start = countBelow(scan.from());
     int end = countBelow(scan.before());
     int count = Math.min(scan.limit(), end - start);
@@ -110,8 +114,12 @@ public final class IndexNode extends Entity implements Deletable {
     IndexSlice slice =
         new IndexSlice(List.copyOf(found), keys.get(last), count < end - start, fence);
     if (scan.removes()) {
+      boolean losesItsFence =
+          low == 0
+              && !lowerFence.isEmpty()
+              && (count == keys.size() || !keys.get(count).startsWith(lowerFence));
       remove(root, 0, low, low + count, slice.lastKey());
-      if (low == 0 && !key().equals(root)) {
+      if (losesItsFence) {
         named(root).renewFences(slice.lastKey(), ANY_LEVEL);
       }
     }

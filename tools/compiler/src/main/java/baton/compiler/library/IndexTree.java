@@ -50,7 +50,7 @@ public final class IndexTree {
     IndexNode root = rootOf(path);
     IndexSlice found = new IndexSlice(List.of(), null, false, null);
     for (IndexScan rest = whole; root != null && !rest.isOver() && !found.hasMore(); ) {
-      IndexSlice leaf = root.scan(root.key(), rest, null, IndexNode.ANY_LEVEL);
+      IndexSlice leaf = root.scan(root.key(), rest, null, "", IndexNode.ANY_LEVEL);
       found = joined(found, leaf);
       rest = rest.after(leaf);
     }
