@@ -11,4 +11,4 @@ The tree is compiled into each jar, so old logs replay as they ran. A fence that
 
 **Tests.** The testkit's check of each tree now requires it, and `DeepIndexTest` failed on that.
 
-**Cost.** Removing a leaf's lowest key visits its ancestors once more, and may write one. No format changes.
+**Cost.** Removing the last key that has a fence as its prefix visits the leaf's ancestors once more, and writes one. At first every removal of a lowest key did, so that 20,000 rising removals no longer fitted a request; an independent test of this fix found that, `sweeps-4`. No format changes.

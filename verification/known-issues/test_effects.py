@@ -2,7 +2,7 @@
 import time
 
 from harness.network import connections, dropping
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -86,7 +86,6 @@ def test_retry_after_counts_in_a_response_that_does_not_fit(control):
     promise(not wait(lambda: len(deliveries) > 2, 8), "told to wait an hour, it came again and again")
 
 
-@known_issue("sweeps-3")
 def test_a_long_error_page_is_an_answer_if_its_status_is_enough(control):
     deliveries, page = [], "<html>" + "x" * (200_000 if control else 300_000)
     url = receiver(lambda event: deliveries.append(event) or response(404, page))

@@ -8,7 +8,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from harness.cluster import sized_like_cluster_up
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import JAVA_OPTIONS, Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
 from toolchains import slow_syncs
 

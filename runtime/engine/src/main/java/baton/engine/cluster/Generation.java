@@ -197,8 +197,10 @@ final class Generation implements MemberChannel {
   /** An outsider claims the next generation once its probe has gone unanswered for that long. */
   private boolean mayBeDeposed() {
     return leaderRole != null
-        && leaderRole.controlLog().doubtMillis()
-            >= Timeouts.of(settings.membership(), roster.size()).timeoutMillis();
+        && leaderRole
+            .controlLog()
+            .mayHaveIgnoredProbeFor(
+                Timeouts.of(settings.membership(), roster.size()).timeoutMillis());
   }
 
   void tick() {

@@ -112,7 +112,14 @@ class WebhookExchangesTest {
   }
 
   @Test
-  void soDoesItsRetryAfter() throws Exception {
+  void anOverlongErrorPageIsIgnoredLikeAShortOne() throws Exception {
+    respondWith(402, "Content-Type", "text/html; charset=utf-8", new byte[300_000]);
+
+    assertThat(post(1)).containsExactly(new Accepted(402, ""));
+  }
+
+  @Test
+  void theRetryAfterOfAnOverlongResponseStillCounts() throws Exception {
     respondWith(429, "Retry-After", "7", new byte[300_000]);
 
     assertThat(((EffectReceivers.Failed) post(1).getFirst()).retryAfterMillis()).isEqualTo(7_000);

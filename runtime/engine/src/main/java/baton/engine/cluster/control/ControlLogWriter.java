@@ -42,7 +42,10 @@ public final class ControlLogWriter {
   private boolean looking;
   private long lookAt;
 
-  /** When the last read or append began that showed neither a claim nor an unanswered probe. */
+  /**
+   * When the next read or append could have ended, after the last that showed neither a claim nor
+   * an unanswered probe. A slow log is thus no cause for doubt; it would slow a rival as much.
+   */
   private long unchallengedMillis;
 
   /** The log must end with this worker's claim. */
@@ -90,9 +93,9 @@ public final class ControlLogWriter {
     return view.lastCommitted();
   }
 
-  /** For how long a rival may have been waiting for an answer to its probe. */
-  public long doubtMillis() {
-    return clock.realMillis() - unchallengedMillis;
+  /** Whether a rival may have waited that long for an answer to its probe. */
+  public boolean mayHaveIgnoredProbeFor(long millis) {
+    return clock.realMillis() - unchallengedMillis >= Math.max(millis, 2 * QUIET_MILLIS);
   }
 
   public long troubleMillis() {
@@ -153,7 +156,7 @@ public final class ControlLogWriter {
 
   private void learn(View after, long beganMillis) {
     if (!after.ended() && !after.probedLeader()) {
-      unchallengedMillis = beganMillis;
+      unchallengedMillis = 2 * clock.realMillis() - beganMillis;
     }
     view = after;
     lookAt = clock.now() + QUIET_MILLIS;
