@@ -14,6 +14,7 @@ import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.utils.Utils;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -80,7 +81,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
   /** Any caller that can reach this node's address, at which the status server listens. */
   private boolean admitsAnyCaller(Endpoint listener) {
     return listener.securityProtocol() == SecurityProtocol.PLAINTEXT
-        && (hostOf(listener).equals(ANY_HOST) || hostOf(listener).equals(nodes.get(self).host()));
+        && (hostOf(listener).equals(ANY_HOST)
+            || hostOf(listener).equals(Utils.getHost(nodes.get(self).toString())));
   }
 
   private static String hostOf(Endpoint listener) {

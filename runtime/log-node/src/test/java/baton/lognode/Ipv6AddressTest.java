@@ -10,13 +10,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class Ipv6AddressTest {
-  /** Nothing guards it, yet the node then refuses to start without a certificate. */
   @Test
-  void knownIssueAnIpv6LiteralPassesForAGuardedListener() {
+  void anIpv6LiteralDoesNotPassForAGuardedListener() {
     List<Address> nodes =
         Stream.of("[::1]:9100", "[::1]:9103", "[::1]:9106").map(Address::parse).toList();
 
     assertThat(new LogNodeSettings(nodes, 0, Path.of("log"), new Properties()).mayRestrictAccess())
-        .isTrue();
+        .isFalse();
   }
 }
