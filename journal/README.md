@@ -22,6 +22,7 @@ The decisions:
 - [The workers witness every reply](350-workers-witness-every-reply.md)
 - [Two waits that the witnesses do not end](351-two-waits-that-the-witnesses-do-not-end.md)
 - [Whoever waits for a peer watches it](351-whoever-waits-watches.md)
+- [A guard for the heap](375-a-guard-for-the-heap.md)
 
 The bugs of 0.3.0, and those that their fixes caused:
 
@@ -43,6 +44,8 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [One caller's argument got a whole batch rejected](bug-clients-5-one-entry-rejected-its-batch.md)
 - [The Java client changed values silently](bug-clients-6-the-java-clients-values.md)
 - [cohorts-1: one timeout starves later long calls](bug-cohorts-1-one-timeout-starves-long-calls.md)
+- [The seat map showed wrong owners, was "Live" when it was not, and hung in three tabs](bug-console-seat-map.md)
+- [The console showed what was not true](bug-console-shows-what-is-not-true.md)
 - [core-1: one read stops a restored cluster](bug-core-1-reservations-overtake-the-clock.md)
 - [core-2: passing `this` to a busy entity filled the heap](bug-core-2-passing-this-filled-the-heap.md)
 - [core-3: a long chase began again for each link, and silenced other objects](bug-core-3-long-chase-began-again.md)
@@ -57,12 +60,14 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A stored object changed under past orders](bug-edits-5-kotlin-object-changes.md)
 - [A new property lost its initialiser](bug-edits-6-kotlin-initialiser-is-skipped.md)
 - [Stored lambdas changed places](bug-edits-7-kotlin-lambdas-change-places.md)
+- [Retries alone kept a cluster waiting for snapshots](bug-empty-batches-waited-for-snapshots.md)
 - [One host's clock set the cluster's time](bug-fleet-1-one-hosts-clock-sets-the-time.md)
 - [Six workers expelled the other twenty-four](bug-fleet-2-one-row-expelled-the-majority.md)
 - [A path that dropped large packets stopped the cluster](bug-fleet-3-link-that-drops-large-packets.md)
 - [A cut that nobody noticed blocked every planned change](bug-fleet-4-unseen-cut-blocks-every-change.md)
 - [Frames for unreachable standbys filled a heap](bug-fleet-5-unsent-frames-filled-a-heap.md)
 - [A deposed leader went on granting calls](bug-fleet-6-deposed-leader-granted-permits.md)
+- [Requests that wait for a frozen worker kept out all others](bug-frozen-worker-fills-the-window.md)
 - [guards-1: after a crash in a rolling upgrade of the JDK, neither JDK could replay](bug-guards-1-two-jdks-in-one-generation.md)
 - [A resumed job ran a line twice](bug-guards-10-resumed-job-ran-a-line-twice.md)
 - [Without a token, any user of the host could run code on a worker](bug-guards-11-any-local-user-deployed.md)
@@ -75,6 +80,8 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [`baton each` skipped entities or changed keys, and exited with 0](bug-guards-5-each-did-part-of-its-job.md)
 - [`cluster start` ignored a new token](bug-guards-6-start-ignored-a-new-token.md)
 - [A deploy did not name the code that it replaced](bug-guards-8-9-user-5-deploys-name-their-code.md)
+- [heaps-2 and heaps-4: a large request was weighed by the sizes before it](bug-heaps-2-sizes-after-a-large-request.md)
+- [heaps-3: the replay of a request that added much killed the small workers](bug-heaps-3-replay-of-a-growing-request.md)
 - [An index changed its type behind a helper, and a cast could not be removed](bug-known-index-helpers-and-unchecked-casts.md)
 - [`==` was false of one record, which an earlier version had stored as copies](bug-language-2-user-4-records-lose-their-identity.md)
 - [A deploy emptied the inherited fields of anonymous classes](bug-language-4-inherited-fields-of-anonymous-classes.md)
@@ -93,6 +100,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [lognode-7: a backup erased the only copy of acknowledged requests](bug-lognode-7-backup-erased-its-only-copy.md)
 - [A backup refused its folder after the log had dropped an unacknowledged record](bug-lognode-8-backup-read-a-record-that-was-dropped.md)
 - [Garbage at the end of two copies stopped the log](bug-lognode-9-garbage-after-a-power-loss.md)
+- [Long chains through a hot object collapsed when their queue was split](bug-long-chains-split-between-hosts.md)
 - [Workers refused the right log when it came back](bug-losses-1-right-log-was-refused.md)
 - [A second old copy of the log ended a worker's objection](bug-losses-2-second-old-copy-ended-the-objection.md)
 - [A message that overtook the roster ended the generation](bug-members-1-a-message-overtakes-the-roster.md)
@@ -105,6 +113,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [operator-7: a restore named a mark past new requests](bug-operator-7-restore-named-a-late-mark.md)
 - [Erased values outlasted their bound by a sixteenth of the feed](bug-operator-8-erasure-outlasted-its-bound.md)
 - [The record of a wake kept its entity's key](bug-operator-9-record-of-a-wake-kept-its-key.md)
+- [Workers with slow syncs answered nothing](bug-outage-1-slow-syncs-answered-nothing.md)
 - [An upgrade to HTTP/2 tunnelled through a proxy](bug-outside-1-upgrade-through-a-proxy.md)
 - [A proxy could cache a look-up, or hold back the feed](bug-outside-11-proxies-kept-responses.md)
 - [outside-12: a bucket that ignored conditional writes was accepted](bug-outside-12-bucket-that-ignores-conditions.md)
@@ -120,6 +129,13 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [outside-9: a backup that had succeeded blamed a second writer](bug-outside-9-lost-reply-to-the-listing.md)
 - [record-1: an entity within its limit stopped every worker for good](bug-record-1-entity-larger-than-a-file.md)
 - [After any deploy, a call aborted, or a read that writes succeeded](bug-record-2-3-a-rehash-showed.md)
+- [An inner object of a `Deletable` could not be stored](bug-redeploy-1-inner-object-of-a-deletable.md)
+- [A new field missed the changes inside its `List.of`](bug-redeploy-2-changes-inside-a-list.md)
+- [The first assignment of a `try` was skipped](bug-redeploy-3-first-assignment-of-a-try.md)
+- [A deploy that removed a wait could not be repeated](bug-redeploy-4-repeated-drop-wait.md)
+- [A Kotlin variable that could not be null was refused](bug-redeploy-7-smart-casts.md)
+- [A waiting Kotlin run took the other branch](bug-redeploy-8-half-folded-flag.md)
+- [The first deploy after an upgrade was refused](bug-redeploy-9-first-deploy-refused.md)
 - [An answer in Latin-1 committed with U+FFFD](bug-reports-1-charset-of-an-answer.md)
 - [A placeholder inside a header was sent as it stood](bug-reports-2-placeholder-in-a-header.md)
 - [A second flag for one class dropped the first](bug-reports-7-repeated-flag.md)
@@ -156,16 +172,28 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [stress-2: the cluster does not recover from too many long calls](bug-stress-2-backlog-of-long-calls.md)
 - [A job with long replies could not resume](bug-stress-3-job-with-long-replies-could-not-resume.md)
 - [stress-4: many readers of one large result killed their worker](bug-stress-4-many-readers-of-one-large-result.md)
+- [One call filled a heap](bug-stress-5-one-call-filled-a-heap.md)
+- [A loop of caseless comparisons ran for minutes](bug-stress-6-caseless-comparisons-ran-for-minutes.md)
 - [stress-7: many calls on entities of megabytes filled the heaps](bug-stress-7-entities-of-megabytes.md)
 - [stress-8: long reads are lost while their clients resend them](bug-stress-8-resent-long-reads.md)
+- [Workers of 0.3.0 refused a restored topic](bug-sweeps-1-restored-topic-refused-0-3-0.md)
+- [The `Retry-After` of a 202 was ignored](bug-sweeps-2-retry-after-of-a-202-was-ignored.md)
+- [An `Error` behind a view ended the feed](bug-sweeps-5-error-ended-the-feed.md)
+- [A log of 0.3.0 with many adders did not replay](bug-sweeps-6-log-with-adders-did-not-replay.md)
+- [The feed gave a 410 for a mark that it kept](bug-sweeps-7-feed-gave-410-for-a-kept-mark.md)
 - [tools-1: a backup printed a position that it did not hold](bug-tools-1-backup-printed-an-open-position.md)
 - [A purge began its new files too early](bug-tools-3-purge-began-its-files-too-early.md)
+- [Undoing one deploy undid two](bug-tools-7-two-deploys-had-one-position.md)
 - [upgrade-1: after `baton raise-version`, a kill stopped a cluster that still ran code of 0.3.0](bug-upgrade-1-old-code-stops-after-a-raise.md)
 - [An inherited workflow compiled, and aborted at every call](bug-user-1-inherited-workflow-always-aborts.md)
 - [Unedited sources, and an edit of an inner class, were refused](bug-user-10-11-enclosing-objects.md)
 - [A `final` local changed its value in a waiting run](bug-user-2-a-folded-constant-changed.md)
 - [The worker, OpenAPI, the TypeScript client and the commands disagreed on forms](bug-user-6-forms-of-maps-and-zeros.md)
 - [A run could not be kept for ever, or add an answer to a `Long`](bug-user-7-8-ordinary-runs-failed.md)
+- [Retries with a set beside a list were judged wrongly](bug-wire-1-retries-with-sets-and-lists.md)
+- [The Java client checked another maker than a worker calls](bug-wire-2-the-client-chose-another-maker.md)
+- [A result with a lock or a formatter was unreadable](bug-wire-4-result-with-a-lock.md)
+- [A log node at an IPv6 literal did not start](bug-wire-7-log-node-at-an-ipv6-literal.md)
 
 ## Bugs
 
