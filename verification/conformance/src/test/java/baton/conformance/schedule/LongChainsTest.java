@@ -46,6 +46,7 @@ class LongChainsTest {
                   }
                   return count;
                 }
+                @Workflow public static int tabulate(int bytes) { byte[] table = new byte[bytes]; return count(0, 29, 0, 0) + table[0]; }
                 @Workflow public static String statement(int last) { return Request.time() + " " + count(0, last, 0, 0); }
                 @Workflow public static String show(int n, int bytes) { return get(Page.class, key(1, n)).view(bytes); }
               }
@@ -53,7 +54,7 @@ class LongChainsTest {
   private static final int LENGTH = 6_000;
   private static final int APPENDED_AT_ONCE = 500;
 
-  private final FleetSimulation fleet =
+  private FleetSimulation fleet =
       new FleetSimulation(
           1, PAGES.program(), Settings.DEFAULT.with("cacheBytes", 4 << 20), 3, MILLI / 4);
   private int requestCount;
@@ -70,6 +71,20 @@ class LongChainsTest {
 
     assertThat(run.replies()).allMatch(reply -> new String(reply.body(), UTF_8).equals("6000"));
     assertThat(run.counters().get("struck_for_missing_object")).isLessThan(1_000L * bookCount);
+  }
+
+  /** Several such chases would fill a small heap. */
+  @ParameterizedTest
+  @CsvSource({"10000000, true", "30000000, false"})
+  void aChaseKeepsNoStepThatAllocatedMoreThanTheBudget(int bytes, boolean isChased) {
+    Settings small = Settings.DEFAULT.with("budgetBytes", 16 << 20);
+    fleet = new FleetSimulation(1, PAGES.program(), small, 3, MILLI / 4);
+    write(0);
+
+    FleetSimulation.Measured run = run(1, _ -> Call.of("Page", "tabulate", bytes));
+
+    assertThat(run.replies()).allMatch(reply -> new String(reply.body(), UTF_8).equals("30"));
+    assertThat(run.counters().getOrDefault("chased_links", 0L) > 0).isEqualTo(isChased);
   }
 
   /** One page is busy, so its host makes the replies. Requests among many pages stand. */

@@ -294,8 +294,11 @@ final class Chases {
       lease.countLastVisit();
       madeBytes += executor.usage().allocatedBytes();
       turnCount = executor.usage().turns();
-      parcel.trail.isTooHeavy = executor.usage().exceededLimit();
-      if (!(outcome instanceof Outcome.Call call)) {
+      // Its frames may keep all that a step has allocated, while other requests run.
+      parcel.trail.isTooHeavy =
+          executor.usage().exceededLimit()
+              || (isSlow && executor.usage().allocatedBytes() > context.budgets().budgetBytes());
+      if (parcel.trail.isTooHeavy || !(outcome instanceof Outcome.Call call)) {
         return false;
       }
       awaited = call;
