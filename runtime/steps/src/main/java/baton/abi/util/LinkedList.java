@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.charges.Caseless;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collection;
@@ -122,7 +123,7 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
   @SuppressWarnings("unchecked")
   public void sort(Comparator<? super E> order) {
     E[] sorted = (E[]) snapshot();
-    Arrays.sort(sorted, order);
+    Arrays.sort(sorted, Caseless.order(order));
     ListIterator<E> cursor = listIterator();
     for (E element : sorted) {
       cursor.next();

@@ -1,6 +1,7 @@
 package baton.abi.util;
 
 import baton.Abort;
+import baton.abi.charges.Caseless;
 import baton.abi.codec.Encodable;
 import baton.abi.journal.Tracked;
 import baton.abi.values.Barriers;
@@ -268,7 +269,7 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
     int expectedChanges = changes();
     E[] sorted = (E[]) snapshot();
     try {
-      Arrays.sort(sorted, order);
+      Arrays.sort(sorted, Caseless.order(order));
     } catch (Abort abort) {
       throw abort; // When a fiber is discarded, its transaction's writes have been undone already,
       // so unwinding must not make any more.

@@ -50,9 +50,12 @@ final class CallMeter {
   private static final Charge ORDER = Charge.named("Caseless.order", 1);
   private static final Type COMPARATOR = Type.getObjectType("java/util/Comparator");
 
-  /** The methods that use a comparator and never store it. The stand-ins charge for the others. */
+  /**
+   * The methods that use a comparator and never store it. The stand-ins charge for the others. A
+   * list's {@code sort} is among those, since a list of the application's may keep its order.
+   */
   private static final Pattern COMPARES =
-      Pattern.compile("compare|mismatch|binarySearch|sort(ed)?|(min|max)(By)?");
+      Pattern.compile("java/util/Arrays\\..*|.*\\.(compare|binarySearch|sorted|(min|max)(By)?)");
 
   private static final String STREAM = "java/util/stream/BaseStream";
 
@@ -143,7 +146,8 @@ final class CallMeter {
             .find(hierarchy.supertypes(call.owner), call.name, call.desc)
             .orElse(isStreamSource ? STREAM_SOURCE : FREE);
     List<Term> terms = new ArrayList<>(listed.terms());
-    terms.addAll(COMPARES.matcher(call.name).matches() ? ordersOf(call) : List.of());
+    terms.addAll(
+        COMPARES.matcher(call.owner + "." + call.name).matches() ? ordersOf(call) : List.of());
     terms.addAll(isLink(result) ? linksOf(call) : List.of());
     terms.addAll(
         watchesTables && JdkTables.isLookup(call, hierarchy) ? WATCHED.terms() : List.of());

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -33,6 +34,15 @@ class CaselessPricesTest {
                 case "set" -> { var set = new TreeSet<>(order); set.add(a); set.add(b); }
                 case "queue" -> { var queue = new PriorityQueue<>(order); queue.add(a); queue.add(b); }
                 case "list" -> new ArrayList<>(List.of(a, b)).sort(order);
+                case "linked" -> new LinkedList<>(List.of(a, b)).sort(order);
+                case "view" -> Collections.sort(Arrays.asList(a, b), order);
+                case "own" -> { var table = new Table(); table.add(a); table.add(b); table.sort(order); }
+                case "equalArrays" -> Arrays.equals(new String[] {a}, new String[] {b}, order);
+                case "copyOnWrite" -> new java.util.concurrent.CopyOnWriteArrayList<>(List.of(a, b)).sort(order);
+                case "short" -> {
+                  String c = a.substring(0, 32), d = b.substring(0, 32);
+                  for (int i = 0; i < a.length(); i += 32) order.compare(c, d);
+                }
                 case "array" -> Arrays.sort(new String[] {a, b}, order);
                 case "search" -> Collections.binarySearch(List.of(a), b, order);
                 case "max" -> Collections.max(List.of(a, b), order);
@@ -42,6 +52,16 @@ class CaselessPricesTest {
                 case "equalsIgnoreCase" -> a.equalsIgnoreCase(b);
                 default -> throw new IllegalArgumentException(way);
               }
+            }
+            static class Table extends ArrayList<String> {
+              Comparator<? super String> order;
+              @Override public void sort(Comparator<? super String> by) { super.sort(order = by); }
+            }
+            @Workflow public static boolean keepsItsOrder(boolean isDirect) {
+              List<String> table = new Table();
+              if (isDirect) table.sort(CASE_INSENSITIVE_ORDER);
+              else Collections.sort(table, CASE_INSENSITIVE_ORDER);
+              return CASE_INSENSITIVE_ORDER.equals(((Table) table).order);
             }
             @Workflow public static String sortLongTexts() {
               List<String> texts = new ArrayList<>();
@@ -62,6 +82,11 @@ class CaselessPricesTest {
         "set",
         "queue",
         "list",
+        "linked",
+        "view",
+        "own",
+        "copyOnWrite",
+        "equalArrays",
         "array",
         "search",
         "max",
@@ -84,6 +109,22 @@ class CaselessPricesTest {
   @Test
   void longTextsThatDifferEarlyAreCheapToSort() {
     assertThat(limitedWorker().run("sortLongTexts", "[]")).isEqualTo("\"A101\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aListOfOnesOwnGetsTheOrderItself(boolean isDirect) {
+    assertThat(limitedWorker().run("keepsItsOrder", "[" + isDirect + "]")).isEqualTo("true");
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueShortTextsAreTooCheap() {
+    String outcome = compare("short", 0x416, 100);
+
+    assertThat(compare("short", 0x416, 2)).isEqualTo("0");
+    assertThatThrownBy(() -> assertThat(outcome).contains("loop turns"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static String compare(String way, int letter, int times) {
