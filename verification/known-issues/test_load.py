@@ -8,7 +8,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from harness.cluster import sized_like_cluster_up
-from marks import not_in_ci, promise
+from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
 from rig import JAVA_OPTIONS, Client, Site, app, attempt, background, baton, connect, entry, send, settings, together, wait, write
 from toolchains import slow_syncs
 
@@ -180,6 +180,50 @@ def test_a_small_field_that_is_added_to_millions_of_objects_fills_no_heap(contro
     reply = site.reply("Shop/count", seconds=40)
     promise_enough_memory(site)
     promise(reply, "it neither committed nor aborted")
+
+
+@known_issue("meters-3")
+@not_in_ci(FILLS_HEAPS)
+def test_a_call_that_keeps_copies_on_a_small_heap_aborts_for_good(control):
+    site = Site(app("""
+      static final class Link extends Entity {
+        long[] body = new long[1_000_000];
+        String text = "x".repeat(4_000_000);
+        Link(String key) { super(key); }
+        long[] body() { return body; }
+      }
+      @Workflow public static void fill() { new Link("a"); }
+      @Workflow public static int keep(int count) {
+        List<Object> kept = new ArrayList<>();
+        for (int i = 0; i < count; i++) kept.add(Entity.get(Link.class, "a").body());
+        return kept.size();
+      }"""), heap_megabytes=270).up()
+    site.call("Shop/fill")
+    reply = site.reply("Shop/keep", 2 if control else 90_000, seconds=20)
+    assert not deaths(site)
+    promise(reply, "it neither committed nor aborted")
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_calls_that_read_a_migrated_entity_do_not_all_become_heavy(control):
+    source = """
+      static final class Product { int price = 1; %s }
+      static final class Shelf extends Entity {
+        final List<Product> products = new ArrayList<>();
+        Shelf(String key) { super(key); for (int i = 0; i < 100_000; i++) products.add(new Product()); }
+        int price() { int sum = 0; for (int i = 0; i < 10_000; i++) sum += products.get(i).price; return sum; }
+      }
+      @Workflow public static void open() { new Shelf("s"); }
+      @Workflow public static int price() { return Entity.get(Shelf.class, "s").price(); }
+    """
+    site = Site(app(source % ""), *NO_EVICTIONS, workers=2, heap_megabytes=614).up()
+    site.call("Shop/open")
+    assert site.deploy(app(source % ("int stock;" if control else 'String unit = "EUR"; boolean active = true; int stock = 1;')))
+    assert all(site.call("Shop/price") == 10_000 for _ in range(40))
+    counts = [float(line.split()[-1]) for url in site.urls for line in send(url, "/metrics")[1].splitlines()
+              if line.startswith("baton_heavy_requests_total")]
+    assert counts
+    promise(sum(counts) < 20, f"{sum(counts)} of 40 calls were heavy")
 
 
 @not_in_ci("it waits a fixed time for an answer")

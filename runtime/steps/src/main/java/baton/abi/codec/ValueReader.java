@@ -61,6 +61,7 @@ public final class ValueReader {
   private KindCensus census;
 
   private Runnable beforeGrowing = () -> {};
+  private Runnable afterGrowing = () -> {};
 
   public ValueReader(CodecTable codecs, EntityStubs stubs) {
     this.codecs = codecs;
@@ -74,11 +75,12 @@ public final class ValueReader {
   }
 
   /**
-   * Runs that check, which may throw, before each copy of a new field's initial value. Those can
-   * make a state far larger than its stored form.
+   * Runs those checks, which may throw, around each copy of a new field's initial value. The copies
+   * can make a state far larger than its stored form.
    */
-  public void checkGrowthWith(Runnable check) {
-    beforeGrowing = check;
+  public void checkGrowthWith(Runnable before, Runnable after) {
+    beforeGrowing = before;
+    afterGrowing = after;
   }
 
   /** Has that census count what is read from now on. */
@@ -164,13 +166,14 @@ public final class ValueReader {
 
   /** Reads a value that was written apart from the state that is being read. */
   Object readInitialValue(String field, byte[] storedForm) {
-    beforeGrowing.run();
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;
     apart.frozenField = frozenOwner == 0 ? 0 : MarkWord.name(frozenOwner, Constants.nameOf(field));
     apart.census = census == null ? null : census.forPart();
+    beforeGrowing.run();
     Object value = apart.readValue();
+    afterGrowing.run();
     if (apart.locks != null) {
       apart.locks.forEach(this::metLock);
     }

@@ -79,6 +79,12 @@ public final class HeapWatch {
     threadBytes = bytes;
   }
 
+  /** Leaves out what has been allocated since the last sample. */
+  public void skip() {
+    threadId = NO_THREAD;
+    sample();
+  }
+
   /** Whether the visit has allocated too much to run beside others that may do the same. */
   public boolean isHeavy() {
     return allocatedBytes > HEAP_BYTES / 8;

@@ -56,7 +56,7 @@ final class StepRunner implements Runner {
     execution.values.open(program.codecs());
     execution.meter.askBeforeHeavy(() -> host == null || host.allowsHeavy());
     execution.meter.askWhetherHeapFills(this::stopsForHeap);
-    execution.values.checkDecodedGrowthWith(this::requireRoomToDecode);
+    execution.values.checkDecodedGrowthWith(this::skipDecodersGarbage, this::requireRoomToDecode);
     messages = new Messages(execution);
     borrows = execution.values.borrows;
     completion = new Completion(execution, messages);
@@ -251,6 +251,16 @@ final class StepRunner implements Runner {
       throw error;
     }
     return execution.meter.verdict(execution.thrown);
+  }
+
+  /**
+   * Under a budget, only the initial values themselves count. A migration makes far more garbage,
+   * and if that stopped it, its entity would never be cached.
+   */
+  private void skipDecodersGarbage() {
+    if (isDecodingForUse && isVisiting && execution.host.isUnderBudget()) {
+      heap.skip();
+    }
   }
 
   /** Only a decoding for the visit's own use may be stopped, and none that saves a state. */

@@ -457,8 +457,8 @@ public final class Values {
   }
 
   /** See {@link ValueReader#checkGrowthWith}. */
-  public void checkDecodedGrowthWith(Runnable check) {
-    stateReader.checkGrowthWith(check);
+  public void checkDecodedGrowthWith(Runnable before, Runnable after) {
+    stateReader.checkGrowthWith(before, after);
   }
 
   /** Has that census count the states that are decoded from now on. */
