@@ -2,7 +2,7 @@
 import time
 
 from harness.network import connections, dropping
-from marks import not_in_ci, promise
+from marks import known_issue, not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -93,3 +93,20 @@ def test_a_long_error_page_is_an_answer_if_its_status_is_enough(control):
     site.call("Shop/ask")
     assert wait(lambda: len(deliveries) > 2 or (deliveries and not site.get("/v1/admin/pending")["pending"]))
     promise(len(deliveries) <= 2, site.pending_errors())
+
+
+@known_issue("tabs-4")
+@not_in_ci("the failover must end before the next report is due")
+def test_a_complete_status_counts_every_effect_after_a_failover(control):
+    site = Site(app(MAILER), workers=3).up()
+    for number in range(30):
+        site.call("Shop/mail", f"m{number}", 1)
+
+    def complete_count():
+        status = site.get("/v1/admin/status")
+        return sum(each["count"] for each in status["effectBacklogs"]) if status["hasAllReports"] else None
+
+    assert wait(lambda: complete_count() == 30)
+    if not control:
+        site.workers[1].kill()
+    promise(not wait(lambda: complete_count() not in (None, 30), 10), "a status that has all reports lacks some effects")

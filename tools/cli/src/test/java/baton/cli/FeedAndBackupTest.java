@@ -379,6 +379,23 @@ class FeedAndBackupTest {
   }
 
   @Test
+  void devsOwnDeploysCanBeUndoneApart() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addSome();
+    for (String version : List.of("two", "six")) {
+      kill();
+      start(data, version, 600);
+    }
+
+    var backup = Commands.run("backup", "--log", data, "-o", folder.resolve("backup"));
+
+    assertThat(backup.errors().lines().filter(line -> line.contains("a deploy after position")))
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aPurgeRemovesTheKeyOfAnEntityThatWoke() throws Exception {
     Path data = folder.resolve("data");
     start(data, "one", 600);

@@ -156,7 +156,12 @@ public final class RunningWorker {
   public CompletableFuture<DeployResult> deploy(DeployRequest request) {
     CompletableFuture<DeployResult> result = new CompletableFuture<>();
     engine.post(worker -> worker.deploy(request, result::complete));
-    return result;
+    // As in WorkerAdmin, new code takes a position. A start with the same code takes none.
+    return result.thenCompose(
+        outcome ->
+            outcome.refusal().isEmpty() && !outcome.wasRunning()
+                ? engine.takePosition().thenApply(_ -> outcome)
+                : result);
   }
 
   /**

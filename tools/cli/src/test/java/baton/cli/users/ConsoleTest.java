@@ -306,16 +306,7 @@ class ConsoleTest {
     await("#signature", "\\w");
     browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
     browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
-    browser.executeScript(
-        """
-        const send = fetch;
-        window.fetch = async (path, options) => {
-          const response = await send(path, options);
-          if (options.method !== 'POST') return response;
-          window.fetch = send;
-          throw new Error('the reply is lost');
-        };
-        """);
+    loseNextReply();
 
     type("arguments", "[\"ada\", \"bob\", 1]");
     await("#call-reply", "may or may not have run");
@@ -332,6 +323,32 @@ class ConsoleTest {
     await("#state", "cents");
     assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
     assertThat(textOf("#call-reply")).startsWith("This is the first reply");
+  }
+
+  @Test
+  void aReadLeavesACallInDoubt() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Desk.java"),
+        "public class Desk { @baton.Workflow(readOnly = true) public static int look() { return 1; } }");
+    openConsole();
+    await("#signature", "\\w");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    String choose = "document.forms.call.elements.workflow.value = arguments[0]";
+    loseNextReply();
+
+    browser.executeScript(choose, "Bank.transfer");
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "may or may not have run");
+    browser.executeScript(choose, "Desk.look");
+    type("arguments", "[]");
+    await("#call-reply", "asOf");
+    browser.executeScript(choose, "Bank.transfer");
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "committed");
+
+    type("key", "bob");
+    await("#state", "cents");
+    assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
   }
 
   @Test
@@ -442,6 +459,19 @@ class ConsoleTest {
             "const text = id => document.getElementById(id).innerText; return (async () => {"
                 + body
                 + "})()");
+  }
+
+  private void loseNextReply() {
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (options.method !== 'POST') return response;
+          window.fetch = send;
+          throw new Error('the reply is lost');
+        };
+        """);
   }
 
   private void failARead(int number) {

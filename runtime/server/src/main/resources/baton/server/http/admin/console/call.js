@@ -44,7 +44,8 @@ form.onsubmit = async event => {
   const {status, body, text} = await post(fields.callToken.value, id, fields.arguments.value, 'v1', 'call', ...path);
   setBusy(false);
   horizonMillis = body.horizon ?? horizonMillis;
-  const isFinal = status === 200 || status === 422;
+  // A read only echoes its ID, so it says nothing of a call that has the same.
+  const isFinal = (status === 200 || status === 422) && body.status !== 'read';
   if (status === 0 || status >= 500) idInDoubt = id;
   else if (isFinal && id === idInDoubt) idInDoubt = undefined;
   // The reason comes first, since the box may be too short for the whole reply.
@@ -57,6 +58,7 @@ const withoutSpaces = json => json.replace(/("(?:[^"\\]|\\.)*")|\s/g, '$1');
 
 /** Says whether and when the call ran, since a stored reply looks just like a new one. */
 function noteOn(id, status, reply) {
+  if (reply.status === 'read') return null;
   if (status === 409) return 'An earlier call has run under this ID. Press New call to send another.';
   if (id === idInDoubt) {
     return 'The call may or may not have run. Press Call to send it again with the same ID, or New call for another.';
