@@ -41,7 +41,7 @@ final class ReceiverResponses {
     long waitMillis = retryAfterMillis(header);
     String body = decoded.text();
     if (status / 100 == 2 || destination.answerStatuses().contains(status)) {
-      boolean isIgnored = status / 100 != 2 && isErrorPage(body, header);
+      boolean isIgnored = status / 100 != 2 && ERROR_PAGE.matcher(body).lookingAt();
       return decoded.fault() != null && isIgnored
           ? new EffectReceivers.Accepted(status, "", null, waitMillis)
           : new EffectReceivers.Accepted(status, body, decoded.fault(), waitMillis);
@@ -59,13 +59,6 @@ final class ReceiverResponses {
         status,
         status == GONE ? Math.max(waitMillis, WAIT_WHEN_GONE_MILLIS) : waitMillis,
         waitMillis > 0 && (status == TOO_MANY_REQUESTS || status == UNAVAILABLE));
-  }
-
-  /** Of a body that was too long to keep, only its declared type tells. */
-  private static boolean isErrorPage(String body, Function<String, Optional<String>> header) {
-    return body.isEmpty()
-        ? header.apply("Content-Type").orElse("").matches("(?i)text/html.*")
-        : ERROR_PAGE.matcher(body).lookingAt();
   }
 
   /** A date is measured against the receiver's own clock, if the response shows that. */

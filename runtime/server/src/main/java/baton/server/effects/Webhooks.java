@@ -8,6 +8,7 @@ import baton.steps.PendingEffect;
 import baton.steps.calls.JsonWriter;
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookSigningException;
+import java.io.ByteArrayOutputStream;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -149,29 +150,33 @@ public final class Webhooks {
 
   private EffectReceivers.Response exchange(
       StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
-    Future<HttpResponse<byte[]>> exchange = null;
+    Future<HttpResponse<Void>> exchange = null;
     AtomicReference<HttpResponse.ResponseInfo> head = new AtomicReference<>();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {
       exchange =
           http.sendAsync(
               requestFor(sender, effect, traceHeaders),
               info -> {
                 head.set(info);
-                return BodySubscribers.limiting(BodySubscribers.ofByteArray(), MAX_ANSWER_BYTES);
+                return BodySubscribers.limiting(
+                    BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(body::writeBytes)),
+                    MAX_ANSWER_BYTES);
               });
-      HttpResponse<byte[]> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<Void> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return ReceiverResponses.read(
           destinations.get(effect.name()),
           response.statusCode(),
           response.headers()::firstValue,
-          response.body());
+          body.toByteArray());
     } catch (TimeoutException | InterruptedException e) {
       exchange.cancel(true);
-      return withoutBody(effect, head.get(), "no answer within " + timeout.toMillis() + " ms");
+      return withoutBody(
+          effect, head.get(), body, "no answer within " + timeout.toMillis() + " ms");
     } catch (ExecutionException e) {
       return BODY_IN_A_204.equals(e.getCause().getMessage())
           ? new EffectReceivers.Accepted(204, "")
-          : withoutBody(effect, head.get(), e.getCause().toString());
+          : withoutBody(effect, head.get(), body, e.getCause().toString());
     } catch (WebhookSigningException | RuntimeException e) {
       return new EffectReceivers.Failed(e.toString());
     }
@@ -181,16 +186,20 @@ public final class Webhooks {
    * The status and the headers count even if the body is lost, since the effect may need none.
    *
    * @param head null if not even those came
+   * @param start what came of the body, which tells an error page from an answer
    */
   private EffectReceivers.Response withoutBody(
-      PendingEffect effect, HttpResponse.ResponseInfo head, String cause) {
+      PendingEffect effect,
+      HttpResponse.ResponseInfo head,
+      ByteArrayOutputStream start,
+      String cause) {
     return head == null
         ? new EffectReceivers.Failed(cause)
         : ReceiverResponses.read(
             destinations.get(effect.name()),
             head.statusCode(),
             head.headers()::firstValue,
-            new ResponseText("", cause));
+            new ResponseText(start.toString(StandardCharsets.UTF_8), cause));
   }
 
   private HttpRequest requestFor(

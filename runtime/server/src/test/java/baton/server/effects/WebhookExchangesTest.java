@@ -113,9 +113,16 @@ class WebhookExchangesTest {
 
   @Test
   void anOverlongErrorPageIsIgnoredLikeAShortOne() throws Exception {
-    respondWith(402, "Content-Type", "text/html; charset=utf-8", new byte[300_000]);
+    respondWith(402, "Content-Type", "text/html", "<p>".repeat(100_000).getBytes(ISO_8859_1));
 
     assertThat(post(1)).containsExactly(new Accepted(402, ""));
+  }
+
+  @Test
+  void jsonThatIsCutShortIsNoErrorPageWhateverItsType() throws Exception {
+    respondWith(402, "Content-Type", "text/html", ANSWER.repeat(20_000).getBytes(ISO_8859_1));
+
+    assertThat(((Accepted) post(1).getFirst()).bodyFault()).isNotNull();
   }
 
   @Test
