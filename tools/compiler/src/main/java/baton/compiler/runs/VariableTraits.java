@@ -21,6 +21,7 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LocalVariableNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Infers whether a Kotlin variable may be null or read-only at a wait, and whether the code after
@@ -124,13 +125,25 @@ final class VariableTraits {
   /** After a test of one read, a smart cast lets Kotlin leave the other untested. */
   private static boolean readOneProperty(AbstractInsnNode first, AbstractInsnNode second) {
     if (first instanceof FieldInsnNode a && second instanceof FieldInsnNode b) {
-      return a.owner.equals(b.owner) && a.name.equals(b.name);
+      return a.owner.equals(b.owner) && a.name.equals(b.name) && haveOneReceiver(a, b);
     }
     return first instanceof MethodInsnNode a
         && second instanceof MethodInsnNode b
         && (a.name + a.desc).matches("get\\w+\\(\\).*")
         && a.owner.equals(b.owner)
-        && a.name.equals(b.name);
+        && a.name.equals(b.name)
+        && haveOneReceiver(a, b);
+  }
+
+  /** A smart cast needs a receiver that is a variable, or a property of one. */
+  private static boolean haveOneReceiver(AbstractInsnNode first, AbstractInsnNode second) {
+    if (first.getOpcode() == Opcodes.GETSTATIC || first.getOpcode() == Opcodes.INVOKESTATIC) {
+      return true;
+    }
+    return first.getPrevious() instanceof VarInsnNode a
+            && second.getPrevious() instanceof VarInsnNode b
+        ? a.var == b.var
+        : readOneProperty(first.getPrevious(), second.getPrevious());
   }
 
   private boolean givesReadOnly(AbstractInsnNode maker) {

@@ -7,8 +7,14 @@ import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IDIV;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.IREM;
 import static org.objectweb.asm.Opcodes.LDC;
+import static org.objectweb.asm.Opcodes.LDIV;
+import static org.objectweb.asm.Opcodes.LREM;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -98,9 +104,15 @@ final class ConstructorCode {
 
   private boolean mayThrow(AbstractInsnNode instruction) {
     return switch (instruction.getOpcode()) {
-      case GETSTATIC -> false;
+      case GETFIELD -> !flow.operand(instruction, 0).isThis();
       case PUTFIELD -> !flow.operand(instruction, 1).isThis();
-      default -> instruction.getOpcode() > LDC && !(instruction instanceof VarInsnNode);
+      case IFNULL, IFNONNULL -> false;
+      case IDIV, LDIV, IREM, LREM -> true;
+      // From POP to GETSTATIC lie the stack's operations, arithmetic, comparisons and jumps.
+      default ->
+          instruction.getOpcode() > LDC
+              && !(instruction instanceof VarInsnNode)
+              && !(POP <= instruction.getOpcode() && instruction.getOpcode() <= GETSTATIC);
     };
   }
 

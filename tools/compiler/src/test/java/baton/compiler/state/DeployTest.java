@@ -472,7 +472,7 @@ class DeployTest {
   void anAssignmentInATryCountsIfNothingBeforeItCanThrow() {
     start(shop("", "0"));
     String constructor =
-        "super(key); try { most = 100; tags = new ArrayList<>(); Long.parseLong(key); } catch (NumberFormatException e) {}";
+        "super(key); try { int n = 1; if (key == null) n += n; most = 100; tags = new ArrayList<>(); Long.parseLong(key); } catch (NumberFormatException e) {}";
     accept(
         shop("long most; List<String> tags;", "Arrays.asList(most, tags)")
             .replace("super(key);", constructor));
