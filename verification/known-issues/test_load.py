@@ -279,6 +279,7 @@ def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
     assert control or site.lines("replaying"), "a snapshot always came before the kill"
 
 
+@known_issue("heaps-6")
 @not_in_ci(FILLS_HEAPS)
 def test_a_large_workers_request_may_change_many_entities_of_small_ones(control):
     site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 150)
@@ -286,7 +287,8 @@ def test_a_large_workers_request_may_change_many_entities_of_small_ones(control)
     trouble = "was lost|OutOfMemoryError"
     assert not site.lines(trouble)
     for id in "abc":
-        assert wait(lambda: site.lines(trouble) or Client(site.urls[2]).reply("Shop/use", list(range(190)), id=id, seconds=40))
+        has_ended = wait(lambda: site.lines(trouble) or Client(site.urls[2]).reply("Shop/use", list(range(190)), id=id, seconds=40))
+        promise(has_ended, "the call got no final reply")
         promise(not site.lines(trouble), site.lines(trouble))
         assert site.get("/v1/requests/" + id)["status"] == "committed"
 
