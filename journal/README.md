@@ -104,6 +104,8 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [Workers refused the right log when it came back](bug-losses-1-right-log-was-refused.md)
 - [A second old copy of the log ended a worker's objection](bug-losses-2-second-old-copy-ended-the-objection.md)
 - [A message that overtook the roster ended the generation](bug-members-1-a-message-overtakes-the-roster.md)
+- [A list of one's own got another comparator](bug-meters-1-own-list-got-another-comparator.md)
+- [A new field sent every read to a slow host](bug-meters-2-new-field-slowed-every-read.md)
 - [operator-1: a copy of a cluster's folder sent real effects](bug-operator-1-copy-of-a-folder-sent-effects.md)
 - [A purge gave up at one late trim, and kept silent about another topic](bug-operator-10-purge-gave-up.md)
 - [`baton status` succeeded while a worker was missing](bug-operator-2-status-without-a-worker.md)
@@ -181,9 +183,13 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [An `Error` behind a view ended the feed](bug-sweeps-5-error-ended-the-feed.md)
 - [A log of 0.3.0 with many adders did not replay](bug-sweeps-6-log-with-adders-did-not-replay.md)
 - [The feed gave a 410 for a mark that it kept](bug-sweeps-7-feed-gave-410-for-a-kept-mark.md)
+- [The deploys of `baton dev` had one position](bug-tabs-1-devs-deploys-had-one-position.md)
+- [A read ended the console's doubt](bug-tabs-2-a-read-ended-the-consoles-doubt.md)
+- [A new field stayed zero, and a null passed the review](bug-third-2-two-gaps-in-the-review.md)
 - [tools-1: a backup printed a position that it did not hold](bug-tools-1-backup-printed-an-open-position.md)
 - [A purge began its new files too early](bug-tools-3-purge-began-its-files-too-early.md)
 - [Undoing one deploy undid two](bug-tools-7-two-deploys-had-one-position.md)
+- [trains-1: chases filled a small heap](bug-trains-1-chases-filled-a-small-heap.md)
 - [upgrade-1: after `baton raise-version`, a kill stopped a cluster that still ran code of 0.3.0](bug-upgrade-1-old-code-stops-after-a-raise.md)
 - [An inherited workflow compiled, and aborted at every call](bug-user-1-inherited-workflow-always-aborts.md)
 - [Unedited sources, and an edit of an inner class, were refused](bug-user-10-11-enclosing-objects.md)
