@@ -468,6 +468,17 @@ class DeployTest {
     assertThat(read("ann")).isEqualTo("3");
   }
 
+  /** Stored objects should get the value, or the deploy should be refused. */
+  @Test
+  void knownIssueAnAssignmentInATryIsSkippedAfterACall() {
+    start(shop("", "0"));
+    String constructor =
+        "super(key); try { key.length(); most = 100; } catch (RuntimeException e) {}";
+    accept(shop("long most;", "most").replace("super(key);", constructor));
+
+    assertThat(read("ann")).isEqualTo("0");
+  }
+
   @Test
   void anAssignmentInATryCountsIfNothingBeforeItCanThrow() {
     start(shop("", "0"));
