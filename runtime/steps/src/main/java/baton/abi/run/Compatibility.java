@@ -181,7 +181,7 @@ public final class Compatibility {
     String name = field.getAnnotation(HasInitialiser.class).method();
     if (name.isEmpty()) {
       throw new IllegalStateException(
-          "depends on a parameter, the object, an entity or the request");
+          "depends on a parameter, the object, an entity, the request or a caught exception");
     }
     Execution execution = new Execution(program, null);
     Context outer = Context.install(execution);

@@ -1,7 +1,9 @@
 package baton.compiler.state;
 
+import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.steps.upgrade.StoredCode.Body;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,10 @@ import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MultiANewArrayInsnNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -36,8 +41,25 @@ record CodeText(Map<String, Body> bodies) {
     Map<Integer, Integer> numbers = new HashMap<>();
     IntUnaryOperator numbering = slot -> numbers.computeIfAbsent(slot, _ -> numbers.size());
     return value.stream()
-        .map(instruction -> instruction.getOpcode() + " " + operandOf(instruction, numbering))
+        .map(
+            instruction ->
+                instruction.getOpcode()
+                    + " "
+                    + operandOf(instruction, numbering)
+                    + placesOfTargets(instruction, value))
         .toList();
+  }
+
+  /** All that lie outside the code have the same place. */
+  private static List<Integer> placesOfTargets(AbstractInsnNode jump, List<AbstractInsnNode> code) {
+    List<Integer> places = new ArrayList<>();
+    for (AbstractInsnNode target : Instructions.jumpTargets(jump)) {
+      while (target.getOpcode() < 0) {
+        target = target.getNext();
+      }
+      places.add(code.indexOf(target));
+    }
+    return places;
   }
 
   /** Variables are numbered by their first use, since their slots depend on the parameters. */
@@ -46,11 +68,15 @@ record CodeText(Map<String, Body> bodies) {
       case VarInsnNode variable -> numbering.applyAsInt(variable.var);
       case IincInsnNode step -> List.of(numbering.applyAsInt(step.var), step.incr);
       case IntInsnNode number -> number.operand;
-      case LdcInsnNode constant -> constant.cst;
+      case LdcInsnNode constant -> List.of(constant.cst.getClass(), constant.cst);
       case TypeInsnNode named -> describe(named.desc);
       case FieldInsnNode field -> describe(field.owner) + "." + field.name;
-      case MethodInsnNode call -> describe(call.owner) + "." + call.name;
-      case InvokeDynamicInsnNode site -> List.of(site.bsmArgs);
+      case MethodInsnNode call ->
+          describe(call.owner) + "." + call.name + call.desc.replace(call.owner, "");
+      case InvokeDynamicInsnNode site -> List.of(site.name, site.desc, List.of(site.bsmArgs));
+      case MultiANewArrayInsnNode array -> array.desc + array.dims;
+      case TableSwitchInsnNode table -> table.min;
+      case LookupSwitchInsnNode lookup -> lookup.keys;
       default -> "";
     };
   }

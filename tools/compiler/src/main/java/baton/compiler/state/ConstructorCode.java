@@ -1,20 +1,13 @@
 package baton.compiler.state;
 
+import static org.objectweb.asm.Opcodes.ACC_MANDATED;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GETFIELD;
-import static org.objectweb.asm.Opcodes.GETSTATIC;
-import static org.objectweb.asm.Opcodes.IDIV;
-import static org.objectweb.asm.Opcodes.IFNONNULL;
-import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
-import static org.objectweb.asm.Opcodes.IREM;
-import static org.objectweb.asm.Opcodes.LDC;
-import static org.objectweb.asm.Opcodes.LDIV;
-import static org.objectweb.asm.Opcodes.LREM;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -26,13 +19,11 @@ import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Slot;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -41,6 +32,7 @@ import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.ParameterNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Frame;
@@ -51,14 +43,12 @@ final class ConstructorCode {
   final MethodFlow flow;
   final Statements statements;
   private final Hierarchy hierarchy;
-  private final CodeText text;
 
-  ConstructorCode(Method method, Hierarchy hierarchy, CodeText text) {
-    this.text = text;
+  ConstructorCode(Method method, Hierarchy hierarchy) {
     this.method = method;
     this.hierarchy = hierarchy;
     flow = new MethodFlow(method, hierarchy);
-    statements = new Statements(flow, new ImmutableValues(hierarchy));
+    statements = Statements.outermost(flow, new ImmutableValues(hierarchy));
   }
 
   /** Whether it calls another of its class's constructors, which then holds the initialisers. */
@@ -71,66 +61,36 @@ final class ConstructorCode {
                     && flow.receiver(call).isThis());
   }
 
-  /** The slice that gives the field its first value. Empty unless it always gets one. */
-  BitSet firstAssignmentOf(FieldNode field) {
-    BitSet assignments = new BitSet();
-    if (upToAssignment(field, flow::successors)
-        .noneMatch(index -> Instructions.isReturn(statements.at(index)))) {
-      upToAssignment(field, statements::targetsOf)
-          .filter(index -> accesses(index, PUTFIELD, field))
-          .forEach(assignments::set);
-    }
-    // If all are alike and no handler passes them by, the blocks around them choose nothing.
-    List<Optional<BitSet>> alone = assignments.stream().mapToObj(statements::innermostAt).toList();
-    boolean isFixed =
-        alone.stream().allMatch(Optional::isPresent)
-            && alone.stream()
-                    .map(each -> text.of(instructionsOf(each.orElseThrow())))
-                    .distinct()
-                    .count()
-                == 1
-            && upToAssignment(field, index -> targetsOutside(alone, index))
-                .noneMatch(index -> Instructions.isReturn(statements.at(index)));
-    return isFixed ? alone.getFirst().orElseThrow() : statements.feeding(assignments);
+  /** Whether the slice reads a parameter that the source declares, unlike an enclosing object. */
+  boolean readsDeclaredParameter(BitSet slice) {
+    return statements.parametersReadBy(slice).anyMatch(slot -> !isImplicit(slot));
   }
 
-  /** If one of those assignments itself throws, the deploy finds that out as it runs the copy. */
-  private List<Integer> targetsOutside(List<Optional<BitSet>> assignments, int index) {
-    return mayThrow(statements.at(index))
-            && assignments.stream().noneMatch(each -> each.orElseThrow().get(index))
-        ? statements.targetsOf(index)
-        : flow.successors(index);
+  private boolean isImplicit(int slot) {
+    List<ParameterNode> parameters =
+        Objects.requireNonNullElse(method.node().parameters, List.of());
+    Type[] types = Type.getArgumentTypes(method.node().desc);
+    // The components of a record's compact constructor are mandated too.
+    int flags = ACC_SYNTHETIC | (method.owner().recordComponents == null ? ACC_MANDATED : 0);
+    return IntStream.range(0, Math.min(types.length, parameters.size()))
+        .anyMatch(
+            i -> 1 + Code.slotOf(types, i) == slot && (parameters.get(i).access & flags) != 0);
   }
 
-  private boolean mayThrow(AbstractInsnNode instruction) {
-    return switch (instruction.getOpcode()) {
-      case GETFIELD -> !flow.operand(instruction, 0).isThis();
-      case PUTFIELD -> !flow.operand(instruction, 1).isThis();
-      case IFNULL, IFNONNULL -> false;
-      case IDIV, LDIV, IREM, LREM -> true;
-      // From POP to GETSTATIC lie the stack's operations, arithmetic, comparisons and jumps.
-      default ->
-          instruction.getOpcode() > LDC
-              && !(instruction instanceof VarInsnNode)
-              && !(POP <= instruction.getOpcode() && instruction.getOpcode() <= GETSTATIC);
-    };
+  /** The method that the instruction calls on {@code this}, if that writes the field. */
+  Optional<ConstructorCode> writerCalledAt(int index, FieldNode field) {
+    return statements.at(index) instanceof MethodInsnNode call
+            && call.getOpcode() != INVOKESTATIC
+            && flow.receiver(call).isThis()
+            && hierarchy.resolve(call) instanceof Method callee
+            && callee.owner().equals(method.owner())
+            && Instructions.of(callee.node(), FieldInsnNode.class).stream()
+                .anyMatch(each -> each.getOpcode() == PUTFIELD && each.name.equals(field.name))
+        ? Optional.of(new ConstructorCode(callee, hierarchy))
+        : Optional.empty();
   }
 
-  /** The instructions that those edges lead to while the field has not been assigned. */
-  private IntStream upToAssignment(FieldNode field, IntFunction<List<Integer>> edges) {
-    BitSet reached = new BitSet();
-    Deque<Integer> open = new ArrayDeque<>(List.of(0));
-    while (!open.isEmpty()) {
-      int index = open.remove();
-      if (!reached.get(index) && !accesses(index, PUTFIELD, field)) {
-        open.addAll(edges.apply(index));
-      }
-      reached.set(index);
-    }
-    return reached.stream();
-  }
-
-  private boolean accesses(int index, int opcode, FieldNode field) {
+  boolean accesses(int index, int opcode, FieldNode field) {
     return statements.at(index) instanceof FieldInsnNode access
         && access.getOpcode() == opcode
         && access.owner.equals(method.owner().name)

@@ -51,9 +51,7 @@ public final class FieldInitialisers {
     constructors =
         type.methods.stream()
             .filter(method -> method.name.equals("<init>"))
-            .map(
-                method ->
-                    new ConstructorCode(new Method(type, method), application.hierarchy(), text))
+            .map(method -> new ConstructorCode(new Method(type, method), application.hierarchy()))
             .toList();
     initialising = constructors.stream().filter(each -> !each.delegates()).toList();
     kotlin =
@@ -82,8 +80,8 @@ public final class FieldInitialisers {
     Map<ConstructorCode, BitSet> slices = new LinkedHashMap<>();
     for (ConstructorCode constructor : initialising) {
       BitSet slice =
-          constructor.statements.withUsersOfItsObjects(constructor.firstAssignmentOf(field));
-      if (slice.isEmpty() || (kotlin == null && constructor.statements.readsParameter(slice))) {
+          new FirstAssignment(constructor, field, text).slice(kotlin != null).orElse(null);
+      if (slice == null) {
         return;
       } else if (parameterNamed(field.name) instanceof KmValueParameter parameter
           && constructor.parameterCopiedBy(slice) instanceof Integer slot) {

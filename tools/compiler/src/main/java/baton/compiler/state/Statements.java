@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ISTORE;
 
+import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Slot;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -39,7 +41,19 @@ final class Statements {
   private final List<List<Integer>> predecessors = new ArrayList<>();
   private final Map<Integer, List<Integer>> writesByRead = new HashMap<>();
 
-  Statements(MethodFlow flow, ImmutableValues immutables) {
+  /** The instructions on a path from the entry to a return on which nothing throws. */
+  private final BitSet normalPaths;
+
+  static Statements outermost(MethodFlow flow, ImmutableValues immutables) {
+    return new Statements(flow, immutables, true);
+  }
+
+  /** The division if nothing throws. Neither a {@code try} nor a guard then holds any together. */
+  Statements withoutExceptions() {
+    return new Statements(flow, immutables, false);
+  }
+
+  private Statements(MethodFlow flow, ImmutableValues immutables, boolean hasExceptions) {
     this.immutables = immutables;
     this.flow = flow;
     size = flow.instructions().size();
@@ -50,10 +64,48 @@ final class Statements {
     for (int from = 0; from < size; from++) {
       for (int to : targetsOf(from)) {
         predecessors.get(to).add(from);
-        starts.clear(Math.min(from, to) + 1, Math.max(from + 1, to));
+      }
+    }
+    normalPaths = reachedFrom(List.of(0), flow::successors);
+    normalPaths.and(reachedFrom(returns(), this::normalPredecessorsOf));
+    for (int from = 0; from < size; from++) {
+      for (int to : hasExceptions ? targetsOf(from) : flow.successors(from)) {
+        if (hasExceptions || (normalPaths.get(from) && normalPaths.get(to))) {
+          starts.clear(Math.min(from, to) + 1, Math.max(from + 1, to));
+        }
       }
     }
     starts.set(size);
+  }
+
+  static BitSet reachedFrom(List<Integer> first, IntFunction<List<Integer>> edges) {
+    BitSet reached = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>(first);
+    while (!open.isEmpty()) {
+      int index = open.remove();
+      if (!reached.get(index)) {
+        reached.set(index);
+        open.addAll(edges.apply(index));
+      }
+    }
+    return reached;
+  }
+
+  List<Integer> returns() {
+    return IntStream.range(0, size)
+        .filter(index -> Instructions.isReturn(at(index)))
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> normalPredecessorsOf(int index) {
+    return predecessors.get(index).stream()
+        .filter(from -> flow.successors(from).contains(index))
+        .toList();
+  }
+
+  boolean isOnANormalPath(int index) {
+    return normalPaths.get(index);
   }
 
   AbstractInsnNode at(int index) {
@@ -132,8 +184,11 @@ final class Statements {
                 writesSeenBy(read).stream().allMatch(write -> write != ENTRY && slice.get(write)));
   }
 
-  boolean readsParameter(BitSet slice) {
-    return slice.stream().anyMatch(read -> writesSeenBy(read).contains(ENTRY));
+  /** Their slots. */
+  IntStream parametersReadBy(BitSet slice) {
+    return slice.stream()
+        .filter(read -> writesSeenBy(read).contains(ENTRY))
+        .map(read -> slotOf(read, false));
   }
 
   /** The instructions that may have written the variable which this one reads. */

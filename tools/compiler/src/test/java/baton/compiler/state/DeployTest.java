@@ -312,8 +312,15 @@ class DeployTest {
     start(shop("", "0"));
     String constructor =
         "super(key); try { Long.parseLong(key); valid = true; } catch (NumberFormatException e) {} finally { q = 1; }";
-    accept(shop("boolean valid; int q;", "List.of(valid, q)").replace("super(key);", constructor));
+    String next =
+        shop("boolean valid; int q;", "List.of(valid, q)").replace("super(key);", constructor);
 
+    assertThat(deploy(next, AcceptedLosses.NONE).obstacles())
+        .singleElement()
+        .asString()
+        .contains("--leave-empty Buyer.valid");
+    assertThat(deploy(next, new AcceptedLosses(Set.of(), Set.of("Buyer.valid"), false)).obstacles())
+        .isEmpty();
     assertThat(read("ann")).isEqualTo("[false, 1]");
   }
 
@@ -466,17 +473,6 @@ class DeployTest {
     accept(shop("List<int[]> bins;", "bins.get(0)[0]").replace("super(key);", constructor));
 
     assertThat(read("ann")).isEqualTo("3");
-  }
-
-  /** Stored objects should get the value, or the deploy should be refused. */
-  @Test
-  void knownIssueAnAssignmentInATryIsSkippedAfterACall() {
-    start(shop("", "0"));
-    String constructor =
-        "super(key); try { key.length(); most = 100; } catch (RuntimeException e) {}";
-    accept(shop("long most;", "most").replace("super(key);", constructor));
-
-    assertThat(read("ann")).isEqualTo("0");
   }
 
   @Test

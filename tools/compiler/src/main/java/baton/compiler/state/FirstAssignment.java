@@ -1,0 +1,178 @@
+package baton.compiler.state;
+
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IDIV;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.IREM;
+import static org.objectweb.asm.Opcodes.LDC;
+import static org.objectweb.asm.Opcodes.LDIV;
+import static org.objectweb.asm.Opcodes.LREM;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import baton.compiler.code.MethodFlow;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Finds the slice by which one constructor gives a field its first value.
+ *
+ * <p>Whether there is an initialiser is decided as if nothing threw. There is none only if the
+ * constructor can then return without an assignment, or the value depends on a parameter. Handlers
+ * decide only whether the slice can be run alone. So code that is not understood refuses a deploy,
+ * and never leaves a field empty.
+ */
+final class FirstAssignment {
+  private final ConstructorCode code;
+  private final MethodFlow flow;
+  private final Statements statements;
+  private final FieldNode field;
+  private final CodeText text;
+  private final BitSet assignments = new BitSet();
+
+  FirstAssignment(ConstructorCode code, FieldNode field, CodeText text) {
+    this.code = code;
+    this.field = field;
+    this.text = text;
+    flow = code.flow;
+    statements = code.statements;
+    indexes().filter(index -> code.accesses(index, PUTFIELD, field)).forEach(assignments::set);
+  }
+
+  /**
+   * Empty if the field has no initialiser. One that cannot be run gives a slice that does not
+   * {@linkplain ConstructorCode#standsAlone stand alone}.
+   *
+   * @param mayUseParameters whether an initialiser can read parameters, as Kotlin's can
+   */
+  Optional<BitSet> slice(boolean mayUseParameters) {
+    if (!isAlwaysMade()) {
+      indexes().filter(this::callsAnAssigningMethod).forEach(assignments::set);
+    }
+    BitSet outer = sliceOf(statements, statements::targetsOf);
+    if (!isAlwaysMade()) {
+      // A condition or a loop that stands alone comes out the same for every object.
+      return Optional.of(outer)
+          .filter(each -> !each.isEmpty() && code.standsAlone(each, field) && !mayBeCutShort(each));
+    }
+    Optional<BitSet> common = commonStatement().map(statements::withUsersOfItsObjects);
+    if (common.isPresent() || !code.readsDeclaredParameter(outer)) {
+      return Optional.of(common.orElse(outer));
+    }
+    BitSet inner = sliceOf(statements.withoutExceptions(), flow::successors);
+    if (!mayUseParameters && code.readsDeclaredParameter(inner)) {
+      return Optional.empty();
+    }
+    return Optional.of(isOnNormalPaths(inner) && !mayBeCutShort(inner) ? inner : outer);
+  }
+
+  private IntStream indexes() {
+    return IntStream.range(0, flow.instructions().size());
+  }
+
+  private boolean isAlwaysMade() {
+    return !firstAssignments(flow::successors).isEmpty()
+        && !holdsAReturn(upToAssignment(flow::successors));
+  }
+
+  private boolean callsAnAssigningMethod(int index) {
+    return code.writerCalledAt(index, field)
+        .filter(callee -> new FirstAssignment(callee, field, text).isAlwaysMade())
+        .isPresent();
+  }
+
+  private BitSet sliceOf(Statements division, IntFunction<List<Integer>> edges) {
+    return division.withUsersOfItsObjects(division.feeding(firstAssignments(edges)));
+  }
+
+  /** If all are alike and no handler passes them by, the blocks around them choose nothing. */
+  private Optional<BitSet> commonStatement() {
+    BitSet first = firstAssignments(statements::targetsOf);
+    List<BitSet> copies =
+        first.stream().mapToObj(statements::innermostAt).flatMap(Optional::stream).toList();
+    BitSet all = new BitSet();
+    copies.forEach(all::or);
+    return copies.size() == first.cardinality()
+            && copies.stream().map(each -> text.of(code.instructionsOf(each))).distinct().count()
+                == 1
+            && !holdsAReturn(upToAssignment(index -> targetsOutside(all, index)))
+        ? Optional.of(copies.getFirst())
+        : Optional.empty();
+  }
+
+  private boolean isOnNormalPaths(BitSet slice) {
+    return slice.stream()
+        .allMatch(
+            index ->
+                statements.isOnANormalPath(index)
+                    && flow.successors(index).stream().allMatch(statements::isOnANormalPath));
+  }
+
+  /** Whether code outside the slice can lead to a return past one of its parts. */
+  private boolean mayBeCutShort(BitSet slice) {
+    return slice.stream()
+        .filter(start -> start > 0 && !slice.get(start - 1))
+        .anyMatch(
+            start ->
+                holdsAReturn(
+                    Statements.reachedFrom(
+                        List.of(0),
+                        index -> index == start ? List.of() : targetsOutside(slice, index))));
+  }
+
+  /** If the slice itself throws, the deploy finds that out as it runs the copy. */
+  private List<Integer> targetsOutside(BitSet slice, int index) {
+    List<Integer> targets = new ArrayList<>(flow.successors(index));
+    if (!slice.get(index) && mayThrow(statements.at(index))) {
+      for (TryCatchBlockNode block : code.method.node().tryCatchBlocks) {
+        if (flow.indexOf(block.start) <= index && index < flow.indexOf(block.end)) {
+          targets.add(flow.indexOf(block.handler));
+          if (block.type == null) {
+            break; // A finally takes every exception, so later handlers get none from here.
+          }
+        }
+      }
+    }
+    return targets;
+  }
+
+  private boolean mayThrow(AbstractInsnNode instruction) {
+    return switch (instruction.getOpcode()) {
+      case GETFIELD -> !flow.operand(instruction, 0).isThis();
+      case PUTFIELD -> !flow.operand(instruction, 1).isThis();
+      case IFNULL, IFNONNULL -> false;
+      case IDIV, LDIV, IREM, LREM -> true;
+      // From POP to GETSTATIC lie the stack's operations, arithmetic, comparisons and jumps.
+      default ->
+          instruction.getOpcode() > LDC
+              && !(instruction instanceof VarInsnNode)
+              && !(POP <= instruction.getOpcode() && instruction.getOpcode() <= GETSTATIC);
+    };
+  }
+
+  private BitSet firstAssignments(IntFunction<List<Integer>> edges) {
+    BitSet first = upToAssignment(edges);
+    first.and(assignments);
+    return first;
+  }
+
+  /** The instructions that those edges lead to while the field has not been assigned. */
+  private BitSet upToAssignment(IntFunction<List<Integer>> edges) {
+    return Statements.reachedFrom(
+        List.of(0), index -> assignments.get(index) ? List.of() : edges.apply(index));
+  }
+
+  private boolean holdsAReturn(BitSet instructions) {
+    return statements.returns().stream().anyMatch(instructions::get);
+  }
+}
