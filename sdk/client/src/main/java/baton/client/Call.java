@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.StreamSupport;
 
 /**
  * One request, with its ID. However often it is sent, it takes effect at most once.
@@ -161,6 +162,11 @@ public final class Call<R> {
     }
   }
 
+  /** Whether a worker must leave the fields of its objects as they are given. */
+  boolean isExact() {
+    return entry.has("exact");
+  }
+
   /** The path and query of a watch of it. */
   String watchPath() {
     String key = entry.has("key") ? "/" + escape(entry.get("key").asText()) : "";
@@ -217,8 +223,16 @@ public final class Call<R> {
     for (String pointer : UnorderedArray.pointersIn(arguments)) {
       entry.withArrayProperty("unordered").add(pointer);
     }
+    if (hasObject(arguments)) {
+      entry.put("exact", true);
+    }
     return new Call<>(
         new RequestId(null), entry, workflow.resultType(), true, workflow.owner().getClassLoader());
+  }
+
+  private static boolean hasObject(JsonNode json) {
+    return json.isObject()
+        || StreamSupport.stream(json.spliterator(), false).anyMatch(Call::hasObject);
   }
 
   private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {

@@ -155,7 +155,9 @@ final class ClientJson {
         throw new IllegalStateException(e);
       }
     }
-    ExactArguments.requireRemadeAlike(value, object, type);
+    if (value instanceof Record record) {
+      ExactArguments.requireRemadeAlike(record, object, type);
+    }
     return object;
   }
 

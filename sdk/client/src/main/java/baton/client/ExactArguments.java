@@ -4,8 +4,6 @@ import baton.Entity;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -36,32 +34,17 @@ final class ExactArguments {
     }
   }
 
-  /** Makes it as a worker would, from copies of its fields. */
-  static void requireRemadeAlike(Object value, JsonNode json, JavaType type) {
-    String change = null;
+  /**
+   * Makes a record as a worker would, from copies of its fields. Only a worker knows how it makes a
+   * plain class, so it checks those itself, in a call that is marked as exact.
+   */
+  static void requireRemadeAlike(Record value, JsonNode json, JavaType type) {
     try {
-      for (Remaking way : Remaking.waysFor(value.getClass())) {
-        try {
-          Map<Field, Object> values = ResultReader.fieldsOfArgument(json, type);
-          way.setOthers(way.make(values), values);
-          way.prefer();
-          return;
-        } catch (Remaking.Changed e) {
-          change = change == null ? e.getMessage() : change;
-        } catch (InvocationTargetException e) {
-          // Either this is not the worker's way, or the call aborts there.
-        }
-      }
-      if (change == null) {
-        ArgumentBuilders.rebuild(value.getClass(), ResultReader.fieldsOfArgument(json, type));
-      }
+      Remaking.makeRecord(value.getClass(), ResultReader.fieldsOfArgument(json, type));
     } catch (Remaking.Changed e) {
-      change = e.getMessage();
+      throw refusal(value, type, e.getMessage() + ", so move that work to a method of its own");
     } catch (ReflectiveOperationException | JsonProcessingException | IllegalArgumentException e) {
-      return; // Only a worker can tell whether it can be made.
-    }
-    if (change != null) {
-      throw refusal(value, type, change + ", so move that work to a method of its own");
+      // Only a worker can tell whether it can be made.
     }
   }
 

@@ -3,6 +3,7 @@ package baton.client;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
@@ -89,8 +90,11 @@ public final class ResultWatch<R> implements AutoCloseable {
       throw new CancellationException("the watch is closed");
     } else if (connection == null) {
       URI worker = rotation.pick();
-      connection =
-          WatchConnection.open(http, worker, settings.request(worker, path).build(), millisLeft);
+      HttpRequest.Builder request = settings.request(worker, path);
+      if (read.isExact()) {
+        request.header("Baton-Exact", "true");
+      }
+      connection = WatchConnection.open(http, worker, request.build(), millisLeft);
     }
     return connection;
   }

@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
@@ -28,7 +27,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -297,51 +295,6 @@ class ClientJsonTest {
   @Test
   void equalConstantsLeaveNoDoubt() throws Exception {
     assertThat(resultOf("{}", Price.class)).isEqualTo(Price.ZERO).isEqualTo(Price.FREE);
-  }
-
-  static final class Post {
-    final String html;
-    final String author;
-
-    Post(String by, String text) {
-      author = by.toUpperCase(Locale.ROOT);
-      html = text.replace("&", "&amp;");
-    }
-  }
-
-  @Test
-  void aConstructorIsCheckedAlthoughItsParametersAreNotNamedAfterFields() {
-    assertRefused(new Post("ann", "R&D"), Post.class);
-    assertThat(ClientJson.toJson(new Post("ann", "b"), typeOf(Post.class)))
-        .hasToString("{\"html\":\"b\",\"author\":\"ANN\"}");
-  }
-
-  static final class Address {
-    static final AtomicInteger MADE = new AtomicInteger();
-
-    final String street;
-    final String town;
-    final String region;
-    final String country;
-
-    Address(String a, String b, String c, String d) {
-      MADE.incrementAndGet();
-      country = a;
-      region = b;
-      town = c;
-      street = d;
-    }
-  }
-
-  @Test
-  void theOrderOfAConstructorsParametersIsNotSoughtForEachObject() {
-    Address address = new Address("a", "b", "c", "d");
-    ClientJson.toJson(address, typeOf(Address.class));
-    Address.MADE.set(0);
-
-    ClientJson.toJson(address, typeOf(Address.class));
-
-    assertThat(Address.MADE).hasValue(1);
   }
 
   static final class SoldOut {

@@ -69,8 +69,9 @@ public final class CompiledTestkit extends Testkit {
   }
 
   @Override
-  public Reply run(String requestId, Facts facts, Call call) {
-    byte[] callBytes = encode(call, UnorderedArrays.NONE);
+  Reply run(String requestId, Facts facts, Call call, boolean isExact) {
+    byte[] encoded = encode(call, UnorderedArrays.NONE);
+    byte[] callBytes = isExact ? program.catalogue().markExact(encoded) : encoded;
     // As on a worker, a read has no ID, and is undone along with any cache that it has filled.
     boolean isRead = program.catalogue().isRead(callBytes);
     return onDeepStack(

@@ -65,7 +65,7 @@ final class PlainTestkit extends Testkit {
   }
 
   @Override
-  public Reply run(String requestId, Facts facts, Call call) {
+  Reply run(String requestId, Facts facts, Call call, boolean isExact) {
     var _ = encode(call, UnorderedArrays.NONE);
     Method workflow = application.workflow(call);
     return transact(
@@ -74,7 +74,7 @@ final class PlainTestkit extends Testkit {
             requestId,
             facts,
             workflow.getDeclaringClass(),
-            () -> isRead(call) ? read(workflow, call) : invoke(workflow, call)));
+            () -> isRead(call) ? read(workflow, call, isExact) : invoke(workflow, call, isExact)));
   }
 
   @Override
@@ -274,27 +274,27 @@ final class PlainTestkit extends Testkit {
     return application.workflow(call).getAnnotation(Workflow.class).readOnly();
   }
 
-  private Reply read(Method workflow, Call call) {
+  private Reply read(Method workflow, Call call, boolean isExact) {
     world.makeReadOnly();
-    Reply reply = invoke(workflow, call);
+    Reply reply = invoke(workflow, call, isExact);
     return Rollback.restoreAndCompare() || world.hasChanges()
         ? Reply.aborted(Unsupported.class.getName(), World.PROBLEM_WITH_READ)
         : reply;
   }
 
-  private Reply invoke(Method workflow, Call call) {
+  private Reply invoke(Method workflow, Call call, boolean isExact) {
     try {
       Entity target =
           call.key() == null
               ? null
               : Arguments.entity(application.entityClass(call.className()), call.key());
+      Class<?> owner = target == null ? workflow.getDeclaringClass() : target.getClass();
       Object result =
           workflow.invoke(
               target,
-              arguments.read(
-                  target == null ? workflow.getDeclaringClass() : target.getClass(),
-                  workflow,
-                  call.argumentsJson()));
+              isExact
+                  ? arguments.readExactly(owner, workflow, call.argumentsJson())
+                  : arguments.read(owner, workflow, call.argumentsJson()));
       return Reply.returning(results.written(result, workflow.getGenericReturnType()));
     } catch (InvocationTargetException thrown) {
       return Reply.abortedBy(thrown.getCause());

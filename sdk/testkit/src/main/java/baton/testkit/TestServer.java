@@ -74,15 +74,17 @@ public final class TestServer implements AutoCloseable {
             entry.path("key").textValue(),
             entry.path("method").asText(),
             entry.has("args") ? entry.get("args").toString() : "[]");
+    boolean isExact = entry.path("exact").booleanValue();
     try {
       if (testkit.isRead(call)) {
-        ObjectNode reply = run(id, call).put("status", "read");
+        ObjectNode reply = run(id, call, isExact).put("status", "read");
         return reply.set("asOf", reply.remove("position"));
       }
       Set<String> pointers = new HashSet<>();
       entry.path("unordered").forEach(pointer -> pointers.add(pointer.asText()));
       byte[] identity = identityOf(call, UnorderedArrays.at(pointers));
-      Answered first = answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call)));
+      Answered first =
+          answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call, isExact)));
       boolean isRetry =
           Arrays.equals(first.identity, identity)
               || IntStream.range(0, UnorderedArrays.GUESSES)
@@ -101,9 +103,9 @@ public final class TestServer implements AutoCloseable {
     return CallBytes.identity(testkit.encode(call, unordered));
   }
 
-  private ObjectNode run(String id, Call call) {
+  private ObjectNode run(String id, Call call, boolean isExact) {
     synchronized (testkit) {
-      Reply reply = testkit.run(id, testkit.time(), call);
+      Reply reply = testkit.run(id, testkit.nextFacts(testkit.time()), call, isExact);
       ObjectNode json =
           Json.NODES
               .objectNode()

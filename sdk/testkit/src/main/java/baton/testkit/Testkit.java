@@ -66,7 +66,12 @@ public abstract class Testkit {
   }
 
   /** Runs a transaction under exactly these facts. */
-  public abstract Reply run(String requestId, Facts facts, Call call);
+  public final Reply run(String requestId, Facts facts, Call call) {
+    return run(requestId, facts, call, false);
+  }
+
+  /** An exact call has the fields of a client's objects, which must end as they are given. */
+  abstract Reply run(String requestId, Facts facts, Call call, boolean isExact);
 
   /**
    * Runs a wake or an answer as a cluster does. The application never sees that request ID, which
@@ -177,7 +182,7 @@ public abstract class Testkit {
     return run(requestId, nextFacts(time), call);
   }
 
-  private Facts nextFacts(Instant time) {
+  Facts nextFacts(Instant time) {
     if (time.isBefore(this.time)) {
       throw new IllegalArgumentException("time never goes back, and it is already " + this.time);
     }

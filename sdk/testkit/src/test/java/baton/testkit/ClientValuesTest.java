@@ -8,6 +8,7 @@ import baton.client.Call;
 import baton.client.Rejected;
 import baton.client.UnreadableResult;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import values.ClientSamples;
 import values.ClientSamples.Caption;
 import values.ClientSamples.Comment;
 import values.ClientSamples.Money;
+import values.Fees;
 
 /** The Java client gives exactly the other side's value, or says that it cannot. */
 @ParameterizedClass
@@ -81,7 +83,8 @@ class ClientValuesTest {
     assertUnreadable(Call.of(ClientSamples::comment, "R&D"));
     assertThatThrownBy(() -> Call.of(ClientSamples::post, new Comment("R&D"), new Caption("b")))
         .hasMessageContaining("changes 'html'");
-    assertThatThrownBy(() -> Call.of(ClientSamples::post, new Comment("a"), new Caption("R&D")))
+    assertThatThrownBy(
+            () -> client.call(Call.of(ClientSamples::post, new Comment("a"), new Caption("R&D"))))
         .hasMessageContaining("changes 'html'");
   }
 
@@ -140,8 +143,51 @@ class ClientValuesTest {
   @Test
   void aSetterOrAConstructorOfOtherTypesDoesNotChangeAValueTwice() {
     assertThat(client.call(tag("a", "b"))).isEqualTo("ab");
-    assertThatThrownBy(() -> tag("R&D", "b")).hasMessageContaining("changes 'html'");
-    assertThatThrownBy(() -> tag("a", "R&D")).hasMessageContaining("changes 'html'");
+    assertThatThrownBy(() -> client.call(tag("R&D", "b"))).hasMessageContaining("changes 'html'");
+    assertThatThrownBy(() -> client.call(tag("a", "R&D"))).hasMessageContaining("changes 'html'");
+  }
+
+  @Test
+  void aPlainObjectArrivesAsItIsOrIsRefusedWhicheverWayAWorkerMakesIt() {
+    assertThat(payments(5)).allSatisfy(call -> assertThat(client.call(call)).isEqualTo(5));
+    assertThat(payments(1000))
+        .allSatisfy(
+            call ->
+                assertThatThrownBy(() -> client.call(call))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageMatching(
+                        ".*(fields changes '(cents|fees)'|cents cannot be given).*"));
+  }
+
+  private static List<Call<Long>> payments(long cents) {
+    return List.of(
+        Call.of(Fees::byFactory, Fees.ByFactory.of(cents)),
+        Call.of(Fees::built, new Fees.Built.Builder().cents(cents).build()),
+        Call.of(Fees::copied, new Fees.Copied.Builder().cents(cents).build()),
+        Call.of(Fees::gift, new Fees.Gift.Builder().cents(cents).note("a").build()),
+        Call.of(Fees::renamed, new Fees.Renamed(cents, "ann")),
+        Call.of(Fees::counted, Fees.counting(cents)),
+        Call.of(Fees::bill, new Fees.Bill(List.of(new Fees.Line(cents)))));
+  }
+
+  @Test
+  void aMethodThatNoWorkerCallsIsNoReasonToRefuseAndNorIsACopy() {
+    var price = Fees.Price.of(3);
+    var list =
+        new Fees.PriceList(List.of("b", "a", "c"), Map.of("a", price, "b", price), new int[] {1});
+
+    assertThat(client.call(Call.of(Fees::listed, list))).isEqualTo(300);
+  }
+
+  @Test
+  void aRetryNeedNotSayThatItIsExact() {
+    Call<Long> typed = Call.of(Fees::byFactory, Fees.ByFactory.of(5)).withId("a");
+    var arguments = JsonNodeFactory.instance.arrayNode();
+    arguments.addObject().put("cents", 5);
+
+    assertThat(client.call(typed)).isEqualTo(5);
+    assertThat(client.call(Call.named("Fees", null, "byFactory", arguments).withId("a")))
+        .hasToString("5");
   }
 
   private static Call<String> tag(String constructed, String set) {

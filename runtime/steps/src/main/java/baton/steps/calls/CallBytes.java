@@ -32,6 +32,11 @@ public final class CallBytes {
 
   static final int HAS_COLLECTION = 16;
 
+  /** Its plain objects are {@link ExactObjects}. That is no part of its identity. */
+  static final int IS_EXACT = 32;
+
+  private static final int NOT_OF_IDENTITY = HAS_NEGATIVE_ZERO | HAS_DECIMAL | IS_EXACT;
+
   /**
    * The text of the DECIMAL that stands for a number such as {@code -0.0} in a float or a double.
    * No BigDecimal prints so. Baton 0.2 logged such a number as zero, and a retry of that call must
@@ -72,13 +77,13 @@ public final class CallBytes {
    * decimal more trailing zeros. Usually this returns the very array that was passed in.
    */
   public static byte[] identity(byte[] call) {
-    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | HAS_NEGATIVE_ZERO | HAS_DECIMAL)) == 0) {
+    if (call.length == 0 || (call[0] & (HAS_SET_OR_MAP | NOT_OF_IDENTITY)) == 0) {
       return call;
     }
     try {
       ByteReader in = atArguments(call);
       ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
-      out.array()[0] &= ~(HAS_NEGATIVE_ZERO | HAS_DECIMAL);
+      out.array()[0] &= ~NOT_OF_IDENTITY;
       while (in.hasMore()) {
         copySorted(in, out);
       }

@@ -359,6 +359,17 @@ public final class Catalogue {
         : null;
   }
 
+  /**
+   * Marks a call that this catalogue has just encoded as one of {@link ExactObjects}, and returns
+   * it. Workers of 0.3.0 would ignore the mark, so their jars get none.
+   */
+  public byte[] markExact(byte[] call) {
+    if (shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+      call[0] |= CallBytes.IS_EXACT;
+    }
+    return call;
+  }
+
   /** Whether a call that this catalogue has encoded is of a read-only workflow. */
   public boolean isRead(byte[] call) {
     return hasReads && open(call).endpoint().isReadOnly();

@@ -120,6 +120,10 @@ public final class PlainClass {
     return maker.fields.isEmpty() ? 1 : 2 + fields.size() - maker.fields.size();
   }
 
+  Field fieldNamed(String name) {
+    return fields.get(name);
+  }
+
   /** Why no object can be made from the fields of these names, or null if one may be. */
   public String problemWith(Set<String> given) {
     if (makers.isEmpty()) {

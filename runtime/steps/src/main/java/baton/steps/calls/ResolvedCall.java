@@ -27,7 +27,15 @@ public final class ResolvedCall {
   private final byte[] call;
   private final int bodyOffset;
 
+  /** Null but in the copy that builds the arguments of an exact call, once. */
+  private final ExactObjects exact;
+
   ResolvedCall(Endpoint endpoint, byte[] call, int bodyOffset) {
+    this(endpoint, call, bodyOffset, null);
+  }
+
+  private ResolvedCall(Endpoint endpoint, byte[] call, int bodyOffset, ExactObjects exact) {
+    this.exact = exact;
     this.endpoint = endpoint;
     this.call = call;
     this.bodyOffset = bodyOffset;
@@ -45,6 +53,22 @@ public final class ResolvedCall {
    * @throws StaleCall if the types have changed since the call was accepted
    */
   public Object[] arguments(Resolver resolver) {
+    if ((call[0] & CallBytes.IS_EXACT) == 0) {
+      return build(resolver);
+    }
+    ExactObjects objects = new ExactObjects();
+    Object[] arguments = new ResolvedCall(endpoint, call, bodyOffset, objects).build(resolver);
+    try {
+      objects.requireAsGiven();
+    } catch (InvocationTargetException e) {
+      throw ResolvedCall.<RuntimeException>unchecked(e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new StaleCall(e.getMessage());
+    }
+    return arguments;
+  }
+
+  private Object[] build(Resolver resolver) {
     try {
       ByteReader in = new ByteReader(call, bodyOffset, call.length - bodyOffset);
       int first = endpoint.isStatic() ? 0 : 1;
@@ -209,7 +233,7 @@ public final class ResolvedCall {
         if (plainClass.problemWith(given.keySet()) instanceof String problem) {
           throw new StaleCall(problem);
         }
-        return plainClass.make(given);
+        return exact == null ? plainClass.make(given) : exact.make(plainClass, given);
       }
       Object plain = shape.form == JsonKind.PLAIN ? shape.constructor().newInstance() : null;
       for (int i = 0; i < members.length; i++) {

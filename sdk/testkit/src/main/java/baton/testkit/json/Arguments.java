@@ -4,6 +4,7 @@ import baton.Effect;
 import baton.Entity;
 import baton.NotFound;
 import baton.World;
+import baton.steps.calls.ExactObjects;
 import baton.steps.calls.MergedKeys;
 import baton.steps.calls.PlainClass;
 import baton.testkit.state.Fields;
@@ -59,8 +60,25 @@ public final class Arguments {
   private final DeclaredTypes types = new DeclaredTypes();
   private final Function<String, Class<? extends Entity>> entityClasses;
 
+  /** Null but in the copy that reads the arguments of one exact call. */
+  private final ExactObjects exact;
+
   public Arguments(Function<String, Class<? extends Entity>> entityClassesBySimpleName) {
-    this.entityClasses = entityClassesBySimpleName;
+    this(entityClassesBySimpleName, null);
+  }
+
+  private Arguments(Function<String, Class<? extends Entity>> entityClasses, ExactObjects exact) {
+    this.entityClasses = entityClasses;
+    this.exact = exact;
+  }
+
+  /** As {@link #read}, for a call of {@link ExactObjects}. */
+  public Object[] readExactly(Class<?> owner, Method method, String json)
+      throws ReflectiveOperationException {
+    ExactObjects objects = new ExactObjects();
+    Object[] values = new Arguments(entityClasses, objects).read(owner, method, json);
+    objects.requireAsGiven();
+    return values;
   }
 
   /** The owner is the class that the call names, which may have inherited the method. */
@@ -229,6 +247,6 @@ public final class Arguments {
     if (plainClass.problemWith(given.keySet()) instanceof String problem) {
       throw new IllegalArgumentException(problem);
     }
-    return plainClass.make(given);
+    return exact == null ? plainClass.make(given) : exact.make(plainClass, given);
   }
 }

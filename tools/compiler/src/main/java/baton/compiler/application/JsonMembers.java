@@ -6,6 +6,7 @@ import baton.abi.FromJson;
 import baton.compiler.application.ValueClasses.Check;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,7 +126,9 @@ public final class JsonMembers {
       boolean othersSuffice =
           built.stream()
               .allMatch(
-                  name -> canBeSet(name) || others.stream().anyMatch(m -> m.fields.contains(name)));
+                  name ->
+                      (canBeSet(name) && !isFinalScalar(fields.get(name)))
+                          || others.stream().anyMatch(m -> m.fields.contains(name)));
       if (othersSuffice && visibility(others) == PUBLIC) {
         return false;
       }
@@ -343,6 +346,13 @@ public final class JsonMembers {
   private boolean canBeSet(String name) {
     FieldNode field = fields.get(name);
     return hasMark(field.visibleAnnotations) || hasSetter(field);
+  }
+
+  /** A field that is final can be given a value only by filling it. */
+  private static boolean isFinalScalar(FieldNode field) {
+    return (field.access & ACC_FINAL) != 0
+        && !accepts(Type.getType(Collection.class), field)
+        && !accepts(Type.getType(Map.class), field);
   }
 
   private boolean hasSetter(FieldNode field) {

@@ -16,6 +16,9 @@ import java.nio.charset.StandardCharsets;
  * that was acknowledged before it was asked for.
  */
 public final class WatchRoutes {
+  /** As "exact" in a batch. It is a header since older workers refuse an unknown parameter. */
+  private static final String EXACT_HEADER = "Baton-Exact";
+
   private final Backend backend;
   private final CallRoutes calls;
   private final WatchTable watches;
@@ -34,6 +37,7 @@ public final class WatchRoutes {
     Query query = keyInPath == null ? new Query(uri, "args") : new Query(uri, "args", "key");
     String key = keyInPath == null ? null : query.key(keyInPath);
     String arguments = query.text("args").orElse("[]");
+    boolean isExact = exchange.head.headers().contains(EXACT_HEADER, "true", false);
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {
@@ -51,7 +55,7 @@ public final class WatchRoutes {
                 BadCall.quote(className + "." + method)
                     + " is not read-only, so it cannot be watched");
           }
-          return call;
+          return isExact ? catalogue.markExact(call) : call;
         },
         (call, reply) ->
             WatchTable.hasRun(reply)

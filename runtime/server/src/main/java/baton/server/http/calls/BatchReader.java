@@ -136,6 +136,7 @@ final class BatchReader {
         case "method" -> draft.method = naming(field, draft);
         case "args" -> arguments(draft);
         case "unordered" -> unordered(draft);
+        case "exact" -> exact(draft);
         default -> json.skipChildren();
       }
     }
@@ -207,6 +208,14 @@ final class BatchReader {
     draft.unordered = UnorderedArrays.at(pointers);
   }
 
+  private void exact(Draft draft) throws IOException {
+    draft.isExact = json.currentToken() == JsonToken.VALUE_TRUE;
+    if (!json.currentToken().isBoolean()) {
+      draft.fault = Refusal.malformed("'exact' must be true or false");
+      json.skipChildren();
+    }
+  }
+
   private int offset() {
     return offsets.byteOffsetOf(json.currentTokenLocation().getCharOffset());
   }
@@ -229,7 +238,7 @@ final class BatchReader {
     if (draft.id == null && !catalogue.isRead(call)) {
       throw RequestIds.INVALID;
     }
-    return CallEntry.of(draft.id, call, catalogue);
+    return CallEntry.of(draft.id, draft.isExact ? catalogue.markExact(call) : call, catalogue);
   }
 
   private byte[] encode(Draft draft) {
@@ -253,6 +262,7 @@ final class BatchReader {
     int argumentsLength;
     byte[] call;
     UnorderedArrays unordered = UnorderedArrays.NONE;
+    boolean isExact;
     Refusal fault;
   }
 
