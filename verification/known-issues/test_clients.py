@@ -120,7 +120,6 @@ def test_a_slow_read_returns_in_a_busy_java_client(control):
     promise(not error, f"a read of {seconds:.0f} s gave {error}")
 
 
-@known_issue("apps-1")
 @downloads(KOTLIN)
 def test_an_unsigned_number_of_kotlin_keeps_its_value(control):
     cents = 2_000_000_000 if control else 3_000_000_000

@@ -223,16 +223,21 @@ public final class Call<R> {
     for (String pointer : UnorderedArray.pointersIn(arguments)) {
       entry.withArrayProperty("unordered").add(pointer);
     }
-    if (hasObject(arguments)) {
+    if (mayArriveChanged(arguments)) {
       entry.put("exact", true);
     }
     return new Call<>(
         new RequestId(null), entry, workflow.resultType(), true, workflow.owner().getClassLoader());
   }
 
-  private static boolean hasObject(JsonNode json) {
+  /**
+   * An object is made again, and a negative number may be the bits of one of Kotlin's unsigned
+   * ones.
+   */
+  private static boolean mayArriveChanged(JsonNode json) {
     return json.isObject()
-        || StreamSupport.stream(json.spliterator(), false).anyMatch(Call::hasObject);
+        || json.longValue() < 0
+        || StreamSupport.stream(json.spliterator(), false).anyMatch(Call::mayArriveChanged);
   }
 
   private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {

@@ -16,9 +16,11 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigInteger;
 import java.time.ZoneId;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -106,6 +108,8 @@ final class ResultReader {
           : OptionalDouble.of(MAPPER.treeToValue(json, double.class));
     } else if (json.isNull()) {
       return null;
+    } else if (raw.isPrimitive() && details.path(place).asText().equals("unsigned")) {
+      return bitsOfUnsigned(json.bigIntegerValue(), raw);
     } else if (raw == BitSet.class) {
       BitSet bits = new BitSet();
       json.forEach(index -> bits.set(index.asInt()));
@@ -157,6 +161,21 @@ final class ResultReader {
     }
     JavaType actual = actualType(type, place);
     return json.isTextual() ? readEntity(json.asText(), actual) : readFields(json, actual, place);
+  }
+
+  /** Kotlin holds an unsigned number in the signed type of the same size, with the top bit set. */
+  private static Object bitsOfUnsigned(BigInteger value, Class<?> primitive) {
+    Object bits =
+        switch (value.bitLength()) {
+          case Byte.SIZE -> (Object) value.byteValue();
+          case Short.SIZE -> (Object) value.shortValue();
+          case Integer.SIZE -> (Object) value.intValue();
+          default -> (Object) value.longValue();
+        };
+    require(
+        MethodType.methodType(primitive).wrap().returnType().isInstance(bits),
+        "an unsigned number is of another size");
+    return bits;
   }
 
   private Object readOpen(JsonNode json, JavaType declared, String place)

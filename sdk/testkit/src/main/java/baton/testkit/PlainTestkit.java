@@ -295,7 +295,7 @@ final class PlainTestkit extends Testkit {
               isExact
                   ? arguments.readExactly(owner, workflow, call.argumentsJson())
                   : arguments.read(owner, workflow, call.argumentsJson()));
-      return Reply.returning(results.written(result, workflow.getGenericReturnType()));
+      return Reply.returning(results.writtenResult(result, workflow));
     } catch (InvocationTargetException thrown) {
       return Reply.abortedBy(thrown.getCause());
     } catch (ReflectiveOperationException e) {

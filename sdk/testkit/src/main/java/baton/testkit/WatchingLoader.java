@@ -8,6 +8,7 @@ import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.LazyFill;
 import baton.compiler.application.Substitutes;
+import baton.compiler.application.UnsignedMarks;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +156,7 @@ final class WatchingLoader extends ResourceLoader {
               : null;
     }
     JsonMembers.mark(lineage, this::parse, this::hasCallers);
+    new UnsignedMarks(this::parse).mark(lineage.getFirst());
     return lineage.getFirst();
   }
 

@@ -82,14 +82,17 @@ class NewProjectTest {
     Path project = folder.resolve("my shop");
     assertThat(Main.commandLine().execute("new", "--kotlin", project.toString())).isZero();
     Path sources = Path.of("src/test/resources/kotlin");
-    for (String file : new String[] {"Sale.kt", "SaleTest.kt", "Library.kt", "LibraryTest.kt"}) {
+    for (String file :
+        new String[] {
+          "Sale.kt", "SaleTest.kt", "Library.kt", "LibraryTest.kt", "Meter.kt", "MeterTest.kt"
+        }) {
       String tree = file.endsWith("Test.kt") ? "test" : "main";
       Files.copy(sources.resolve(file), project.resolve("src/" + tree + "/kotlin/myshop/" + file));
     }
 
     Build build = maven(project, "test");
     assertThat(build.exitCode()).as(build.output()).isZero();
-    assertThat(build.output()).contains("Tests run: 4, Failures: 0, Errors: 0");
+    assertThat(build.output()).contains("Tests run: 5, Failures: 0, Errors: 0");
   }
 
   @Test

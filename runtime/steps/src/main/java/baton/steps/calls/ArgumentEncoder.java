@@ -160,7 +160,9 @@ final class ArgumentEncoder {
       case VALUE_NULL -> tag(CallBytes.NULL, !shape.raw.isPrimitive(), shape);
       case VALUE_TRUE, VALUE_FALSE -> truth(token == JsonToken.VALUE_TRUE, shape);
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-        if (!(isFraction(shape) && negativeZero(json.getText(), shape))) {
+        if (shape.isUnsigned) { // Its range depends on whether the call is exact.
+          number(readNumber(shape.shapes.of(BigInteger.class)), shape);
+        } else if (!(isFraction(shape) && negativeZero(json.getText(), shape))) {
           number(readNumber(shape), shape);
         }
       }

@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.Workflow;
 import baton.abi.EntityType;
+import baton.abi.Unsigned;
 import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -48,12 +49,17 @@ public final class Endpoint {
     nameOfRead = CallBytes.nameOfRead(signature);
     encodedSignature = new ByteWriter().writeString(signature).toByteArray();
     targetType = isStatic() ? null : shapes.entityClass(owner.getSimpleName()).type();
-    result = shapes.resolve(method.getGenericReturnType(), shapes.of(owner));
+    result =
+        shapes.asMarked(
+            shapes.resolve(method.getGenericReturnType(), shapes.of(owner)),
+            method,
+            Unsigned.VALUE);
     Parameter[] declared = method.getParameters();
     parameters = new Member[declared.length];
     for (int i = 0; i < declared.length; i++) {
       Shape shape = shapes.resolve(declared[i].getParameterizedType(), shapes.of(owner));
-      parameters[i] = new Member(declared[i].getName(), shape, null, i, i == 0);
+      parameters[i] =
+          new Member(declared[i].getName(), shapes.asMarked(shape, method, i), null, i, i == 0);
     }
   }
 

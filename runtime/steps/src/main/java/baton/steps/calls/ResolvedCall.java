@@ -6,6 +6,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -87,6 +88,10 @@ public final class ResolvedCall {
 
   private Object value(ByteReader in, Shape shape, Resolver resolver) {
     int tag = in.readByte();
+    if (shape.isUnsigned && tag != CallBytes.NULL) {
+      Object number = value(tag, in, shape.shapes.of(BigInteger.class), resolver);
+      return UnsignedNumbers.bitsOf((BigInteger) number, shape.raw, exact != null);
+    }
     // The commonest arguments, which need no conversion and no check.
     if (tag == CallBytes.STRING && shape.raw == String.class) {
       return in.readString();

@@ -56,6 +56,7 @@ public final class ResultDetails {
       if (shape.hasSubclass
           || shape.raw == Date.class
           || shape.isOpen
+          || shape.isUnsigned
           || (shape.raw == Pattern.class && givesAllDetails(shape))
           || mayBeSorted(shape)
           || isOwnInterface(shape)
@@ -110,6 +111,8 @@ public final class ResultDetails {
     if (value instanceof Date date) {
       begin();
       add(Long.toString(date.getTime()));
+    } else if (declared.isUnsigned && UnsignedNumbers.hasTopBit(value)) {
+      add(UnsignedNumbers.DETAIL);
     } else if (value instanceof Pattern pattern && givesAllDetails(declared)) {
       add(Integer.toString(pattern.flags()));
     } else if (isOfSubclass(value, declared) || isObjectOfAnInterface(value, declared)) {

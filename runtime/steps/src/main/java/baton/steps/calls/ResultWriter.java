@@ -9,6 +9,7 @@ import baton.abi.values.Barriers;
 import baton.abi.values.Context;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Array;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
@@ -74,6 +75,11 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
 
   @Override
   public void putLong(Member member, long value) {
+    if (value < 0 && member.shape().isUnsigned) {
+      putObject(
+          member, UnsignedNumbers.bitsOf(BigInteger.valueOf(value), member.shape().raw, true));
+      return;
+    }
     requireRoomToNest();
     out.raw(member.label).number(value);
   }
@@ -129,6 +135,8 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     }
     if (value instanceof String text) {
       out.string(text);
+    } else if (declared.isUnsigned) {
+      out.ascii(UnsignedNumbers.valueOf((Number) value).toString());
     } else if (value instanceof Integer number) {
       out.number(number);
     } else if (value instanceof Entity entity && declared.form == JsonKind.ENTITY) {

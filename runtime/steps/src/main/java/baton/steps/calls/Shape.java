@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.abi.Unsigned;
 import baton.steps.release.CompilerRelease;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -41,6 +42,8 @@ public final class Shape {
   /** Whether a reply has {@link ClassDetails} for it. Those of earlier jars replay without them. */
   final boolean isOpen;
 
+  final boolean isUnsigned;
+
   private volatile Shape element;
   private volatile Shape key;
   private volatile Shape usualInstance;
@@ -55,6 +58,11 @@ public final class Shape {
   private volatile Boolean mayNeedDetails;
 
   Shape(Shapes shapes, Class<?> raw, List<Shape> arguments) {
+    this(shapes, raw, arguments, false);
+  }
+
+  Shape(Shapes shapes, Class<?> raw, List<Shape> arguments, boolean isUnsigned) {
+    this.isUnsigned = isUnsigned;
     this.shapes = shapes;
     this.raw = raw;
     this.arguments = arguments;
@@ -94,6 +102,11 @@ public final class Shape {
 
   public JsonKind form() {
     return form;
+  }
+
+  /** Whether it is an {@link Unsigned} primitive. */
+  public boolean isUnsigned() {
+    return isUnsigned;
   }
 
   /** What an array, collection or optional holds, or a map's values. Object for anything else. */
@@ -204,7 +217,9 @@ public final class Shape {
       List<Member> found = new ArrayList<>();
       fields.forEach(
           (name, field) -> {
-            Shape shape = shapes.resolve(field.getGenericType(), this);
+            Shape shape =
+                shapes.asMarked(
+                    shapes.resolve(field.getGenericType(), this), field, Unsigned.VALUE);
             found.add(new Member(name, shape, field, sortedNames.indexOf(name), found.isEmpty()));
           });
       members = found.toArray(Member[]::new);
@@ -280,7 +295,9 @@ public final class Shape {
   @Override
   public String toString() {
     if (form == JsonKind.ARRAY || arguments.isEmpty()) {
-      return form == JsonKind.ARRAY ? element() + "[]" : raw.getSimpleName();
+      return form == JsonKind.ARRAY
+          ? element() + "[]"
+          : (isUnsigned ? "unsigned " : "") + raw.getSimpleName();
     }
     List<String> names = arguments.stream().map(Shape::toString).toList();
     return raw.getSimpleName() + "<" + String.join(", ", names) + ">";

@@ -5,6 +5,7 @@ import baton.abi.FromJson;
 import baton.abi.JdkNames;
 import baton.abi.Memoising;
 import baton.steps.release.CompilerRelease;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -47,6 +48,7 @@ final class Shapes {
   private final Predicate<Class<?>> applicationClasses;
   private final Map<String, EntityClass> entityClasses = new HashMap<>();
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Shape> unsigned = new ConcurrentHashMap<>();
   private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
 
   Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, CompilerRelease compiler) {
@@ -101,6 +103,16 @@ final class Shapes {
     }
     List<Shape> arguments = raw.isArray() ? List.of(of(raw.componentType())) : List.of();
     return bare.computeIfAbsent(raw, _ -> new Shape(this, raw, arguments));
+  }
+
+  /** The shape, or its unsigned counterpart if that place of a field or workflow is so marked. */
+  Shape asMarked(Shape shape, AnnotatedElement member, int place) {
+    if (!UnsignedNumbers.isMarked(member, place)) {
+      return shape;
+    }
+    return shape.form == JsonKind.ARRAY
+        ? intern(shape.raw, List.of(asMarked(shape.element(), member, place)))
+        : unsigned.computeIfAbsent(shape.raw, raw -> new Shape(this, raw, List.of(), true));
   }
 
   /** What a type means where it is written inside {@code owner} or one of its supertypes. */

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.Entity;
 import baton.RunStatus;
 import baton.abi.OwnSerialForm;
+import baton.abi.Unsigned;
 import baton.abi.codec.EncodableThrowable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.PendingEffect;
@@ -246,7 +247,7 @@ public final class StateJson {
           && !HiddenMembers.isLockId(field.getKey())
           && (length == Length.SHORT || isExported(field.getValue(), owner))) {
         json.writeFieldName(field.getKey());
-        write(StoredClasses.read(field.getValue(), owner), field.getValue().getGenericType());
+        writeValueOf(field.getValue(), owner);
       }
     }
     if (StoredClasses.standInBeneath(owner.getClass()) instanceof Class<?> base) {
@@ -263,6 +264,21 @@ public final class StateJson {
       }
     }
     json.writeEndObject();
+  }
+
+  private void writeValueOf(Field field, Object owner) throws IOException {
+    Object value = StoredClasses.read(field, owner);
+    if (value == null || !field.isAnnotationPresent(Unsigned.class)) {
+      write(value, field.getGenericType());
+    } else if (value instanceof Number bits) {
+      write(UnsignedNumbers.valueOf(bits), BigInteger.class);
+    } else {
+      writeElements(
+          IntStream.range(0, Array.getLength(value))
+              .mapToObj(i -> UnsignedNumbers.valueOf((Number) Array.get(value, i)))
+              .iterator(),
+          BigInteger.class);
+    }
   }
 
   /**

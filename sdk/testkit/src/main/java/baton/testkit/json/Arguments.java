@@ -7,6 +7,7 @@ import baton.World;
 import baton.steps.calls.ExactObjects;
 import baton.steps.calls.MergedKeys;
 import baton.steps.calls.PlainClass;
+import baton.steps.calls.UnsignedNumbers;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,13 +91,10 @@ public final class Arguments {
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
       JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
-      values[i] =
-          value(
-              node,
-              types.within(
-                  types.of(owner),
-                  method.getDeclaringClass(),
-                  parameters[i].getParameterizedType()));
+      JavaType type =
+          types.within(
+              types.of(owner), method.getDeclaringClass(), parameters[i].getParameterizedType());
+      values[i] = value(node, DeclaredTypes.asMarked(type, method, i));
     }
     return values;
   }
@@ -131,6 +130,8 @@ public final class Arguments {
           : OptionalDouble.empty();
     } else if ((node.isNull() || node.isMissingNode()) && !raw.isPrimitive()) {
       return null;
+    } else if (DeclaredTypes.isUnsigned(type)) {
+      return unsigned((BigInteger) ScalarReader.read(node, BigInteger.class), raw);
     } else if (ScalarReader.includes(raw)) {
       return ScalarReader.read(node, raw);
     } else if (raw.isArray()) {
@@ -158,6 +159,14 @@ public final class Arguments {
       return entity(entityClasses.apply(name[0]), name[1]);
     }
     return raw.isRecord() ? record(node, type) : plainObject(node, type);
+  }
+
+  private Number unsigned(BigInteger value, Class<?> primitive) throws InvocationTargetException {
+    try {
+      return UnsignedNumbers.bitsOf(value, primitive, exact != null);
+    } catch (IllegalArgumentException outOfRange) {
+      throw new InvocationTargetException(outOfRange);
+    }
   }
 
   private Object untyped(JsonNode node) throws ReflectiveOperationException {

@@ -1,8 +1,11 @@
 package baton.testkit.json;
 
+import baton.abi.Unsigned;
+import baton.steps.calls.UnsignedNumbers;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.LRUMap;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -25,7 +28,23 @@ final class DeclaredTypes {
   }
 
   JavaType ofField(JavaType owner, Field field) {
-    return within(owner, field.getDeclaringClass(), field.getGenericType());
+    return asMarked(
+        within(owner, field.getDeclaringClass(), field.getGenericType()), field, Unsigned.VALUE);
+  }
+
+  /** The type, or its unsigned counterpart if that place of a field or workflow is so marked. */
+  static JavaType asMarked(JavaType type, AnnotatedElement member, int place) {
+    if (!UnsignedNumbers.isMarked(member, place)) {
+      return type;
+    }
+    // A handler is the one thing that Jackson lets a type carry.
+    return type.isArrayType()
+        ? type.withContentValueHandler(Unsigned.class)
+        : type.withValueHandler(Unsigned.class);
+  }
+
+  static boolean isUnsigned(JavaType type) {
+    return type.getValueHandler() != null;
   }
 
   /** What a type that is written in {@code declaringClass} means for its subtype {@code owner}. */

@@ -6,20 +6,24 @@ import baton.Entity;
 import baton.Run;
 import baton.RunStatus;
 import baton.World;
+import baton.abi.Unsigned;
 import baton.steps.calls.ClassDetails;
 import baton.steps.calls.JsonKind;
 import baton.steps.calls.KeyOrders;
 import baton.steps.calls.ResultDetails;
 import baton.steps.calls.TextForms;
+import baton.steps.calls.UnsignedNumbers;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -66,8 +70,17 @@ public final class Results {
   }
 
   public WrittenValue written(Object value, Type declared) {
+    return writtenAs(value, types.of(declared));
+  }
+
+  public WrittenValue writtenResult(Object result, Method workflow) {
+    JavaType declared = types.of(workflow.getGenericReturnType());
+    return writtenAs(result, DeclaredTypes.asMarked(declared, workflow, Unsigned.VALUE));
+  }
+
+  private WrittenValue writtenAs(Object value, JavaType declared) {
     Results once = new Results(types);
-    return new WrittenValue(once.node(value, types.of(declared)), once.specified, once.details);
+    return new WrittenValue(once.node(value, declared), once.specified, once.details);
   }
 
   /** A run's state, and its wait or its result. */
@@ -109,6 +122,10 @@ public final class Results {
   private JsonNode node(Object value, JavaType declared) {
     if (value != null && !ResultDetails.mayHoldData(value)) {
       return NODES.nullNode();
+    }
+    if (DeclaredTypes.isUnsigned(declared) && UnsignedNumbers.hasTopBit(value)) {
+      noteDetail(UnsignedNumbers.DETAIL);
+      return node(UnsignedNumbers.valueOf((Number) value), types.of(BigInteger.class));
     }
     boolean isOpen = value != null && ClassDetails.isOpen(declared.getRawClass());
     if (isOpen) {

@@ -36,7 +36,11 @@ public final class KotlinSignatures {
 
   /** A constructor or function, which the JVM may know by other types than Kotlin does. */
   record Declaration(
-      String name, String descriptor, boolean isPrivate, List<Parameter> parameters) {
+      String name,
+      String descriptor,
+      boolean isPrivate,
+      List<Parameter> parameters,
+      Parameter result) {
     /** A constructor that takes a value class is private, and is called through one with this. */
     boolean describes(MethodNode method) {
       return name.equals(method.name)
@@ -111,7 +115,8 @@ public final class KotlinSignatures {
     return declaration(
         JvmExtensionsKt.getSignature(constructor),
         Attributes.getVisibility(constructor) == Visibility.PRIVATE,
-        constructor.getValueParameters().stream().map(KmValueParameter::getType));
+        constructor.getValueParameters().stream().map(KmValueParameter::getType),
+        new Parameter("kotlin/Unit", false));
   }
 
   private static Stream<Declaration> of(KmFunction function) {
@@ -120,14 +125,17 @@ public final class KotlinSignatures {
         false,
         Stream.concat(
             Stream.ofNullable(function.getReceiverParameterType()),
-            function.getValueParameters().stream().map(KmValueParameter::getType)));
+            function.getValueParameters().stream().map(KmValueParameter::getType)),
+        parameterOf(function.getReturnType()));
   }
 
   private static Stream<Declaration> declaration(
-      JvmMethodSignature signature, boolean isPrivate, Stream<KmType> types) {
+      JvmMethodSignature signature, boolean isPrivate, Stream<KmType> types, Parameter result) {
     List<Parameter> parameters = types.map(KotlinSignatures::parameterOf).toList();
     return Stream.ofNullable(signature)
-        .map(jvm -> new Declaration(jvm.getName(), jvm.getDescriptor(), isPrivate, parameters));
+        .map(
+            jvm ->
+                new Declaration(jvm.getName(), jvm.getDescriptor(), isPrivate, parameters, result));
   }
 
   private static Parameter parameterOf(KmType type) {

@@ -255,7 +255,7 @@ public final class ValueClasses {
   }
 
   /** A static method of a class is declared in its companion object. */
-  private Optional<Declaration> declarationOf(ClassNode owner, MethodNode method) {
+  Optional<Declaration> declarationOf(ClassNode owner, MethodNode method) {
     Stream<ClassNode> companions =
         owner.fields.stream()
             .filter(_ -> (method.access & ACC_STATIC) != 0)

@@ -4,6 +4,7 @@ import baton.steps.calls.ClassDetails;
 import baton.steps.calls.JsonKind;
 import baton.steps.calls.Member;
 import baton.steps.calls.Shape;
+import baton.steps.calls.UnsignedNumbers;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -62,6 +63,13 @@ final class Schemas {
   }
 
   private ObjectNode ofNonNull(Shape shape) {
+    if (shape.isUnsigned()) {
+      ObjectNode schema = typed("integer").put("minimum", 0);
+      // A generator takes a number with a maximum for one that a double can hold.
+      return shape.raw() == long.class
+          ? schema
+          : schema.put("maximum", UnsignedNumbers.maxOf(shape.raw()));
+    }
     return switch (shape.form()) {
       case VOID -> typed("null");
       case BOOLEAN -> typed("boolean");

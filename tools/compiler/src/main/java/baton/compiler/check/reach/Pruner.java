@@ -11,6 +11,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.UnsignedMarks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,6 +48,9 @@ public final class Pruner {
   public static Reachability prune(Application application, InitialiserFeedback feedback) {
     Reachability reach = new Reachability(application, feedback);
     MarkSerialForms.run(application);
+    application.classes().stream()
+        .filter(type -> !application.isDependency(type) || reach.isInitialised(type))
+        .forEach(new UnsignedMarks(application::find)::mark);
     new Pruner(application, reach).run();
     return reach;
   }
