@@ -3,7 +3,7 @@ import json
 import subprocess
 import time
 
-from marks import downloads, known_issue, not_in_ci, promise
+from marks import downloads, not_in_ci, promise
 from rig import Site, app, entry, settings, write
 from toolchains import CLASS_PATH, KOTLIN, jdk, kotlin, typescript_client
 
