@@ -40,6 +40,9 @@ public record InferredType(
   /** Holds each under its {@link #keyOf key}. */
   public static final String RESOURCE = "META-INF/baton/inferred-types";
 
+  /** In the place of a field. Its names are those of the effects whose answers a wait holds. */
+  public static final String EFFECTS = "(effects)";
+
   /** Of a value that belongs to none of Kotlin's value classes. */
   public static final String PLAIN = "(no value class)";
 

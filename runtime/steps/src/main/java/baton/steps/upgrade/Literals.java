@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * The instance fields, and the variables at each wait, to which one version only ever gives one
@@ -20,8 +21,20 @@ import java.util.TreeMap;
 public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClass) {
   public static final String RESOURCE = "META-INF/baton/literals";
 
-  /** A value as text, and whether it is copied to each use. */
-  public record Literal(String value, boolean isFolded) {}
+  /**
+   * A value as text, and whether it is copied to each use.
+   *
+   * @param laterCode a digest of the code after the wait, if kotlinc may have folded the variable's
+   *     tests there, and otherwise empty
+   */
+  public record Literal(String value, boolean isFolded, String laterCode) {
+    /**
+     * Whether it stands for one of Kotlin's small numbers that is noted only for its later code.
+     */
+    boolean isComputed() {
+      return value.isEmpty() && !laterCode.isEmpty();
+    }
+  }
 
   /** Whether the next version's code would see another value than a stored object has. */
   boolean isOverriddenBy(Literals next, Field was, Field now) {
@@ -32,10 +45,43 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
 
   /** The names of the variables of which the same is true for a run at that wait. */
   List<String> overriddenBy(Literals next, Class<?> wait, Class<?> successor) {
+    return variablesWhere(this::isOverridden, next, wait, successor);
+  }
+
+  /** A folded test leaves no trace, but one that comes out differently changes the later code. */
+  List<String> testedOtherwiseBy(Literals next, Class<?> wait, Class<?> successor) {
+    return variablesWhere(
+        (was, now) ->
+            !now.laterCode.isEmpty()
+                && !now.isComputed()
+                && (was == null
+                    || !(was.value.equals(now.value) || was.laterCode.equals(now.laterCode))),
+        next,
+        wait,
+        successor);
+  }
+
+  /**
+   * Kotlin writes a large unsigned literal as a negative one, and the same in a wider type as not.
+   */
+  boolean mayBeUnsigned(Literals next, Class<?> wait, Class<?> successor, String variable) {
+    return of(wait).get(variable) instanceof Literal was
+        && next.of(successor).get(variable) instanceof Literal now
+        && !was.laterCode.isEmpty()
+        && was.value.startsWith("-")
+        && now.value.matches("[0-9]+");
+  }
+
+  /** The old literal is null if the variable was stored with any other value. */
+  private List<String> variablesWhere(
+      BiPredicate<Literal, Literal> test, Literals next, Class<?> wait, Class<?> successor) {
     Set<String> stored = StoredClasses.fieldsOf(wait).keySet();
     return next.of(successor).keySet().stream()
-        .filter(name -> stored.contains(name) || of(wait).containsKey(name))
-        .filter(name -> isOverridden(of(wait).get(name), next.of(successor).get(name)))
+        .filter(
+            name ->
+                stored.contains(name)
+                    || (of(wait).get(name) instanceof Literal was && !was.isComputed()))
+        .filter(name -> test.test(of(wait).get(name), next.of(successor).get(name)))
         .toList();
   }
 
@@ -53,6 +99,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       for (var field : new TreeMap<>(type.getValue()).entrySet()) {
         out.writeString(type.getKey()).writeString(field.getKey());
         out.writeString(field.getValue().value).writeBoolean(field.getValue().isFolded);
+        out.writeString(field.getValue().laterCode);
       }
     }
     return out.toByteArray();
@@ -66,7 +113,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       literals
           .byClass
           .computeIfAbsent(in.readString(), _ -> new TreeMap<>())
-          .put(in.readString(), new Literal(in.readString(), in.readBoolean()));
+          .put(in.readString(), new Literal(in.readString(), in.readBoolean(), in.readString()));
     }
     return literals;
   }

@@ -113,9 +113,12 @@ public final class Upgrade {
     stored.classes().stream()
         .filter(WaitChanges::isWait)
         .forEach(
-            wait ->
-                obstacles.addAll(
-                    waits.obstacles(wait, old.inferredTypes(), nextVersion.inferredTypes())));
+            wait -> {
+              obstacles.addAll(
+                  waits.obstacles(wait, old.inferredTypes(), nextVersion.inferredTypes()));
+              obstacles.addAll(
+                  waits.obstaclesToNumbers(wait, old.literals(), nextVersion.literals()));
+            });
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
     checkLayouts(true);

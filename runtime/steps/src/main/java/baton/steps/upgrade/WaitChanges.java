@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.Effect;
 import baton.abi.CompiledWait;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
@@ -165,7 +166,26 @@ public final class WaitChanges {
             .ifPresent(obstacle -> obstacles.add(obstacle + orDrop(nameOf(wait))));
       }
     }
+    if (isWait(mapping.successor(wait))
+        && old.get(InferredType.keyOf(wait.getName(), InferredType.EFFECTS))
+            instanceof InferredType effects) {
+      mapping.old().classes().stream()
+          .filter(effect -> effects.names().contains(effect.getName()) && hasAnotherAnswer(effect))
+          .forEach(
+              effect ->
+                  obstacles.add(
+                      "The effect %s may be pending for the runs at %s, and its answer has another type now. Keep it, and add another effect.%s"
+                          .formatted(effect.getSimpleName(), nameOf(wait), orDrop(nameOf(wait)))));
+    }
     return obstacles;
+  }
+
+  private boolean hasAnotherAnswer(Class<?> effect) {
+    return mapping.successor(effect) instanceof Class<?> successor
+        && Effect.class.isAssignableFrom(successor)
+        && !mapping
+            .unchanged(DeclaredType.inside(effect).as(Effect.class))
+            .equals(DeclaredType.inside(successor).as(Effect.class));
   }
 
   private Optional<String> obstacleBetween(InferredType was, InferredType now, String variable) {
@@ -194,6 +214,39 @@ public final class WaitChanges {
                 "The new code has %s as a constant, which is copied to each use, so waiting runs would lose the value that they began with. Keep the value, and add another wait for new runs. To change it for waiting runs too, rename the variable.%s"
                     .formatted(describe(wait, field), orDrop(nameOf(wait))))
         .toList();
+  }
+
+  /**
+   * Those that come from Kotlin's small numbers. They count only against the running version, or no
+   * later edit of that method would pass.
+   */
+  List<String> obstaclesToNumbers(Class<?> wait, Literals old, Literals next) {
+    if (!old.isKnown()
+        || !obstacles(wait).isEmpty()
+        || !obstaclesToConstants(wait, old, next).isEmpty()) {
+      return List.of();
+    }
+    Class<?> successor = mapping.successor(wait);
+    Map<String, Field> newFields = StoredClasses.fieldsOf(successor);
+    List<String> obstacles = new ArrayList<>();
+    for (String field : old.testedOtherwiseBy(next, wait, successor)) {
+      obstacles.add(
+          "The new code has another value for %s, which kotlinc tests as a constant, and other code after that wait, so waiting runs may take a branch that their value does not. Change the value in a deploy of its own, or take it from a function.%s"
+              .formatted(describe(wait, field), orDrop(nameOf(wait))));
+    }
+    StoredClasses.fieldsOf(wait)
+        .forEach(
+            (name, field) -> {
+              if (newFields.get(name) instanceof Field now
+                  && now.getType().isPrimitive()
+                  && now.getType() != field.getType()
+                  && old.mayBeUnsigned(next, wait, successor, name)) {
+                obstacles.add(
+                    "What is stored for %s may be unsigned, and would be widened as a negative number. Keep its type.%s"
+                        .formatted(describe(wait, name), orDrop(nameOf(wait))));
+              }
+            });
+    return obstacles;
   }
 
   /** {@code field} is null if the wait did not store it. */

@@ -2,10 +2,15 @@ package baton.compiler.code;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -55,6 +60,25 @@ public final class MethodFlow {
   /** Where control may go if the instruction throws. */
   public List<Integer> handlers(int index) {
     return handlers.get(index);
+  }
+
+  /** Where control may go next, whether or not the instruction throws. */
+  public List<Integer> targets(int index) {
+    return Stream.concat(successors(index).stream(), handlers(index).stream()).toList();
+  }
+
+  /** Those instructions, and all that the edges lead to from them. */
+  public static BitSet reachedFrom(List<Integer> first, IntFunction<List<Integer>> edges) {
+    BitSet reached = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>(first);
+    while (!open.isEmpty()) {
+      int index = open.remove();
+      if (!reached.get(index)) {
+        reached.set(index);
+        open.addAll(edges.apply(index));
+      }
+    }
+    return reached;
   }
 
   /** Null if the instruction cannot be reached. */

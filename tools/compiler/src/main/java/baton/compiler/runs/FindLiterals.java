@@ -1,9 +1,13 @@
 package baton.compiler.runs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Method;
+import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Names;
 import baton.steps.upgrade.Literals;
 import baton.steps.upgrade.Literals.Literal;
@@ -11,7 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
@@ -48,15 +55,57 @@ public final class FindLiterals {
                 .computeIfAbsent(Names.binary(field.owner().name), _ -> new HashMap<>())
                 .put(
                     field.node().name,
-                    new Literal(value.orElseThrow(), field.node().value != null)));
+                    new Literal(value.orElseThrow(), field.node().value != null, "")));
     return new Literals(true, byClass);
+  }
+
+  /** The value that a variable has at that wait, or at that call of a method which waits. */
+  static Optional<Literal> of(
+      LocalVariableNode variable, AbstractInsnNode site, MethodFlow flow, boolean isKotlin) {
+    Optional<Literal> constant = constantIn(variable, isKotlin);
+    if (!isKotlin || Type.getType(variable.desc).getSort() > Type.INT) {
+      return constant;
+    }
+    // kotlinc folds a test wherever one small literal alone reaches it, even in a var.
+    List<Optional<String>> values =
+        storesReaching(site, variable, flow).map(FindLiterals::storedBy).distinct().toList();
+    return Optional.of(
+        new Literal(
+            values.size() == 1 ? values.getFirst().orElse("") : "",
+            constant.filter(Literal::isFolded).isPresent(),
+            digestAfter(site, flow)));
+  }
+
+  private static Stream<AbstractInsnNode> storesReaching(
+      AbstractInsnNode site, LocalVariableNode variable, MethodFlow flow) {
+    return flow.instructions().stream()
+        .filter(store -> assigns(store, variable))
+        .filter(
+            store ->
+                MethodFlow.reachedFrom(
+                        flow.successors(flow.indexOf(store)),
+                        index ->
+                            assigns(flow.instructions().get(index), variable)
+                                ? List.of()
+                                : flow.targets(index))
+                    .get(flow.indexOf(site)));
+  }
+
+  private static String digestAfter(AbstractInsnNode site, MethodFlow flow) {
+    List<AbstractInsnNode> code =
+        MethodFlow.reachedFrom(List.of(flow.indexOf(site)), flow::targets).stream()
+            .mapToObj(flow.instructions()::get)
+            .filter(each -> each.getOpcode() >= 0)
+            .toList();
+    return UUID.nameUUIDFromBytes(new CodeText(Map.of()).of(code).toString().getBytes(UTF_8))
+        .toString();
   }
 
   /**
    * A class file does not say which locals are final, so one that is never read counts as folded.
    * So does a flag in Kotlin, which folds its tests but not its other uses.
    */
-  static Optional<Literal> of(LocalVariableNode variable, boolean isKotlin) {
+  private static Optional<Literal> constantIn(LocalVariableNode variable, boolean isKotlin) {
     boolean isRead = false;
     for (AbstractInsnNode each = variable.start; each != variable.end; each = each.getNext()) {
       if (assigns(each, variable)) {
@@ -68,7 +117,7 @@ public final class FindLiterals {
     return Optional.ofNullable(variable.start.getPrevious())
         .filter(store -> assigns(store, variable))
         .flatMap(FindLiterals::storedBy)
-        .map(value -> new Literal(value, isFolded));
+        .map(value -> new Literal(value, isFolded, ""));
   }
 
   private static boolean assigns(AbstractInsnNode instruction, LocalVariableNode variable) {
@@ -87,6 +136,8 @@ public final class FindLiterals {
           case IntInsnNode number when number.getOpcode() != Opcodes.NEWARRAY -> number.operand;
           default -> small >= 0 && small < SMALL.size() ? SMALL.get(small) : null;
         };
-    return Optional.ofNullable(value).map(Object::toString);
+    return Optional.ofNullable(value)
+        .filter(_ -> store.getOpcode() != Opcodes.IINC)
+        .map(Object::toString);
   }
 }

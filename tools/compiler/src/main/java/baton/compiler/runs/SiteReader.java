@@ -174,7 +174,7 @@ final class SiteReader {
   private Map<String, Literal> literalsAt(MethodInsnNode call) {
     Map<String, Literal> literals = new LinkedHashMap<>();
     for (LocalVariableNode variable : recipes.variablesAt(call)) {
-      FindLiterals.of(variable, ValueClasses.isKotlin(method.owner()))
+      FindLiterals.of(variable, call, flow, ValueClasses.isKotlin(method.owner()))
           .ifPresent(value -> literals.put(fieldNameOf(variable, call), value));
     }
     return literals;

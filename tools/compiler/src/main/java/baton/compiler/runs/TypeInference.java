@@ -18,12 +18,15 @@ import baton.compiler.code.Instructions;
 import baton.compiler.code.ReachingDefinitions;
 import java.lang.classfile.MethodSignature;
 import java.lang.classfile.Signature;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -173,7 +176,7 @@ final class TypeInference {
       case TypeInsnNode made when made.getOpcode() == NEW -> bare(made.desc);
       case TypeInsnNode made when made.getOpcode() == ANEWARRAY -> bare(made.desc).array();
       case LdcInsnNode text when text.cst instanceof String -> bare(Code.STRING.getInternalName());
-      case InvokeDynamicInsnNode site -> bare(Type.getReturnType(site.desc).getInternalName());
+      case InvokeDynamicInsnNode site -> typeOf(site);
       default ->
           maker.getOpcode() == AALOAD
               ? operand(maker, 1).arguments().stream().findFirst().orElse(AppliedType.OPEN)
@@ -212,25 +215,101 @@ final class TypeInference {
             found);
       }
     }
-    return type.completedBy(generic.with(found))
+    AppliedType added = generic.with(found).or(generic.with(addedByHelpers(generic, maker)));
+    return type.completedBy(addedByLambdas(type, maker).reduce(added, AppliedType::or))
         .completedBy(generic.with(declaredByCallees(generic, maker)));
+  }
+
+  /** What generic methods may put in the value, by the other arguments that they are given. */
+  private Map<AppliedType, AppliedType> addedByHelpers(
+      AppliedType generic, AbstractInsnNode maker) {
+    Map<AppliedType, AppliedType> found = new HashMap<>();
+    for (Argument argument : argumentsMadeBy(maker)) {
+      // Nothing can be put in a "? extends E", and an E can be put in a "? super E".
+      if (argument.signature.contains("<") && !argument.signature.matches(".*[+*].*")) {
+        AppliedType taken =
+            AppliedType.of(Signature.parseFrom(argument.signature.replace("-", "")));
+        if (taken.hasVariables()) {
+          generic
+              .as(taken.name(), hierarchy)
+              .bind(taken.with(bindingsAt(argument.call, argument.callee)), found, hierarchy);
+        }
+      }
+    }
+    found.replaceAll((_, type) -> type.ofAValue());
+    return found;
+  }
+
+  /** The type as each lambda that captures the value fills it in. */
+  private Stream<AppliedType> addedByLambdas(AppliedType type, AbstractInsnNode maker) {
+    Stream.Builder<AppliedType> filled = Stream.builder();
+    for (InvokeDynamicInsnNode site : Instructions.of(method.node(), InvokeDynamicInsnNode.class)) {
+      Type[] captures = Type.getArgumentTypes(site.desc);
+      for (int i = 0; i < captures.length; i++) {
+        if (isLambda(site)
+            && origins.ofOperand(site, captures.length - 1 - i).contains(maker)
+            && site.bsmArgs[1] instanceof Handle target
+            && hierarchy.resolve(
+                    new MethodInsnNode(
+                        INVOKESTATIC, target.getOwner(), target.getName(), target.getDesc()))
+                instanceof Method body
+            && body.node().name.contains("lambda$")) {
+          TypeInference inside = of(body, hierarchy);
+          filled.add(
+              inside.withContents(type, inside.origins.parameters().get(Code.slotOf(captures, i))));
+        }
+      }
+    }
+    return filled.build();
+  }
+
+  private static boolean isLambda(InvokeDynamicInsnNode site) {
+    return site.bsm.getName().equals("metafactory");
+  }
+
+  /** The last argument of one of Kotlin's function types is its result. */
+  private AppliedType typeOf(InvokeDynamicInsnNode site) {
+    String name = Type.getReturnType(site.desc).getInternalName();
+    AppliedType function = AppliedType.inside(name, hierarchy);
+    if (isLambda(site)
+        && name.startsWith("kotlin/jvm/functions/")
+        && function.hasVariables()
+        && ((Type) site.bsmArgs[2]).getReturnType() instanceof Type result
+        && result.getSort() == Type.OBJECT
+        && !result.equals(Code.OBJECT)) {
+      return function
+          .with(Map.of(function.arguments().getLast(), bare(result.getInternalName())))
+          .ofAValue();
+    }
+    return bare(name);
+  }
+
+  /** The value as a call's argument, with the signature of its parameter. */
+  private record Argument(MethodInsnNode call, Method callee, String signature) {}
+
+  private List<Argument> argumentsMadeBy(AbstractInsnNode maker) {
+    List<Argument> arguments = new ArrayList<>();
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      if (hierarchy.resolve(call) instanceof Method callee) {
+        List<Signature> lastFirst = signatureOf(callee).arguments().reversed();
+        for (int depth = 0; depth < lastFirst.size(); depth++) {
+          if (origins.ofOperand(call, depth).contains(maker)) {
+            arguments.add(new Argument(call, callee, lastFirst.get(depth).signatureString()));
+          }
+        }
+      }
+    }
+    return arguments;
   }
 
   /** What the methods that are given the value declare of it. A wildcard would say too little. */
   private Map<AppliedType, AppliedType> declaredByCallees(
       AppliedType generic, AbstractInsnNode maker) {
     Map<AppliedType, AppliedType> found = new HashMap<>();
-    for (MethodInsnNode call : Instructions.calls(method.node())) {
-      if (hierarchy.resolve(call) instanceof Method callee) {
-        List<Signature> lastFirst = signatureOf(callee).arguments().reversed();
-        for (int depth = 0; depth < lastFirst.size(); depth++) {
-          AppliedType declared = AppliedType.of(lastFirst.get(depth));
-          if (origins.ofOperand(call, depth).contains(maker)
-              && !declared.hasVariables()
-              && !lastFirst.get(depth).signatureString().matches(".*[-+*].*")) {
-            generic.as(declared.name(), hierarchy).bind(declared, found, hierarchy);
-          }
-        }
+    for (Argument argument : argumentsMadeBy(maker)) {
+      AppliedType declared = AppliedType.of(Signature.parseFrom(argument.signature));
+      if (!declared.hasVariables() && !argument.signature.matches(".*[-+*].*")) {
+        generic.as(declared.name(), hierarchy).bind(declared, found, hierarchy);
       }
     }
     return found;

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LocalVariableNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -50,6 +52,7 @@ final class VariableTypes {
   private final ValueClasses valueClasses;
   private final Map<Wait, Map<LocalVariableNode, InferredType>> variables = new IdentityHashMap<>();
   private final Map<Wait, InferredType> answers = new IdentityHashMap<>();
+  private final Map<Wait, List<String>> effects = new IdentityHashMap<>();
 
   /** Knows of no wait. */
   VariableTypes(Application application) {
@@ -75,7 +78,30 @@ final class VariableTypes {
         types.put(variable.fieldName(), type);
       }
     }
+    if (!effects.get(layout.point()).isEmpty()) {
+      types.put(
+          InferredType.EFFECTS, new InferredType(effects.get(layout.point()), true, List.of()));
+    }
     return types;
+  }
+
+  /** The classes of the effects whose answers the waiting method holds there. */
+  private List<String> effectsAskedAt(Wait wait, TypeInference inference) {
+    MethodInsnNode call = wait.site().call();
+    Set<AbstractInsnNode> held = new HashSet<>(inference.origins.ofOperand(call, 0));
+    wait.site()
+        .variables()
+        .forEach(each -> held.addAll(inference.origins.ofLocal(call, each.node().index)));
+    return inference.inOrder(held).stream()
+        .filter(
+            maker ->
+                maker instanceof MethodInsnNode ask
+                    && ask.name.equals("ask")
+                    && hierarchy.resolve(ask) instanceof Method callee
+                    && callee.owner().name.equals(OptIns.RUN))
+        .map(ask -> Names.binary(inference.operand(ask, 0).name()))
+        .distinct()
+        .toList();
   }
 
   private void add(
@@ -83,6 +109,7 @@ final class VariableTypes {
       TypeInference inference,
       Map<LocalVariableNode, InferredType> ofCallers) {
     for (Wait wait : method.waits()) {
+      effects.put(wait, effectsAskedAt(wait, inference));
       variables.put(wait, with(ofCallers, method.method(), wait.site(), inference));
       if (wait.kind() == WaitKind.ANSWER) {
         answers.put(
@@ -110,9 +137,13 @@ final class VariableTypes {
             variable,
             describe(inference.resolve(AppliedType.of(Signature.parseFrom(variable.signature)))));
       } else if (ValueClasses.isKotlin(method.owner())) {
-        VariableTraits traits =
-            new VariableTraits(variable, method, site.call(), inference.origins, valueClasses);
-        types.put(variable, traits.addedTo(inKotlin(variable, method, site.call(), inference)));
+        InferredType type = inKotlin(variable, method, site.call(), inference);
+        types.put(
+            variable,
+            Type.getType(variable.desc).getSort() < Type.ARRAY
+                ? type
+                : new VariableTraits(variable, method, site.call(), inference.origins, valueClasses)
+                    .addedTo(type));
       }
     }
     return types;
@@ -124,9 +155,16 @@ final class VariableTypes {
     Type erased = Type.getType(variable.desc);
     Set<AbstractInsnNode> makers = makersOf(variable, method, site, inference);
     String name = erased.getSort() == Type.ARRAY ? AppliedType.ARRAY : erased.getInternalName();
+    boolean isUnsigned =
+        makers.stream()
+            .map(valueClasses::unboxedBy)
+            .filter(Objects::nonNull)
+            .map(Names::binary)
+            .anyMatch(UNSIGNED::containsValue);
     List<String> unboxed =
         makers.stream()
             .filter(maker -> maker.getOpcode() != Opcodes.ACONST_NULL)
+            .filter(maker -> !(isUnsigned && isLiteral(maker)))
             .map(
                 maker ->
                     inference.slotOfParameter(maker) instanceof Integer slot

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import baton.abi.codec.HasInitialiser;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
 import baton.steps.kotlin.KotlinMetadata;
 import baton.steps.upgrade.StoredCode.Body;

@@ -12,6 +12,7 @@ import static org.objectweb.asm.Opcodes.LREM;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.compiler.code.CodeText;
 import baton.compiler.code.MethodFlow;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +60,7 @@ final class FirstAssignment {
     if (!isAlwaysMade()) {
       indexes().filter(this::callsAnAssigningMethod).forEach(assignments::set);
     }
-    BitSet outer = sliceOf(statements, statements::targetsOf);
+    BitSet outer = sliceOf(statements, flow::targets);
     if (!isAlwaysMade()) {
       // A condition or a loop that stands alone comes out the same for every object.
       return Optional.of(outer)
@@ -97,7 +98,7 @@ final class FirstAssignment {
 
   /** If all are alike and no handler passes them by, the blocks around them choose nothing. */
   private Optional<BitSet> commonStatement() {
-    BitSet first = firstAssignments(statements::targetsOf);
+    BitSet first = firstAssignments(flow::targets);
     List<BitSet> copies =
         first.stream().mapToObj(statements::innermostAt).flatMap(Optional::stream).toList();
     BitSet all = new BitSet();
@@ -125,7 +126,7 @@ final class FirstAssignment {
         .anyMatch(
             start ->
                 holdsAReturn(
-                    Statements.reachedFrom(
+                    MethodFlow.reachedFrom(
                         List.of(0),
                         index -> index == start ? List.of() : targetsOutside(slice, index))));
   }
@@ -168,7 +169,7 @@ final class FirstAssignment {
 
   /** The instructions that those edges lead to while the field has not been assigned. */
   private BitSet upToAssignment(IntFunction<List<Integer>> edges) {
-    return Statements.reachedFrom(
+    return MethodFlow.reachedFrom(
         List.of(0), index -> assignments.get(index) ? List.of() : edges.apply(index));
   }
 

@@ -14,9 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -62,33 +60,20 @@ final class Statements {
       starts.set(index, before(index) != null && before(index).getStackSize() == 0);
     }
     for (int from = 0; from < size; from++) {
-      for (int to : targetsOf(from)) {
+      for (int to : flow.targets(from)) {
         predecessors.get(to).add(from);
       }
     }
-    normalPaths = reachedFrom(List.of(0), flow::successors);
-    normalPaths.and(reachedFrom(returns(), this::normalPredecessorsOf));
+    normalPaths = MethodFlow.reachedFrom(List.of(0), flow::successors);
+    normalPaths.and(MethodFlow.reachedFrom(returns(), this::normalPredecessorsOf));
     for (int from = 0; from < size; from++) {
-      for (int to : hasExceptions ? targetsOf(from) : flow.successors(from)) {
+      for (int to : hasExceptions ? flow.targets(from) : flow.successors(from)) {
         if (hasExceptions || (normalPaths.get(from) && normalPaths.get(to))) {
           starts.clear(Math.min(from, to) + 1, Math.max(from + 1, to));
         }
       }
     }
     starts.set(size);
-  }
-
-  static BitSet reachedFrom(List<Integer> first, IntFunction<List<Integer>> edges) {
-    BitSet reached = new BitSet();
-    Deque<Integer> open = new ArrayDeque<>(first);
-    while (!open.isEmpty()) {
-      int index = open.remove();
-      if (!reached.get(index)) {
-        reached.set(index);
-        open.addAll(edges.apply(index));
-      }
-    }
-    return reached;
   }
 
   List<Integer> returns() {
@@ -115,11 +100,6 @@ final class Statements {
   /** Null if the instruction cannot be reached. */
   Frame<Slot> before(int index) {
     return flow.before(at(index));
-  }
-
-  /** Where control may go next, whether or not the instruction throws. */
-  List<Integer> targetsOf(int index) {
-    return Stream.concat(flow.successors(index).stream(), flow.handlers(index).stream()).toList();
   }
 
   /** The statements of those instructions, and all that write a variable which they read. */

@@ -8,6 +8,7 @@ import baton.compiler.state.EditMatrix.Cell;
 import baton.steps.upgrade.AcceptedLosses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +77,7 @@ class KotlinEditsTest {
       fun note() = "s"
       fun addCount(all: MutableList<Int>) { all += 1 }
       fun addPart(all: MutableCollection<Part>) { all += Part(1) }
+      fun <E> fill(all: MutableList<E>, one: E) { all += one }
       fun count(all: List<Item>) = all.size
       fun basket() = mutableListOf(Part(1))
       class Job(key: String) : Run<String>(key) {
@@ -108,18 +110,32 @@ class KotlinEditsTest {
   }
 
   @Test
-  void knownIssueAVariableThatOnlyAGenericHelperFillsMayChangeItsTypeArgument(@TempDir Path folder)
+  void knownIssueElementsThatAreFilteredByClassMayChangeTheirType(@TempDir Path folder)
       throws IOException {
     String statements =
-        "val x = mutableListOf<«Int¦Part»>(); fill(x, «1¦Part(1)»); await(\"go\") { isSignalled }; x";
-    String helper = "fun <E> fill(all: MutableList<E>, one: E) { all += one }";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements) + helper, folder);
+        "val x = things().filterIsInstance<«Int¦Part»>(); await(\"go\") { isSignalled }; x";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
   }
 
   @Test
-  void knownIssueAConstantIntThatARunComparesMayChange(@TempDir Path folder) throws IOException {
-    String statements = "val x = «3¦0»; await(\"go\") { isSignalled }; listOf(x, x > 0)";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
+  void knownIssueALaterTestOfAnEditedNumberGoesByItsNewValue(@TempDir Path folder)
+      throws IOException {
+    List<byte[]> jars = new ArrayList<>();
+    for (String version :
+        List.of("3; WAIT; listOf(x)", "0; WAIT; listOf(x)", "0; WAIT; listOf(x, x > 0)")) {
+      String statements = "val x = " + version.replace("WAIT", "await(\"go\") { isSignalled }");
+      List<Cell> cells = List.of(new Cell("", "", RUN.replace("STATEMENTS", statements)));
+      jars.add(build(cells, "$1", folder.resolve("version" + jars.size())).jarOf("cell0"));
+    }
+    Deploys deploys = new Deploys(jars.get(0));
+    deploys.write("open", "[]");
+    assertThat(deploys.deploy(() -> jars.get(1))).isEmpty();
+    assertThat(deploys.deploy(() -> jars.get(2))).isEmpty();
+
+    deploys.write("change", "[]");
+    deploys.wake("Job", "a");
+
+    assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false]");
   }
 
   private static void assertWronglyAccepted(String source, Path folder) throws IOException {

@@ -1,7 +1,5 @@
-package baton.compiler.state;
+package baton.compiler.code;
 
-import baton.compiler.code.Instructions;
-import baton.compiler.code.Names;
 import baton.steps.upgrade.StoredCode.Body;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +24,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  *
  * @param bodies by the binary names of the classes that have only a number
  */
-record CodeText(Map<String, Body> bodies) {
+public record CodeText(Map<String, Body> bodies) {
   /**
    * Each constructor has its own class for a lambda, and for an object that Kotlin inlines, so
    * those are known by their code.
@@ -37,7 +35,7 @@ record CodeText(Map<String, Body> bodies) {
         : className;
   }
 
-  List<String> of(List<AbstractInsnNode> value) {
+  public List<String> of(List<AbstractInsnNode> value) {
     Map<Integer, Integer> numbers = new HashMap<>();
     IntUnaryOperator numbering = slot -> numbers.computeIfAbsent(slot, _ -> numbers.size());
     return value.stream()
