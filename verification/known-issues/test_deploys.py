@@ -1,12 +1,14 @@
 """What a deploy does to stored entities, and which deploys take effect."""
+import json
 import re
 import secrets
 import shutil
 import subprocess
 import time
 from pathlib import Path
+from urllib.parse import urlencode
 
-from marks import not_in_ci, promise
+from marks import known_issue, not_in_ci, promise
 from rig import IMPORTS, Client, Site, app, baton, connect, jar, wait, write
 from toolchains import CLASS_PATH, jdk
 
@@ -228,6 +230,21 @@ def test_an_abandoned_deploy_does_not_replace_a_later_one(control):
         assert Client(other.url).call("Shop/version") == 3
         paused.resume()
         promise(not wait(lambda: Client(other.url).call("Shop/version") != 3, 12), "the cluster left version 3 by itself")
+
+
+@known_issue("late-deploy")
+def test_a_deploy_that_a_proxy_delays_does_not_replace_a_later_one(control):
+    first, second, third = (jar(VERSION % number) for number in (1, 2, 3))
+    site = Site(first).up()
+    delayed = connect(site.url)
+    delayed.request("POST", "/v1/admin/deploy?preview", Path(second).read_bytes())
+    query = "?" + urlencode({"replaces": json.load(delayed.getresponse())["replaces"]})
+    deploy(site, third)
+    assert site.call("Shop/version") == 3
+    delayed = connect(site.url)
+    delayed.request("POST", "/v1/admin/deploy" + (query if control else ""), Path(second).read_bytes())
+    assert delayed.getresponse().status in (200, 409)
+    promise(site.call("Shop/version") == 3, "a deploy from before version 3 has replaced it")
 
 
 def test_another_user_of_the_host_cannot_deploy(control):

@@ -24,7 +24,7 @@ public final class StoredTypes {
   private final Map<String, Class<?>> classNames = new TreeMap<>();
   private final Set<Class<?>> components = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Set<String> escapedHashes = new HashSet<>();
-  private final Set<String> referenced = new HashSet<>();
+  private final Map<String, BitSet> references = new HashMap<>();
   private final Map<String, Object> constants = new TreeMap<>();
   private final Map<Integer, String> namesByNumber = new TreeMap<>();
 
@@ -58,7 +58,7 @@ public final class StoredTypes {
       classNames.put(description.name(), layout.type);
       addValue(layout.type);
     } else if (codec instanceof ReferenceCodec reference) {
-      referenced.add(reference.typeName());
+      references.computeIfAbsent(reference.typeName(), _ -> new BitSet()).set(number);
     } else if (sort == Sort.CLASS
         && codec.readHead(null) instanceof Class<?> type
         && StoredClasses.isOwn(type)) {
@@ -139,7 +139,12 @@ public final class StoredTypes {
   }
 
   public boolean hasReferencesTo(Class<?> entityClass) {
-    return referenced.contains(entityClass.getSimpleName());
+    return references.containsKey(entityClass.getSimpleName());
+  }
+
+  /** The numbers under which references to entities of this class have been stored. */
+  public BitSet referencesTo(Class<?> entityClass) {
+    return (BitSet) references.getOrDefault(entityClass.getSimpleName(), new BitSet()).clone();
   }
 
   /** The constants by the names that they have in stored state, which may be older names. */

@@ -10,7 +10,8 @@ import java.util.TreeSet;
  * What one version's code does with some fields, each named like {@code shop.Plan.FREE}.
  *
  * @param unreadOuters the fields for an inner class's enclosing object that no code reads
- * @param comparedStatics those that the application's own code compares with {@code ==}
+ * @param comparedStatics those that the application's own code may compare with {@code ==}, or
+ *     whose elements it may
  */
 public record FieldUses(Set<String> unreadOuters, Set<String> comparedStatics) {
   public static final String RESOURCE = "META-INF/baton/field-uses";

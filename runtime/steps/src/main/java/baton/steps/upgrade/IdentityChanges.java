@@ -16,6 +16,8 @@ import baton.steps.upgrade.CodeGraph.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -112,27 +115,47 @@ public final class IdentityChanges {
   List<String> obstaclesToComparisons(
       StoredTypes stored, FieldUses uses, BiPredicate<Object, Object> isReadAs) {
     List<String> obstacles = new ArrayList<>();
-    for (String name : uses.comparedStatics()) {
-      if (next.constantNamed(name) instanceof Object now
-          && next.mayLackIdentity(now.getClass())
-          && oldValueOf(name) instanceof ValueRecord was
-          && stored.hasInstances(was.getClass())
-          && !mapping.old().isConstant(was)
-          && !isReadAs.test(was, now)) {
-        obstacles.add(
-            "The code compares %s with ==, but it was stored as copies and has changed since, so none of them would match. Compare their contents. If no copy is to match, deploy with --drop %s."
-                .formatted(name, consentFor(now.getClass())));
+    for (String name : successors.isEmpty() ? Set.<String>of() : uses.comparedStatics()) {
+      Object old = staticIn(mapping.old(), mapping::successorName, name);
+      List<?> before = elementsOf(old);
+      List<?> after = elementsOf(staticIn(next, UnaryOperator.identity(), name));
+      for (int place = 0; place < Math.min(before.size(), after.size()); place++) {
+        if (after.get(place) instanceof Object now
+            && next.mayLackIdentity(now.getClass())
+            && before.get(place) instanceof ValueRecord was
+            && stored.hasInstances(was.getClass())
+            && !mapping.old().isConstant(was)
+            && !isReadAs.test(was, now)
+            && after.stream().noneMatch(moved -> moved != null && isReadAs.test(was, moved))) {
+          obstacles.add(
+              "The code may compare %s with ==, but it was stored as copies and has changed since, so none of them would match. Compare their contents. If no copy is to match, deploy with --drop %s."
+                  .formatted(
+                      old instanceof ValueRecord ? name : "an element of " + name,
+                      consentFor(now.getClass())));
+          break;
+        }
       }
     }
     return obstacles;
   }
 
+  /** A value that holds no others is its own element. */
+  private static List<?> elementsOf(Object value) {
+    return switch (value) {
+      case Map<?, ?> map -> new ArrayList<>(map.values());
+      case Collection<?> collection -> new ArrayList<>(collection);
+      case Object[] array -> Arrays.asList(array);
+      case null -> List.of();
+      default -> List.of(value);
+    };
+  }
+
   /** Of the static that has that name in the next version. Null if there was none. */
-  private Object oldValueOf(String name) {
-    for (Class<?> type : mapping.old().classes()) {
+  private static Object staticIn(CodecTable version, UnaryOperator<String> nextNames, String name) {
+    for (Class<?> type : version.classes()) {
       for (Field field : type.getDeclaredFields()) {
         if (Modifier.isStatic(field.getModifiers())
-            && name.equals(mapping.successorName(type.getName()) + "." + field.getName())) {
+            && name.equals(nextNames.apply(type.getName()) + "." + field.getName())) {
           return StoredClasses.read(field, null);
         }
       }

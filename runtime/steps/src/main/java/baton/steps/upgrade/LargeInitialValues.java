@@ -36,11 +36,14 @@ public record LargeInitialValues(List<Added> fields) {
       return Optional.empty();
     }
     Collection<Object> values = old.valuesIn(typeName, key, state).values();
+    // An entity that is past the default already shows that the limit has been raised.
+    long limit = Limits.DEFAULT.valueBytes();
+    long room = state.length > limit ? limit : limit - state.length;
     long bytes = 0;
     for (Added field : fields) {
       Class<?> type = old.codecs().classNamed(field.className);
       bytes += field.bytes * values.stream().filter(value -> value.getClass() == type).count();
-      if (bytes > Limits.DEFAULT.valueBytes()) {
+      if (bytes > room) {
         return Optional.of(
             "%s is new, and its initial value would add %d bytes to %s/%s. Make the code fill the field where it finds it null, and deploy with --leave-empty %1$s."
                 .formatted(field.name, bytes, typeName, key));

@@ -239,6 +239,12 @@ public final class Upgrade {
                 names.put(kind, name);
               }
             });
+    for (Class<?> type : old.codecs().classes()) {
+      if (becomesDeletable(type)) {
+        stored.referencesTo(type).stream()
+            .forEach(kind -> names.put(kind, nameOf(type) + ", as a class that is not Deletable,"));
+      }
+    }
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
     Set<String> orders = escapedOrders(changed, consent);
     List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
@@ -470,13 +476,28 @@ public final class Upgrade {
                 .formatted(nameOf(type), optIn.getSimpleName()));
       }
     }
-    if (Deletable.class.isAssignableFrom(successor)
-        && !Deletable.class.isAssignableFrom(type)
-        && stored.hasReferencesTo(type)) {
+    if (becomesDeletable(type) && stored.hasReferencesTo(type) && !isUnreadOuter(type)) {
       obstacles.add(
           "%s cannot become Deletable, since references to it have been stored. Add a new class instead."
               .formatted(nameOf(type)));
     }
+  }
+
+  private boolean becomesDeletable(Class<?> type) {
+    return mapping.successor(type) instanceof Class<?> successor
+        && Deletable.class.isAssignableFrom(successor)
+        && !Deletable.class.isAssignableFrom(type);
+  }
+
+  /**
+   * Whether inner objects explain the references to an entity. A search must rule out any other.
+   */
+  private boolean isUnreadOuter(Class<?> entity) {
+    return stored.classes().stream()
+        .flatMap(type -> StoredClasses.fieldsOf(type).values().stream())
+        .anyMatch(
+            field ->
+                old.fieldUses().isUnreadOuter(field) && field.getType().isAssignableFrom(entity));
   }
 
   private void checkFields(Class<?> type, Class<?> successor) {

@@ -12,6 +12,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.ReachingDefinitions;
@@ -21,15 +22,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.signature.SignatureReader;
 import org.objectweb.asm.signature.SignatureVisitor;
@@ -50,6 +52,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  */
 public final class FindIndexUses {
   private static final String INDEX = "baton/Index";
+  private static final int MOST_NESTED_HELPERS = 4;
 
   /** The one type argument of each of these is the type of its values. */
   private static final String CONTAINER =
@@ -91,7 +94,13 @@ public final class FindIndexUses {
   private final MethodFlow flow;
   private final Set<IndexUse> uses;
 
-  private FindIndexUses(Hierarchy hierarchy, Method method, Set<IndexUse> uses) {
+  /** For a helper, the texts that one call gives to its parameters, by their stand-ins. */
+  private final Map<AbstractInsnNode, Set<String>> arguments = new HashMap<>();
+
+  private final int helperDepth;
+
+  private FindIndexUses(Hierarchy hierarchy, Method method, Set<IndexUse> uses, int helperDepth) {
+    this.helperDepth = helperDepth;
     this.hierarchy = hierarchy;
     this.method = method;
     this.uses = uses;
@@ -107,21 +116,22 @@ public final class FindIndexUses {
         method
             .node()
             .instructions
-            .forEach(new FindIndexUses(application.hierarchy(), method, uses)::visit);
+            .forEach(new FindIndexUses(application.hierarchy(), method, uses, 0)::visit);
       }
     }
     return uses;
   }
 
-  /** A helper that only passes a name on to {@code Index.named} counts as that method. */
+  /** A helper counts as {@code Index.named} if it is generic, or only passes a name on to that. */
   private static boolean namesAnIndex(AbstractInsnNode instruction, Hierarchy hierarchy) {
     if (instruction instanceof MethodInsnNode call
         && !call.owner.equals(INDEX)
-        && call.desc.equals("(Ljava/lang/String;)L" + INDEX + ";")
+        && call.desc.endsWith(")L" + INDEX + ";")
         && hierarchy.resolve(call) instanceof Method helper) {
-      return Instructions.calls(helper.node()).stream()
-          .filter(FindIndexUses::isIndexNamed)
-          .anyMatch(named -> takesAParameter(named, helper));
+      return String.valueOf(helper.node().signature).contains(")L" + INDEX + "<T")
+          || Instructions.calls(helper.node()).stream()
+              .filter(FindIndexUses::isIndexNamed)
+              .anyMatch(named -> takesAParameter(named, helper));
     }
     return isIndexNamed(instruction);
   }
@@ -241,8 +251,10 @@ public final class FindIndexUses {
     while (!open.isEmpty()) {
       if (!(open.remove() instanceof MethodInsnNode call) || !seen.add(call)) {
         continue;
+      } else if (isIndexNamed(call)) {
+        names.addAll(textsIn(call, 0));
       } else if (namesAnIndex(call, hierarchy)) {
-        origins.ofOperand(call, 0).stream().flatMap(FindIndexUses::textOf).forEach(names::add);
+        names.addAll(indexesReturnedBy(call));
       } else if (isOfAContainer(call, GIVE_VALUES)) {
         open.addAll(origins.ofOperand(call, Type.getArgumentCount(call.desc)));
       }
@@ -250,12 +262,55 @@ public final class FindIndexUses {
     return names;
   }
 
-  private static Stream<String> textOf(AbstractInsnNode origin) {
-    return switch (origin) {
-      case LdcInsnNode constant when constant.cst instanceof String text -> Stream.of(text);
-      case InvokeDynamicInsnNode joined when joined.name.equals("makeConcatWithConstants") ->
-          Stream.of(((String) joined.bsmArgs[0]).replace('\1', '*'));
-      default -> Stream.empty();
-    };
+  private Set<String> indexesReturnedBy(MethodInsnNode call) {
+    Set<String> names = new TreeSet<>();
+    if (helperDepth == MOST_NESTED_HELPERS) {
+      return names;
+    }
+    Method helper = hierarchy.resolve(call);
+    FindIndexUses inside = new FindIndexUses(hierarchy, helper, uses, helperDepth + 1);
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    List<String> given = new ArrayList<>();
+    for (int i = 0; i < parameters.length; i++) {
+      int slot = (helper.isStatic() ? 0 : 1) + Code.slotOf(parameters, i);
+      Set<String> texts = textsIn(call, parameters.length - 1 - i);
+      inside.arguments.put(inside.origins.parameters().get(slot), texts);
+      given.addAll(texts);
+    }
+    for (AbstractInsnNode end : helper.node().instructions) {
+      if (end.getOpcode() == ARETURN) {
+        names.addAll(inside.indexesIn(end, 0));
+      }
+    }
+    // Whatever a helper makes of some texts, it makes the same of them in the next version.
+    return names.isEmpty() && !given.isEmpty() ? Set.of(String.join("*", given)) : names;
+  }
+
+  /** What an operand may be, with {@code *} for each part that is not known. */
+  private Set<String> textsIn(AbstractInsnNode user, int depth) {
+    Set<String> texts = new TreeSet<>();
+    for (AbstractInsnNode origin : origins.ofOperand(user, depth)) {
+      switch (origin) {
+        case LdcInsnNode constant when constant.cst instanceof String text -> texts.add(text);
+        case InvokeDynamicInsnNode joined when joined.name.equals("makeConcatWithConstants") ->
+            texts.add(textOf(joined));
+        default -> texts.addAll(arguments.getOrDefault(origin, Set.of()));
+      }
+    }
+    return texts;
+  }
+
+  private String textOf(InvokeDynamicInsnNode joined) {
+    String text = (String) joined.bsmArgs[0];
+    for (int depth = Type.getArgumentCount(joined.desc) - 1; depth >= 0; depth--) {
+      List<String> parts =
+          origins.ofOperand(joined, depth).stream()
+              .flatMap(origin -> arguments.getOrDefault(origin, Set.of("*")).stream())
+              .toList();
+      text =
+          text.replaceFirst(
+              "\1", Matcher.quoteReplacement(parts.size() == 1 ? parts.getFirst() : "*"));
+    }
+    return text;
   }
 }

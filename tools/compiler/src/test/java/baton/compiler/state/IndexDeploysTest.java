@@ -159,22 +159,6 @@ class IndexDeploysTest {
   }
 
   @Test
-  void knownIssueAnIndexWhoseNameAHelperComputesMayChangeItsType() {
-    String members =
-        """
-        static <V> Index<V> index(String name) { return Index.named(name.trim()); }
-        @Workflow public static void put() { Main.<%1$s>index("counts").put(1, %1$s.valueOf(5)); }
-        @Workflow public static long get() { return Main.<%1$s>index("counts").find(1).get(); }
-        """;
-    assertThat(deploys.deploy(with("Note", members.formatted("Integer"), NOTE))).isEmpty();
-    deploys.write("put", "[]");
-
-    assertThat(deploys.deploy(with("Note", members.formatted("Long"), NOTE))).isEmpty();
-
-    assertThat(deploys.read("get", "[]")).contains("ClassCastException");
-  }
-
-  @Test
   void anIndexWhoseNameAHelperPassesOnKeepsItsType() {
     String members =
         """

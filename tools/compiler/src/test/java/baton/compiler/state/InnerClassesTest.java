@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What javac decides by its target release, such as an inner class's field for its outer object.
@@ -111,13 +112,49 @@ class InnerClassesTest {
     assertThat(deploys.write("buy", "[]")).isEqualTo("null");
   }
 
-  /** No source refers to the entity, so the deploy should be accepted. */
+  /** It uses neither entity, so the first deploy should be accepted too. */
   @Test
-  void knownIssueAnEntityWithAStoredInnerObjectCannotBecomeDeletable() {
+  void knownIssueAnInnerClassCanMoveToAnotherEntityOnlyAsAStaticOne() {
+    String source =
+        """
+        public class Main { @Workflow public static void open() { new Cart("c").line = «new Cart("d")¦new Order("o")».line(); } }
+        class Cart extends Entity { Object line; Cart(String key) { super(key); } «class Line {} Object line() { return new Line(); }¦» }
+        class Order extends Entity { Order(String key) { super(key); } «¦@Renamed("shop.Cart$Line") class Line {} Object line() { return new Line(); }» }
+        """;
+    Deploys deploys = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    String moved = source.replaceAll(EditMatrix.EDIT, "$2");
+
+    assertThat(deploys.deploy(moved)).anyMatch(obstacle -> obstacle.contains("this$0"));
+    assertThat(deploys.deploy(moved.replace("class Line", "static class Line"))).isEmpty();
+  }
+
+  @Test
+  void anEntityWithAStoredInnerObjectMayBecomeDeletable() {
     Deploys deploys = new Deploys(SOURCE);
     deploys.write("open", "[]");
+    String deletable = SOURCE.replace("Entity {", "Entity implements Deletable {");
 
-    assertThat(deploys.deploy(SOURCE.replace("Entity {", "Entity implements Deletable {")))
-        .anyMatch(obstacle -> obstacle.contains("cannot become Deletable"));
+    assertThat(deploys.deploy(deletable)).isEmpty();
+    assertThat(deploys.deploy(deletable.replace("return 7", "return 8"))).isEmpty();
+    assertThat(deploys.write("show", "[]")).startsWith("300 8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bill", "List.of(bill.line, bill)", "List.of(bill, bill.line)"})
+  void butNotWhileAnotherEntityRefersToIt(String held) {
+    String source =
+        SOURCE.replace(
+                "new Bill(\"b\");", "Bill bill = new Bill(\"b\"); new File(\"f\", " + held + ");")
+            + "class File extends Entity{ Object held; File(String key, Object held) { super(key); this.held = held; } }";
+    Deploys deploys = new Deploys(source);
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+
+    assertThat(
+            deploys.deploy(
+                source.replace("Bill extends Entity", "Bill extends Entity implements Deletable")))
+        .singleElement()
+        .asString()
+        .contains("Deletable");
   }
 }

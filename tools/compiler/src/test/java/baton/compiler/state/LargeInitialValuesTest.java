@@ -2,6 +2,7 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LargeInitialValuesTest {
@@ -28,5 +29,26 @@ class LargeInitialValuesTest {
         .asString()
         .contains("Shelf/s", "--leave-empty Product.sold");
     assertThat(deploys.deploy(SOURCE.formatted(small + "long[] sold = new long[52];"))).isEmpty();
+  }
+
+  @Test
+  void aSmallerGrowthMayNotTakeAnEntityPastItsLimit() {
+    assertThat(obstaclesWhenNearlyFull("long[] sold = new long[52];"))
+        .singleElement()
+        .asString()
+        .contains("Shelf/s", "--leave-empty Product.sold");
+  }
+
+  /** It should be refused likewise. */
+  @Test
+  void knownIssueASmallFieldMayTakeAnEntityPastItsLimit() {
+    assertThat(obstaclesWhenNearlyFull("long[] sold = new long[24];")).isEmpty();
+  }
+
+  private static List<String> obstaclesWhenNearlyFull(String field) {
+    String source = SOURCE.replace("Entity {", "Entity { byte[] photo = new byte[15 << 20];");
+    Deploys deploys = new Deploys(source.formatted(""));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    return deploys.deploy(source.formatted(field));
   }
 }

@@ -265,14 +265,23 @@ class RecordIdentityTest {
     assertThat(deploys.read("ask", "[]")).isEqualTo("tea");
   }
 
-  /** The copy was made of the constant, so the comparison should be true or abort. */
-  @Test
-  void knownIssueAnEditedConstantThatIsComparedThroughAListIsNotItsCopy() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return \"\" + (none == List.of(Main.NONE).get(0));",
+        "return \"\" + (none == new Line[] {Main.NONE}[0]);",
+        "return \"\" + (box == Main.BOXES.get(0));",
+        "return is(Main.NONE); } String is(Line line) { return \"\" + (none == line);"
+      })
+  void anEditedConstantMayNotBeComparedByWayOfOtherCode(String body) {
     Deploys deploys = stored(SOURCE);
-    String body = "return \"\" + (none == List.of(Main.NONE).get(0));";
+
     assertThat(deploys.deploy(SOURCE.replace("\"none\"", "\"nil\"").formatted(body, RECORD)))
-        .isEmpty();
-    assertThat(deploys.read("ask", "[]")).isEqualTo("false");
+        .first()
+        .asString()
+        .contains(".objectIdentity");
+    assertThat(deploys.deploy(SOURCE.formatted(body, RECORD))).isEmpty();
+    assertAnswers(deploys, ABORT);
   }
 
   @Test
