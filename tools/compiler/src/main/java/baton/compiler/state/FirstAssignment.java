@@ -70,11 +70,20 @@ final class FirstAssignment {
     if (common.isPresent() || !code.readsDeclaredParameter(outer)) {
       return Optional.of(common.orElse(outer));
     }
-    BitSet inner = sliceOf(statements.withoutExceptions(), flow::successors);
-    if (!mayUseParameters && code.readsDeclaredParameter(inner)) {
-      return Optional.empty();
-    }
-    return Optional.of(isOnNormalPaths(inner) && !mayBeCutShort(inner) ? inner : outer);
+    Statements inner = statements.withoutExceptions();
+    return (mayUseParameters
+            ? Optional.of(sliceOf(inner, flow::successors))
+            : upToAParameter(inner))
+        .map(each -> isOnNormalPaths(each) && !mayBeCutShort(each) ? each : outer);
+  }
+
+  /** An object that meets a parameter only once it is in the field counts as it was until then. */
+  private Optional<BitSet> upToAParameter(Statements division) {
+    BitSet first = division.feeding(firstAssignments(flow::successors));
+    return IntStream.rangeClosed(first.length(), flow.instructions().size())
+        .mapToObj(end -> division.withUsersBefore(end, first))
+        .takeWhile(each -> !code.readsDeclaredParameter(each))
+        .reduce((_, longer) -> longer);
   }
 
   private IntStream indexes() {

@@ -140,9 +140,14 @@ final class Statements {
 
   /** Adds every statement that uses an object of the slice, unless that object cannot change. */
   BitSet withUsersOfItsObjects(BitSet slice) {
+    return withUsersBefore(size, slice);
+  }
+
+  /** The same for the uses before that instruction. */
+  BitSet withUsersBefore(int end, BitSet slice) {
     BitSet users = new BitSet();
     users.or(slice);
-    for (int index = 0; index < size; index++) {
+    for (int index = 0; index < end; index++) {
       if (at(index) instanceof VarInsnNode load
           && load.getOpcode() == ALOAD
           && load.var != 0
@@ -153,7 +158,7 @@ final class Statements {
         users.set(index);
       }
     }
-    return users.equals(slice) ? slice : withUsersOfItsObjects(feeding(users));
+    return users.equals(slice) ? slice : withUsersBefore(end, feeding(users));
   }
 
   /** Whether it reads no parameter, and no variable that other code has written. */

@@ -46,6 +46,7 @@ class ConstructorAssignmentsTest {
         "try { int k = 2; f = k; n = parse(s); } catch (RuntimeException e) {}",
         "try { n = parse(s); int k = 2; f = k; } catch (RuntimeException e) { throw e; }",
         "if (s != null) { int[] k = {1}; k[0]++; f = k[0]; } else throw new IllegalStateException();",
+        "var all = new StringBuilder(); f = all; all.append(2); n = all.indexOf(s);",
         "for (int i = 0; i < 3; i++) f = i;"
       })
   void aValueThatNoParameterDecidesIsGivenToStoredObjects(String body) {

@@ -284,6 +284,22 @@ class RecordIdentityTest {
     assertAnswers(deploys, ABORT);
   }
 
+  /** The running code compares them already, so an unrelated edit should be accepted. */
+  @Test
+  void knownIssueAComparisonThat030AcceptedStopsTheFirstEdit() {
+    Deploys deploys = stored(SOURCE);
+    byte[] first = deploys.jar();
+    String comparing =
+        SOURCE
+            .replace("\"none\"", "\"nil\"")
+            .formatted("return \"\" + (none == Main.NONE);", RECORD);
+    deploys.force(comparing);
+    assertThat(deploys.deploy(comparing.replace("visits++", "visits--"))).isEmpty();
+
+    assertThat(Compatibility.checkEarlier(Programs.load(first), Programs.load(deploys.jar())))
+        .anyMatch(obstacle -> obstacle.contains("Main.NONE"));
+  }
+
   @Test
   void aComparisonThat030AcceptedDoesNotStopTheFirstDeployAfterAnUpgrade() {
     Deploys deploys = stored(SOURCE);
