@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,12 +47,19 @@ class ConstructorAssignmentsTest {
         "try { int k = 2; f = k; n = parse(s); } catch (RuntimeException e) {}",
         "try { n = parse(s); int k = 2; f = k; } catch (RuntimeException e) { throw e; }",
         "if (s != null) { int[] k = {1}; k[0]++; f = k[0]; } else throw new IllegalStateException();",
-        "var all = new StringBuilder(); f = all; all.append(2); n = all.indexOf(s);",
         "for (int i = 0; i < 3; i++) f = i;"
       })
   void aValueThatNoParameterDecidesIsGivenToStoredObjects(String body) {
     assertThat(deploy(body)).isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo("2");
+  }
+
+  @Test
+  void anObjectThatMeetsAParameterOnlyLaterIsGivenAsItWasUntilThen() {
+    assertThat(
+            deploy("var all = new ArrayList<Object>(); f = all; all.add(2); n = all.indexOf(s);"))
+        .isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("[2]");
   }
 
   @ParameterizedTest
