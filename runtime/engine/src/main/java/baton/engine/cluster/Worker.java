@@ -97,7 +97,14 @@ public final class Worker {
     replyGate = new ReplyGate(ownSettings, clock, telemetry, newJobs.get(), localStore.witness());
     programCache = new ProgramCache(newJobs, ports.log(), ports.programLoader(), this::progressed);
     deployer =
-        new Deployer(clock, telemetry, newJobs, ports.log(), ports.programLoader(), frameSender);
+        new Deployer(
+            clock,
+            telemetry,
+            newJobs,
+            ports.log(),
+            ports.programLoader(),
+            frameSender,
+            this::passReadBarrier);
     versionRaiser = new VersionRaiser(clock, frameSender);
     MembershipState membership = new MembershipState(self, clock);
     WorkerServices services =
@@ -327,6 +334,11 @@ public final class Worker {
         memberRole.latestSnapshot(),
         generation.scheduler().progress().ranPosition(),
         settings.current().membership().heartbeatMillis());
+  }
+
+  /** A reply follows its own manifest, and so all that were committed before it was asked for. */
+  private void passReadBarrier(Consumer<Boolean> callback) {
+    submit(0, List.of(new Submission.Inspect("", "")), all -> callback.accept(all[0] != null));
   }
 
   private void advanceLeaving() {

@@ -190,6 +190,52 @@ class BehaviourTest extends ClusterFixture {
     assertThat(oracle.hasRun(1)).isTrue();
   }
 
+  /** Some request among these needs nothing of the worker that hears of it late. */
+  @Test
+  void aDryRunSeesWhatAnotherWorkerHasJustAcknowledged() {
+    programs.set(0, storingAKind(programs.getFirst()));
+    form(3);
+    SimulatedMachine late = machineOf(2);
+    eventLoop.runFor(SECOND);
+    cluster.network.cut(machineOf(0), late, 300 * MILLI, true);
+    cluster.network.cut(machineOf(1), late, 300 * MILLI, true);
+    List<SubmissionReply> replies = new ArrayList<>();
+    for (Submission call : workload.calls()) {
+      machineOf(0)
+          .process()
+          .orElseThrow()
+          .post(worker -> worker.submit(0, List.of(call), all -> replies.add(all[0])));
+    }
+    eventLoop.runFor(100 * MILLI);
+    assertThat(replies).anyMatch(reply -> reply.status() == SubmissionReply.Status.COMMITTED);
+
+    assertThat(dryRunAt(late)).containsExactly(Optional.of("It would strand stored data."));
+  }
+
+  @Test
+  void aDryRunEndsOnAnIdleCluster() {
+    form(3);
+
+    assertThat(dryRunAt(machineOf(1))).containsExactly(Optional.empty());
+    assertThat(dryRunAt(machineOf(0))).containsExactly(Optional.empty());
+  }
+
+  private List<Optional<String>> dryRunAt(SimulatedMachine machine) {
+    DeployRequest dryRun =
+        new DeployRequest(
+            SimulatedReleases.needingNoKinds(1),
+            AcceptedLosses.NONE,
+            DeployRequest.Mode.DRY_RUN,
+            Optional.empty());
+    List<Optional<String>> verdicts = new ArrayList<>();
+    machine
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.deploy(dryRun, result -> verdicts.add(result.refusal())));
+    eventLoop.runFor(5 * SECOND);
+    return verdicts;
+  }
+
   /** No snapshot has told of the stored kind when the deploy is reviewed, but the switch's does. */
   @Test
   void aDeployIsRefusedForWhatWasStoredAfterItsReview() {

@@ -28,6 +28,7 @@ public final class Deployer {
   private final Log log;
   private final ProgramLoader programLoader;
   private final FrameSender frameSender;
+  private final ReadBarrier readBarrier;
 
   /** The latest of each, by whether it is a preview. */
   private final Map<Boolean, Deployment> deployments = new TreeMap<>();
@@ -38,13 +39,15 @@ public final class Deployer {
       Supplier<Jobs> newJobs,
       Log log,
       ProgramLoader programLoader,
-      FrameSender frameSender) {
+      FrameSender frameSender,
+      ReadBarrier readBarrier) {
     this.clock = clock;
     this.telemetry = telemetry;
     this.newJobs = newJobs;
     this.log = log;
     this.programLoader = programLoader;
     this.frameSender = frameSender;
+    this.readBarrier = readBarrier;
   }
 
   public void deploy(
@@ -62,7 +65,15 @@ public final class Deployer {
       deployments.put(
           isPreview,
           new Deployment(
-              clock, telemetry, newJobs, log, programLoader, frameSender, request, caller));
+              clock,
+              telemetry,
+              newJobs,
+              log,
+              programLoader,
+              frameSender,
+              readBarrier,
+              request,
+              caller));
     } else {
       callback.accept(DeployResult.refused("This worker is in the middle of another deploy."));
     }

@@ -57,10 +57,15 @@ final class Deployment {
   private final Telemetry telemetry;
   private final Reviewer reviewer;
   private final FrameSender frameSender;
+  private final ReadBarrier readBarrier;
   private final Jobs jobs;
   private final Periodic reminder;
   private final DeployRequest request;
   private final List<DeployCaller> callers = new ArrayList<>();
+  private boolean isAtReadBarrier;
+  private boolean hasPassedReadBarrier;
+
+  /** A snapshot at this position holds all that was acknowledged before a dry run began. */
   private long askedAtPosition = Long.MAX_VALUE;
 
   /** Null until the first review has begun. */
@@ -99,11 +104,13 @@ final class Deployment {
       Log log,
       ProgramLoader programLoader,
       FrameSender frameSender,
+      ReadBarrier readBarrier,
       DeployRequest request,
       DeployCaller caller) {
     this.telemetry = telemetry;
     this.clock = clock;
     this.frameSender = frameSender;
+    this.readBarrier = readBarrier;
     this.request = request;
     callers.add(caller);
     reviewer = new Reviewer(log, programLoader, request);
@@ -175,16 +182,16 @@ final class Deployment {
     }
     dismissAbsentCallers();
     DeployedCode present = roster.code();
-    askedAtPosition = Math.min(askedAtPosition, settledPosition);
     if (roster.version() < CompilerVersion.CLUSTER_VERSION) {
       finish(
           DeployResult.refused(
               "This release's compiler needs cluster version %d, and the cluster has %d. Finish the upgrade with `baton raise-version` first."
                   .formatted(CompilerVersion.CLUSTER_VERSION, roster.version())));
     } else if (replaced == null) {
-      // No switch will check a dry run again, so it waits to learn what recent requests stored.
       if (request.mode() != DeployRequest.Mode.DRY_RUN || latest.position() >= askedAtPosition) {
         startReview(present, presentBytes, latest);
+      } else {
+        learnOfAcknowledgedWrites(settledPosition);
       }
     } else if (accepted == null) {
       return;
@@ -196,7 +203,7 @@ final class Deployment {
     } else if (callers.isEmpty()) {
       return;
     } else if (trailingSearch != null && trailingSearch.isRunning()) {
-      return; // Another review would use the same search.
+      giveUpAt = clock.now() + TIMEOUT_MILLIS; // Another review would use the same search.
     } else if (isCatchingUp || latest.storedKinds().size() > accepted.code().storedKindCount()) {
       startReview(present, presentBytes, latest);
     } else if (accepted.hasSearched() && askedIn != null && askedIn != roster.generation()) {
@@ -207,6 +214,20 @@ final class Deployment {
           roster.member(BroadcastTree.LEADER),
           new WireFrame.Deploy(
               roster.generation(), replaced, accepted.code(), accepted.hasSearched()));
+    }
+  }
+
+  /** No switch will check a dry run again, and this worker may be behind another's replies. */
+  private void learnOfAcknowledgedWrites(long settledPosition) {
+    if (hasPassedReadBarrier) {
+      askedAtPosition = Math.min(askedAtPosition, settledPosition);
+    } else if (!isAtReadBarrier) {
+      isAtReadBarrier = true;
+      readBarrier.pass(
+          hasPassed -> {
+            isAtReadBarrier = false;
+            hasPassedReadBarrier = hasPassed;
+          });
     }
   }
 
