@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
@@ -204,6 +205,22 @@ class StateSearchTest extends ClusterFixture {
     deployAndWait();
 
     assertThatEveryDeployIsAccepted(1);
+  }
+
+  @Test
+  void knownIssueEachReviewComparesEveryEarlierVersionAgain() {
+    comparisonMicros = SECOND;
+    form(1);
+    for (int count = 1; count <= 8; count++) {
+      deploy(0, SimulatedReleases.codeOf(count % 2));
+      assertThatEveryDeployIsAccepted(count);
+    }
+
+    deploy(0, SimulatedReleases.codeOf(1));
+    eventLoop.runFor(5 * comparisonMicros);
+
+    assertThatThrownBy(() -> assertThat(verdicts).hasSize(9)).isInstanceOf(AssertionError.class);
+    assertThatEveryDeployIsAccepted(9);
   }
 
   /** A real comparison is much quicker, so it takes thousands of versions. */

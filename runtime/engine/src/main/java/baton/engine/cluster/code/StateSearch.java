@@ -35,7 +35,7 @@ public final class StateSearch {
   private static final long MAX_BYTES_AT_SWITCH = 32 << 20;
 
   /** A search that has kept up with the cluster leaves no more than these, however large. */
-  private static final int DELTAS_ALWAYS_READ_AT_SWITCH = 4;
+  static final int DELTAS_ALWAYS_READ_AT_SWITCH = 4;
 
   private static final int STEP_BYTES = 1 << 20;
   private static final int MAX_OBSTACLES = 10_000;

@@ -23,6 +23,9 @@ final class TrailingSearch {
   private boolean isRunning;
   private boolean hasRefused;
 
+  /** Whether the running job began before the switch, and so has no bound. */
+  private boolean isTrailing;
+
   /** Answers the leader's latest question once the running job has ended. */
   private Runnable answer = () -> {};
 
@@ -49,6 +52,7 @@ final class TrailingSearch {
     }
     if (!isRunning && searchedThrough < latest.number()) {
       isRunning = true;
+      isTrailing = true;
       long from = searchedThrough;
       jobs.attempt(
           () -> search.findsNoneBetween(from, latest),
@@ -69,6 +73,7 @@ final class TrailingSearch {
    * Searches the rest, up to the switch's snapshot. It reports at once, and again when it knows.
    */
   void finishAt(Snapshot last, Consumer<Finding> report) {
+    hasRefused |= isFarBehind(last);
     if (hasRefused || searchedThrough > last.number()) {
       report.accept(Finding.NOT_PASSED);
     } else if (searchedThrough == last.number()) {
@@ -80,6 +85,13 @@ final class TrailingSearch {
         searchTheRest(last);
       }
     }
+  }
+
+  /** Nobody is served during the switch, and such a job may have any amount left to read. */
+  private boolean isFarBehind(Snapshot last) {
+    return isTrailing
+        && clock.now() >= giveUpAt
+        && last.number() - searchedThrough > StateSearch.DELTAS_ALWAYS_READ_AT_SWITCH;
   }
 
   private void searchTheRest(Snapshot last) {
@@ -96,6 +108,7 @@ final class TrailingSearch {
 
   private void jobEnded() {
     isRunning = false;
+    isTrailing = false;
     answer.run();
   }
 }
