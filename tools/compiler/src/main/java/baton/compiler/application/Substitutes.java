@@ -19,6 +19,7 @@ import baton.steps.calls.HiddenIndex;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -48,8 +49,8 @@ public final class Substitutes {
   public static final String INDEX_NODE = HiddenIndex.NODE_CLASS.replace('.', '/');
 
   /** These are copied from the API under their own names, and compiled like the substitutes. */
-  private static final Set<String> COPIED =
-      Set.of("baton/Index", "baton/Index$Range", "baton/Page");
+  public static final List<String> COPIED =
+      List.of("baton/Index", "baton/Index$Range", "baton/Page");
 
   private static final String SOURCE_PACKAGE = "baton/compiler/library/";
   private static final String INTRINSICS = "kotlin/jvm/internal/Intrinsics";

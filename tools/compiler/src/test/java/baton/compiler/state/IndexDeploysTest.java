@@ -40,6 +40,42 @@ class IndexDeploysTest {
     assertThat(deploys.read("last", "[]")).isEqualTo("[Note[number=199, text=n, more=0]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '¦',
+      textBlock =
+          """
+          NOTES.between(7, 8)               ¦ ((Index.Range<?>) held).page(null, 5) ¦ number=7
+          NOTES.between(7, 8).page(null, 5) ¦ held                                  ¦ number=7
+          NOTES.of("group")                 ¦ held                                  ¦ group
+          """)
+  void soDoesAHandleThatIsStoredAsAnObject(String handle, String use, String expected) {
+    String box =
+        NOTE
+            + """
+            class Box extends Entity {
+              Object held;
+              Box(String key) { super(key); }
+            }
+            """;
+    String workflows =
+        """
+        @Workflow public static void hold() { new Box("b").held = %s; }
+        @Workflow public static String use() {
+          Object held = Entity.get(Box.class, "b").held;
+          return "" + %s;
+        }
+        """
+            .formatted(handle, use);
+    assertThat(deploys.deploy(with("Note", workflows, box))).isEmpty();
+    assertThat(deploys.write("hold", "[]")).isEqualTo("null");
+
+    assertThat(deploys.deploy(without(box))).isEmpty();
+
+    assertThat(deploys.deploy(with("Note", workflows, box))).isEmpty();
+    assertThat(deploys.read("use", "[]")).contains(expected);
+  }
+
   @Test
   void theValuesOfAnIndexThatComesBackInAMethodHaveTheirMethods() {
     String reading =

@@ -478,6 +478,10 @@ public final class Reachability {
         }
       }
     }
+    // Such a field may hold an index, a range or a page, whose classes its author cannot keep.
+    if (seen.contains(Hierarchy.OBJECT)) {
+      Substitutes.COPIED.forEach(name -> construct(application.find(name)));
+    }
     own.stream().filter(Reachability::isEnum).forEach(type -> initialise(type, Step.ROOT));
   }
 
