@@ -57,7 +57,7 @@ public final class CloneSources {
 
   private record Slot(Field cache, Field source) {
     boolean isEmpty(Object cached) {
-      return cache.getType() == int.class ? cached.equals(0) : cached == null;
+      return cache.getType().isPrimitive() ? ((Number) cached).doubleValue() == 0 : cached == null;
     }
   }
 

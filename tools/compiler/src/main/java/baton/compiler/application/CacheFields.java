@@ -8,7 +8,13 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DCMPL;
+import static org.objectweb.asm.Opcodes.DCONST_0;
+import static org.objectweb.asm.Opcodes.DLOAD;
+import static org.objectweb.asm.Opcodes.DRETURN;
+import static org.objectweb.asm.Opcodes.DSTORE;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFEQ;
@@ -18,6 +24,11 @@ import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.LCMP;
+import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LLOAD;
+import static org.objectweb.asm.Opcodes.LRETURN;
+import static org.objectweb.asm.Opcodes.LSTORE;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
@@ -54,7 +65,7 @@ public final class CacheFields {
   public static List<FieldNode> of(ClassNode type, boolean isOwn) {
     return type.fields.stream()
         .filter(field -> (field.access & (ACC_STATIC | ACC_FINAL | ACC_PRIVATE)) == ACC_PRIVATE)
-        .filter(field -> field.desc.matches("I|[L\\[].*"))
+        .filter(field -> field.desc.matches("[IJD]|[L\\[].*"))
         .filter(
             field ->
                 methodOf(type, field) instanceof MethodNode method
@@ -103,10 +114,13 @@ public final class CacheFields {
     boolean isCaching(List<AbstractInsnNode> reads, AbstractInsnNode write) {
       if (frames[method.instructions.indexOf(write)] == null
           || operand(write, 1) != Copies.RECEIVER
-          || !reads.stream().allMatch(read -> operand(read, 0) == Copies.RECEIVER)
-          || !(skipMoves(method.instructions.getFirst(), reads) instanceof JumpInsnNode test)
-          || operand(test, 0).insns.size() != 1
-          || !reads.containsAll(operand(test, 0).insns)) {
+          || !reads.stream().allMatch(read -> operand(read, 0) == Copies.RECEIVER)) {
+        return false;
+      }
+      AbstractInsnNode first = skipMoves(method.instructions.getFirst(), reads);
+      if (!(skipComparisonWithZero(first) instanceof JumpInsnNode test)
+          || operand(first, 0).insns.size() != 1
+          || !reads.containsAll(operand(first, 0).insns)) {
         return false;
       }
       AbstractInsnNode ifFilled =
@@ -122,10 +136,18 @@ public final class CacheFields {
           && returns(write.getNext(), reads, cached);
     }
 
+    /** No jump tests a {@code long} or a {@code double} itself. */
+    private static AbstractInsnNode skipComparisonWithZero(AbstractInsnNode at) {
+      boolean compares =
+          (at.getOpcode() == LCONST_0 && at.getNext().getOpcode() == LCMP)
+              || (at.getOpcode() == DCONST_0 && at.getNext().getOpcode() == DCMPL);
+      return compares ? at.getNext().getNext() : at;
+    }
+
     private boolean returns(
         AbstractInsnNode from, List<AbstractInsnNode> reads, Set<AbstractInsnNode> cached) {
       AbstractInsnNode end = skipMoves(from, reads);
-      return (end.getOpcode() == ARETURN || end.getOpcode() == IRETURN)
+      return Set.of(ARETURN, IRETURN, LRETURN, DRETURN).contains(end.getOpcode())
           && operand(end, 0) != Copies.RECEIVER
           && cached.containsAll(operand(end, 0).insns);
     }
@@ -137,6 +159,7 @@ public final class CacheFields {
         boolean moves =
             switch (at.getOpcode()) {
               case -1, ALOAD, ILOAD, ASTORE, ISTORE, DUP, POP, CHECKCAST, MONITOREXIT, GOTO -> true;
+              case LLOAD, DLOAD, LSTORE, DSTORE, DUP2 -> true;
               default -> reads.contains(at);
             };
         if (!moves) {

@@ -6,10 +6,14 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.DCMPL;
+import static org.objectweb.asm.Opcodes.DCONST_0;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.LCMP;
+import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -127,13 +131,18 @@ public final class MarkCaches {
     method.instructions.add(handler);
     method.instructions.add(checkIfEmpty(cache, inputs).op(ATHROW).instructions());
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
-    method.maxStack++;
+    method.maxStack += 4;
   }
 
   private static Code checkIfEmpty(Field cache, int inputs) {
     Type type = Type.getType(cache.node().desc);
     LabelNode filled = new LabelNode();
     Code code = new Code().self().field(GETFIELD, cache.owner().name, cache.node().name, type);
+    if (type.equals(Type.LONG_TYPE)) {
+      code.op(LCONST_0).op(LCMP);
+    } else if (type.equals(Type.DOUBLE_TYPE)) {
+      code.op(DCONST_0).op(DCMPL);
+    }
     code.jump(Types.isReference(type) ? IFNONNULL : IFNE, filled);
     code.self().push(numberOf(cache)).load(Type.LONG_TYPE, inputs);
     return code.call(FieldCaches.class, "beforeLeavingEmpty").add(filled);
@@ -171,7 +180,7 @@ public final class MarkCaches {
     }
     code.returnValue(type).add(stores).load(type, value);
     method.instructions.insertBefore(write, code.instructions());
-    method.maxLocals = value + 1;
+    method.maxLocals = value + type.getSize();
     method.maxStack += 4;
   }
 }
