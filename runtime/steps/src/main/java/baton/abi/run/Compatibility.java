@@ -11,6 +11,7 @@ import baton.steps.calls.OldEffectNames;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.CodeGraph;
+import baton.steps.upgrade.CollectionComparators;
 import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.FieldRetirement;
@@ -209,6 +210,7 @@ public final class Compatibility {
         StoredCode.fromBytes(program.resource(StoredCode.RESOURCE)),
         DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)),
         CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
+        CollectionComparators.fromBytes(program.resource(CollectionComparators.RESOURCE)),
         HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
         new KotlinClasses(program.resource(Jars.INPUT)),

@@ -98,10 +98,11 @@ public final class Reversibility {
                       : all.classNames().get(name);
               kinds.set(
                   kind,
-                  type != null
-                      && Stream.of(type, makerOf(type))
-                          .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
-                          .anyMatch(declared::contains));
+                  next.comparators().include(name)
+                      || (type != null
+                          && Stream.of(type, makerOf(type))
+                              .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
+                              .anyMatch(declared::contains)));
             });
     return kinds;
   }

@@ -15,6 +15,7 @@ public record Version(
     StoredCode code,
     DeployHistory history,
     CodeGraph graph,
+    CollectionComparators comparators,
     Set<String> escapedHashes,
     List<IndexUse> indexUses,
     KotlinClasses kotlin,

@@ -94,7 +94,7 @@ final class ComparatorSources {
   }
 
   /** It is void if the instruction only hands on what the application made elsewhere. */
-  private static Type typeMadeBy(AbstractInsnNode instruction, Originals originals) {
+  static Type typeMadeBy(AbstractInsnNode instruction, Originals originals) {
     return switch (instruction) {
       case InvokeDynamicInsnNode site -> Type.getReturnType(site.desc);
       case MethodInsnNode call when !originals.isOwn(call.owner) -> Type.getReturnType(call.desc);

@@ -40,7 +40,7 @@ final class LambdaClass {
   private final Set<Type> methodTypes = new LinkedHashSet<>();
   private final ClassNode node;
 
-  LambdaClass(ClassNode host, String suffix, InvokeDynamicInsnNode site, MethodNode target) {
+  LambdaClass(ClassNode host, String name, InvokeDynamicInsnNode site, MethodNode target) {
     this.host = host;
     this.site = site;
     this.target = target;
@@ -49,7 +49,6 @@ final class LambdaClass {
     methodTypes.add((Type) site.bsmArgs[0]);
     readExtraArguments();
     interfaces.add(Type.getInternalName(LoweredLambda.class));
-    String name = host.name + "$$Lambda$" + suffix;
     node = Types.newClass(name, Hierarchy.OBJECT, List.copyOf(interfaces));
     node.sourceFile = host.sourceFile;
     defineFieldsAndFactory();

@@ -38,6 +38,11 @@ public final class LowerLambdas {
     application.classes().forEach(host -> lowerIn(host, application));
   }
 
+  /** The names of the classes of that method's lambdas are this and a number. */
+  public static String prefixOfLambdasIn(Method method) {
+    return method.owner().name + "$$Lambda$" + enclosingName(method.node()) + "$";
+  }
+
   private static void lowerIn(ClassNode host, Application application) {
     host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
     int siteCount = 0;
@@ -47,8 +52,8 @@ public final class LowerLambdas {
       for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
         if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
           MethodNode target = staticTarget(new Method(host, method), site, siteCount++);
-          String place = enclosingName(method);
-          String name = place + "$" + countsByMethod.merge(place, 1, Integer::sum);
+          String prefix = prefixOfLambdasIn(new Method(host, method));
+          String name = prefix + countsByMethod.merge(prefix, 1, Integer::sum);
           LambdaClass lambda = new LambdaClass(host, name, site, target);
           application.add(lambda.node());
           Instructions.replace(method, site, lambda.callToMake());

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -13,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A review says whether its deploy can be undone. */
 class ReversibilityTest {
@@ -75,15 +75,20 @@ class ReversibilityTest {
         .contains("would be refused");
   }
 
-  @Test
-  void knownIssueOneThatIsMadeElsewhereIsNotNamedUntilItIsStored() {
-    String warnings =
-        warningsOf(
-            "sorted;",
-            "sorted; @Workflow public void sort() { sorted = new TreeSet<>((a, b) -> 0); }");
-
-    assertThatThrownBy(() -> assertThat(warnings).contains("would be refused"))
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new TreeSet<>((a, b) -> 0); }",
+        "new TreeSet<>(Comparator.<Long, Long>comparing(a -> a % 7).reversed()); }",
+        "new TreeSet<>(by()); } static Comparator<Long> by() { return (a, b) -> 0; }",
+        "of((a, b) -> 0); } static Set<Long> of(Comparator<Long> by) { return new TreeSet<>(by); }",
+        "new TreeSet<>(BY); } static final Comparator<Long> BY = Comparator.comparing(a -> -a);",
+        "new TreeSet<>(new By()); } record By() implements Comparator<Long> { public int compare(Long a, Long b) { return 0; } }",
+        "new TreeMap<Long, Long>(new Comparator<>() { public int compare(Long a, Long b) { return 0; } }).keySet(); }"
+      })
+  void soIsOneThatIsMadeElsewhere(String rest) {
+    assertThat(warningsOf("sorted;", "sorted; @Workflow public void sort() { sorted = " + rest))
+        .contains("would be refused");
   }
 
   @Test
@@ -98,6 +103,7 @@ class ReversibilityTest {
       textBlock =
           """
           n > 0    | n > 1
+          .count() | .sorted((a, b) -> b - a).count()
           /*main*/ | record Total(int cents) {} @Workflow public static Total total() { return new Total(1); }
           """)
   void anEditOfWhatNoFieldCanHoldGetsNoWarning(String from, String to) {
