@@ -100,6 +100,17 @@ class LargeApplicationTest {
         .hasMessageContaining("Move some of its methods into another class.");
   }
 
+  /** javac accepts both sizes. */
+  @Test
+  void knownIssueAMethodThatOnlyBatonMakesTooLargeDoesNotCompile() {
+    String fill = "void fill(java.util.Map<String, String> map) { %s }";
+    String put = "map.put(\"a\", \"b\");";
+    compileEntityWith(fill.formatted(put.repeat(500)));
+
+    assertThatThrownBy(() -> compileEntityWith(fill.formatted(put.repeat(5_000))))
+        .hasMessageContaining("error[B017]");
+  }
+
   private static void compileEntityWith(String members) {
     String head = "public class Big extends baton.Entity { Big(String key) { super(key); }\n";
     Compiler.compile(ApplicationReader.fromSources(head + members + "}"));

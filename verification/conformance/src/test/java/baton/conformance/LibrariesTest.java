@@ -92,6 +92,36 @@ class LibrariesTest {
   }
 
   @Test
+  void knownIssueALibraryThatFillsAStaticCacheCompilesAndThenAborts(@TempDir Path folder)
+      throws IOException {
+    String codes =
+        """
+        package tools;
+        public class Codes {
+          static final java.util.Map<String, Integer> KNOWN = new java.util.HashMap<>(java.util.Map.of("a", 1));
+          public static int of(String name) {
+            if (!KNOWN.containsKey(name)) KNOWN.put(name, name.length());
+            return KNOWN.get(name);
+          }
+        }""";
+    Path classes = Files.createDirectories(folder.resolve("classes/tools")).getParent();
+    Files.write(
+        classes.resolve("tools/Codes.class"),
+        ApplicationReader.fromSources(codes).originalBytes().get("tools/Codes"));
+    Path source =
+        Files.writeString(
+            folder.resolve("Shop.java"),
+            "public class Shop { @baton.Workflow public static int code(String name) { return tools.Codes.of(name); } }");
+    Application shop = read(source.toString(), classes);
+    compare(shop, List.of(request("Shop.code [\"a\"]", Expectation.COMMITS)));
+
+    assertThatThrownBy(
+            () -> compare(shop, List.of(request("Shop.code [\"b\"]", Expectation.COMMITS))))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("baton.Unsupported");
+  }
+
+  @Test
   void anIteratorMayNeedARequestThoughALibrarysInitialiserLoops(@TempDir Path folder)
       throws IOException {
     String sums =

@@ -8,6 +8,7 @@ import baton.abi.jar.Jars;
 import baton.abi.values.Context;
 import baton.steps.Limits;
 import baton.steps.calls.OldEffectNames;
+import baton.steps.differential.MisplacedKeys;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.CodeGraph;
@@ -28,6 +29,7 @@ import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SearchPlan;
 import baton.steps.upgrade.StoredCode;
+import baton.steps.upgrade.StoredPaths;
 import baton.steps.upgrade.Upgrade;
 import baton.steps.upgrade.Version;
 import baton.steps.upgrade.WaitChanges;
@@ -139,10 +141,7 @@ public final class Compatibility {
         obstacles.isEmpty() && !present.isOfEarlierCompiler()
             ? metered(next, () -> Reversibility.warnings(presentVersion, nextVersion, storedKinds))
             : List.of();
-    return new Review(
-        Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
-            .flatMap(List::stream)
-            .toList(),
+    List<String> refusals =
         Stream.of(
                 WaitChanges.obstaclesToDropping(present.codecs(), consent, deployOf(present)),
                 obstacles,
@@ -151,10 +150,24 @@ public final class Compatibility {
                 walks,
                 changes.obstacles())
             .flatMap(List::stream)
+            .toList();
+    return new Review(
+        Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
+            .flatMap(List::stream)
             .toList(),
+        refusals.isEmpty() && isEdited(present, compiled) && !present.isOutdated()
+            ? misplacedKeys(present, new JarLoader(unpacked, added), storedKinds).obstacles(consent)
+            : refusals,
         unpacked.with(added),
         search,
         warnings);
+  }
+
+  private static MisplacedKeys misplacedKeys(
+      CompiledProgram present, JarLoader reviewedJar, BitSet storedKinds) {
+    CompiledProgram reviewed = CompiledProgram.load(reviewedJar, false);
+    return new MisplacedKeys(
+        present, reviewed, new StoredPaths(present.codecs(), reviewed.newSandbox(), storedKinds));
   }
 
   private static Review refusal(String reason, byte[] jar) {

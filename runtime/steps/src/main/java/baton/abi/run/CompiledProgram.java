@@ -296,9 +296,8 @@ public final class CompiledProgram implements Program {
 
   @Override
   public StateCheck newKeyCheck(Program replaced) {
-    CompiledProgram old = (CompiledProgram) replaced;
-    ProgramSandbox was = new ProgramSandbox(old, old.typesByName());
-    ProgramSandbox now = new ProgramSandbox(this, typesByName());
+    ProgramSandbox was = ((CompiledProgram) replaced).newSandbox();
+    ProgramSandbox now = newSandbox();
     KeyCheck keys = new KeyCheck(was, now, SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)));
     EndedCaches caches = new EndedCaches(was.codecs(), now.codecs());
     IdentityChanges identities = new IdentityChanges(was.codecs(), now.codecs());
@@ -310,6 +309,10 @@ public final class CompiledProgram implements Program {
             .or(() -> keys.obstacleIn(type, key, state))
             .or(() -> caches.obstacleIn(was, now, type, key, state))
             .or(() -> identities.obstacleIn(now, type, key, state));
+  }
+
+  ProgramSandbox newSandbox() {
+    return new ProgramSandbox(this, typesByName());
   }
 
   private Map<String, EntityType> typesByName() {

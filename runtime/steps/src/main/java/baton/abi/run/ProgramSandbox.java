@@ -23,11 +23,17 @@ final class ProgramSandbox implements Sandbox {
   private long entityCount;
 
   /** Whether code has failed part of the way, and may have left the execution in any state. */
-  private boolean hasFailed = true;
+  private boolean hasFailed;
 
   ProgramSandbox(CompiledProgram program, Map<String, EntityType> types) {
     this.program = program;
     this.types = types;
+    renewExecution();
+  }
+
+  private void renewExecution() {
+    execution = new Execution(program, null);
+    execution.values.open(program.codecs());
   }
 
   @Override
@@ -50,8 +56,7 @@ final class ProgramSandbox implements Sandbox {
   private <T> T decode(
       String typeName, String key, byte[] state, KindCensus census, Function<Entity, T> result) {
     if (hasFailed || ++entityCount % ENTITIES_FOR_AN_EXECUTION == 0) {
-      execution = new Execution(program, null);
-      execution.values.open(program.codecs());
+      renewExecution();
     }
     execution.values.countDecodedIn(census);
     execution.journal.clear();

@@ -134,6 +134,46 @@ class StringIdentityTest {
     assertThat(compile("String", body).run("run", "[\"tea\", \"tea\"]")).isEqualTo("true");
   }
 
+  /** Java gives true where the literal was stored, and false where an equal string was. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"state.compareAndSet(\"idle\", \"busy\")", "name.withText(\"idle\") == name"})
+  void knownIssueAStoredLiteralIsNotToldFromAnEqualString(String test) {
+    String source =
+        """
+        public class Main extends Entity {
+          static class Name {
+            final String text;
+            Name(String text) { this.text = text; }
+            Name withText(String text) { return this.text == text ? this : new Name(text); }
+          }
+          final java.util.concurrent.atomic.AtomicReference<String> state;
+          final Name name;
+          Main(String key, String text) {
+            super(key);
+            state = new java.util.concurrent.atomic.AtomicReference<>(text);
+            name = new Name(text);
+          }
+          boolean isLiteral() { return %s; }
+          @Workflow public static void open(boolean isNew) { new Main("m", isNew ? new String("idle") : "idle"); }
+          @Workflow public static boolean test() { return Entity.get(Main.class, "m").isLiteral(); }
+        }
+        """
+            .formatted(test);
+    Deploys literal = new Deploys(source);
+    literal.write("open", "[false]");
+    Deploys copy = new Deploys(source);
+    copy.write("open", "[true]");
+    assertThat(copy.purged("Main", "m")).isEqualTo(literal.purged("Main", "m"));
+    assertThat(literal.read("test", "[]")).isEqualTo("true");
+
+    String reply = copy.read("test", "[]");
+
+    assertThatThrownBy(() -> assertThat(reply).isEqualTo("false"))
+        .isInstanceOf(AssertionError.class);
+    assertThat(reply).isEqualTo("true");
+  }
+
   private static OneWorker compile(String type, String body) {
     return new OneWorker(OneWorker.compile(SOURCE.formatted(type, body)), Map.of());
   }
