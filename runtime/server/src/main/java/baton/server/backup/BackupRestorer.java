@@ -26,9 +26,11 @@ import baton.engine.cluster.storage.TransferSteps;
 import baton.server.archive.LogHead;
 import baton.server.archive.Mark;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,12 @@ import java.util.stream.Stream;
  * workers set aside what their disks hold of the old one.
  */
 public final class BackupRestorer {
+  /** Opens a log, and has the restorer {@link #fill} it. */
+  public interface Filling {
+    void fillBy(BackupRestorer restorer) throws IOException, InterruptedException;
+  }
+
+  private static final int MAX_BEGINNINGS = 5;
   private static final int APPEND_BYTES = 4 << 20;
   private static final int TRIES = 20;
 
@@ -84,6 +92,26 @@ public final class BackupRestorer {
     requireCheckedSnapshot();
     clusterId = point.snapshot().idOfRestoreAt(epochMicros);
     streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
+  }
+
+  /**
+   * Checks the backup, has it fill a log, and returns the restorer that did so. It begins anew if
+   * that fails after a backup has run, since a backup deletes the files that it has replaced.
+   */
+  public static BackupRestorer restore(BackupStore store, OptionalLong position, Filling filling)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      byte[] listing = store.readListing().orElse(null);
+      try {
+        BackupRestorer restorer = new BackupRestorer(store, position);
+        filling.fillBy(restorer);
+        return restorer;
+      } catch (IOException | UncheckedIOException failure) {
+        if (attempt == MAX_BEGINNINGS || Arrays.equals(listing, store.readListing().orElse(null))) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /**
@@ -166,6 +194,10 @@ public final class BackupRestorer {
     Timeline resumed = timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros);
     commit(begun, input, List.of(written, resumed));
     restored = new LogHead(written, code, input, List.of(), resumed, listing.format());
+    return lastPosition();
+  }
+
+  public long lastPosition() {
     return wantedEnd - 1;
   }
 

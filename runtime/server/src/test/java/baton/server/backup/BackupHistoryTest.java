@@ -19,7 +19,6 @@ import baton.server.files.SyncedFiles;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -393,16 +393,27 @@ class BackupHistoryTest {
     assertThat(backup).isDirectoryNotContaining("glob:**/unsettled*");
   }
 
-  /** The restore should succeed, from the files that have replaced the one that it chose. */
   @Test
-  void knownIssueARestoreFailsIfABackupDeletesAFileUnderIt() throws IOException {
+  void aRestoreBeginsAnewIfABackupDeletesAFileUnderIt() throws Exception {
     backUp(old.lead(1).place(2).finish(20, 30));
-    BackupRestorer restorer = new BackupRestorer(new FolderStore(backup), OptionalLong.empty());
-
-    backUp(old.finish(10, 2));
-
     FileLog log = newLog();
-    assertThatThrownBy(() -> restorer.fill(log)).isInstanceOf(NoSuchFileException.class);
+    AtomicInteger beginnings = new AtomicInteger();
+
+    BackupRestorer restorer =
+        BackupRestorer.restore(
+            new FolderStore(backup),
+            OptionalLong.empty(),
+            checked -> {
+              if (beginnings.incrementAndGet() == 1) {
+                backUp(old.finish(10, 2));
+              }
+              checked.fill(log);
+            });
+
+    assertThat(beginnings).hasValue(2);
+    assertThat(restorer.lastPosition()).isEqualTo(29);
+    assertThat(restorer.warning()).as("of the open positions that the first backup had").isEmpty();
+    assertThat(new LogReader(log, Duration.ZERO).head().endPosition()).isEqualTo(30);
   }
 
   @Test

@@ -38,12 +38,13 @@ public final class RestoreCommand implements Callable<Integer> {
     if (position != null && (position < -1 || position == Long.MAX_VALUE)) {
       throw new UsageException(position + " is not a position.");
     }
-    BackupRestorer restorer =
-        new BackupRestorer(
-            stores.at(place), position == null ? OptionalLong.empty() : OptionalLong.of(position));
     boolean mayMeanAHost = log.isBareNewName();
-    long restored = log.write(restorer::fill);
-    spec.commandLine().getOut().println(restored);
+    BackupRestorer restorer =
+        BackupRestorer.restore(
+            stores.at(place),
+            position == null ? OptionalLong.empty() : OptionalLong.of(position),
+            checked -> log.write(checked::fill));
+    spec.commandLine().getOut().println(restorer.lastPosition());
     PrintWriter notes = spec.commandLine().getErr();
     if (mayMeanAHost) {
       notes.printf("Restored into a new folder, which `baton dev --dir %s` serves.%n", log.where);
