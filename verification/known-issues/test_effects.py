@@ -2,7 +2,7 @@
 import time
 
 from harness.network import connections, dropping
-from marks import known_issue, not_in_ci, promise
+from marks import not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -95,7 +95,6 @@ def test_a_long_error_page_is_an_answer_if_its_status_is_enough(control):
     promise(len(deliveries) <= 2, site.pending_errors())
 
 
-@known_issue("tabs-4")
 @not_in_ci("the failover must end before the next report is due")
 def test_a_complete_status_counts_every_effect_after_a_failover(control):
     site = Site(app(MAILER), workers=3).up()

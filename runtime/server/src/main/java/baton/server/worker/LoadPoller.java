@@ -46,6 +46,7 @@ final class LoadPoller {
    *     null if it is in no generation
    * @param answersPerSecond null from a worker of 0.3.0, which does not tell
    * @param isOutOfService whether it does not serve, and so does not know its backlogs
+   * @param generation the one whose partitions its backlogs are of; empty from a worker of 0.3.0
    */
   record Report(
       double visitsPerSecond,
@@ -56,7 +57,12 @@ final class LoadPoller {
       boolean isRestoring,
       long diskStalledMillis,
       Double answersPerSecond,
-      boolean isOutOfService) {}
+      boolean isOutOfService,
+      Optional<Long> generation) {
+    boolean hasBacklogsOf(long present) {
+      return !isOutOfService && generation.orElse(present) == present;
+    }
+  }
 
   private record Count(@Tag(1) String name, @Tag(2) long count) {}
 
@@ -69,7 +75,8 @@ final class LoadPoller {
       @Tag(6) boolean isRestoring,
       @Tag(7) long diskStalledMillis,
       @Tag(8) Optional<Long> answered,
-      @Tag(9) boolean isOutOfService) {}
+      @Tag(9) boolean isOutOfService,
+      @Tag(10) Optional<Long> generation) {}
 
   private record ReceivedReport(long nanos, long visits, Optional<Long> answered, Report report) {}
 
@@ -142,7 +149,8 @@ final class LoadPoller {
             now.gauges().getOrDefault("restoring", 0L) > 0,
             now.gauges().getOrDefault("disk_stalled_millis", 0L),
             Optional.of(now.counters().getOrDefault(AdmissionQueue.ANSWERED, 0L)),
-            !now.ready());
+            !now.ready(),
+            Optional.of(now.generation()));
     return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
@@ -175,7 +183,8 @@ final class LoadPoller {
               answer.isRestoring(),
               answer.diskStalledMillis(),
               answersPerSecond,
-              answer.isOutOfService());
+              answer.isOutOfService(),
+              answer.generation());
     }
     receivedByAddress.put(address, new ReceivedReport(now, visits, answer.answered(), report));
   }

@@ -109,7 +109,7 @@ final class WorkerAdmin implements Admin {
         status.ready()
             && members.stream()
                 .map(MemberView::report)
-                .allMatch(report -> report != null && !report.isOutOfService()));
+                .allMatch(report -> report != null && report.hasBacklogsOf(status.generation())));
     return fields;
   }
 
