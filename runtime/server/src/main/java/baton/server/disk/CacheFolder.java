@@ -10,17 +10,19 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The folder of a worker's store, and what to do when it fails. The store is only a cache of the
- * log, so nothing is repaired: a damaged folder is marked, and emptied at the next start. So is one
- * that has filled its disk, unless there is room by then.
+ * The folder of a worker's store, and what to do when it fails. The store is only a cache of a
+ * whole log, so nothing is repaired: a damaged folder is marked, and emptied at the next start. So
+ * is one that has filled its disk, unless there is room by then.
  */
 record CacheFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
@@ -46,20 +48,22 @@ record CacheFolder(Path path) {
    * Empties the folder first if it is known to be damaged, or cannot be opened as it is.
    *
    * @param roomBytes what a store that has failed to write needs beside itself, to be tried again
-   * @param beforeEmptying is given a sound store that has no room, and throws if it must be kept
+   * @param remains opens only what is kept beside the store's contents
+   * @param beforeEmptying is given the store, or its remains if it cannot be opened, and throws if
+   *     it must be kept. Even a damaged store may be the last copy of what it holds.
    */
   <T extends Closeable> T openOrEmpty(
-      Opener<T> opener, long roomBytes, Consumer<? super T> beforeEmptying) throws IOException {
+      Opener<T> opener, Opener<T> remains, long roomBytes, Consumer<? super T> beforeEmptying)
+      throws IOException {
     Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
     DurableFiles.sync(path.toAbsolutePath().getParent()); // A kept record needs its folder's name.
-    if (!Files.exists(mark)) {
-      try {
-        return requireRoom(opener.open(), roomBytes, beforeEmptying);
-      } catch (IOException failure) {
-        LOG.warn("Cannot open {}: {}", path, failure.getMessage());
-      } catch (InternalError fault) { // How the JVM reports a mapped page that the disk refuses.
-        throw unusable(new IOException("the disk is full or failing", fault));
-      }
+    Optional<T> opened = Files.exists(mark) ? Optional.empty() : tryToOpen(opener);
+    if (opened.isPresent() && !stillLacksRoom(roomBytes)) {
+      Files.deleteIfExists(path.resolve(UNUSABLE_MARK));
+      return opened.get();
+    }
+    try (T doomed = opened.isPresent() ? opened.get() : remains.open()) {
+      beforeEmptying.accept(doomed);
     }
     LOG.warn("Emptying {}; the state will be rebuilt from the log", path);
     Files.writeString(mark, ""); // A crash must not leave half of the files to be trusted.
@@ -75,17 +79,23 @@ record CacheFolder(Path path) {
     }
   }
 
-  /** Erasures and compaction append too, so a store without room cannot make any. */
-  private <T extends Closeable> T requireRoom(
-      T opened, long roomBytes, Consumer<? super T> beforeEmptying) throws IOException {
-    if (Files.exists(path.resolve(UNUSABLE_MARK)) && path.toFile().getUsableSpace() < roomBytes) {
-      try (opened) {
-        beforeEmptying.accept(opened);
-      }
-      throw new IOException("its disk still has no room");
+  private <T> Optional<T> tryToOpen(Opener<T> opener) {
+    try {
+      return Optional.of(opener.open());
+    } catch (IOException failure) {
+      LOG.warn("Cannot open {}: {}", path, failure.getMessage());
+      return Optional.empty();
     }
-    Files.deleteIfExists(path.resolve(UNUSABLE_MARK));
-    return opened;
+  }
+
+  /** Erasures and compaction append too, so a store without room cannot make any. */
+  private boolean stillLacksRoom(long roomBytes) {
+    boolean lacksRoom =
+        Files.exists(path.resolve(UNUSABLE_MARK)) && path.toFile().getUsableSpace() < roomBytes;
+    if (lacksRoom) {
+      LOG.warn("Cannot open {}: its disk still has no room", path);
+    }
+    return lacksRoom;
   }
 
   static List<Path> filesIn(Path folder, String namePattern) throws IOException {
@@ -118,6 +128,19 @@ record CacheFolder(Path path) {
       SmallRecords.read(file).ifPresent(value -> changes.add(new Change(key, value)));
     }
     return changes;
+  }
+
+  /** Null if no such record is kept. */
+  byte[] keptValueOf(byte[] key) {
+    try {
+      return kept().stream()
+          .filter(change -> Arrays.equals(change.key(), key))
+          .map(Change::value)
+          .findAny()
+          .orElse(null);
+    } catch (IOException failure) {
+      throw unusable(failure);
+    }
   }
 
   /**

@@ -65,6 +65,9 @@ public final class HashDisk implements Disk, Closeable {
   private volatile Instant lastFullCompaction;
   private FatalException failure;
 
+  /** Until then it has only its lasting records and its notes, which are kept apart. */
+  private boolean isLoaded;
+
   private HashDisk(CacheFolder folder, long heapBytes, int fileBits) throws IOException {
     this.folder = folder;
     setAside = new SetAsideStores(folder.path());
@@ -80,13 +83,26 @@ public final class HashDisk implements Disk, Closeable {
             new OutdatedRegions(heapBytes / 8));
     paging = new Paging(tables);
     expiring = new ExpiringBytes(fileBytes);
+  }
+
+  private HashDisk load(long heapBytes) throws IOException {
     try {
       new IndexRebuild(folder.path(), segments, entries, tables, heapBytes).run(expiring);
       lastFullCompaction = folder.lastFullCompaction();
     } catch (IOException problem) {
       close();
       throw problem;
+    } catch (InternalError fault) {
+      close();
+      throw refusedPage(fault);
     }
+    isLoaded = true;
+    return this;
+  }
+
+  /** Takes the error with which the JVM reports a mapped page that the disk refuses. */
+  private static IOException refusedPage(InternalError fault) {
+    return new IOException("the disk is full or failing", fault);
   }
 
   /**
@@ -101,7 +117,8 @@ public final class HashDisk implements Disk, Closeable {
   /**
    * Likewise for a worker's own store, which may be the last copy of its state.
    *
-   * @param beforeEmptying is given a store that has filled its disk, and throws if it must be kept
+   * @param beforeEmptying is given a store that is full or cannot be loaded, and throws if it must
+   *     be kept. It may use only the lasting records, the notes, and {@link #read(byte[])}.
    */
   public static HashDisk open(Path path, long heapBytes, Consumer<Disk> beforeEmptying)
       throws IOException {
@@ -117,7 +134,10 @@ public final class HashDisk implements Disk, Closeable {
     CacheFolder folder = new CacheFolder(path);
     HashDisk disk =
         folder.openOrEmpty(
-            () -> new HashDisk(folder, heapBytes, fileBits), 1L << fileBits, beforeEmptying);
+            () -> new HashDisk(folder, heapBytes, fileBits).load(heapBytes),
+            () -> new HashDisk(folder, heapBytes, fileBits),
+            1L << fileBits,
+            beforeEmptying);
     // A kept record outranks the store's copy, which a loss of power may have set back.
     disk.write(
         folder.kept().stream()
@@ -138,7 +158,7 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public byte[] read(byte[] key) {
-    return read(HashedKey.of(key, hashSeed()));
+    return isLoaded ? read(HashedKey.of(key, hashSeed())) : folder.keptValueOf(key);
   }
 
   @Override
@@ -147,6 +167,8 @@ public final class HashDisk implements Disk, Closeable {
       return tables.read(key);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
+    } catch (InternalError fault) {
+      throw folder.unusable(refusedPage(fault));
     }
   }
 
@@ -156,6 +178,8 @@ public final class HashDisk implements Disk, Closeable {
       tables.readAll(keys, receiver);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
+    } catch (InternalError fault) {
+      throw folder.unusable(refusedPage(fault));
     }
   }
 
@@ -165,6 +189,8 @@ public final class HashDisk implements Disk, Closeable {
       return paging.isInMemory(key);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
+    } catch (InternalError fault) {
+      throw folder.unusable(refusedPage(fault));
     }
   }
 
@@ -174,6 +200,8 @@ public final class HashDisk implements Disk, Closeable {
       paging.fetch(keys);
     } catch (StoreCorrupted corruption) {
       throw folder.damaged(corruption);
+    } catch (InternalError fault) {
+      throw folder.unusable(refusedPage(fault));
     }
   }
 
@@ -195,7 +223,9 @@ public final class HashDisk implements Disk, Closeable {
   @Override
   public synchronized void writeLasting(Change change) {
     guard(() -> folder.keep(change));
-    write(List.of(change));
+    if (isLoaded) {
+      write(List.of(change));
+    }
   }
 
   @Override

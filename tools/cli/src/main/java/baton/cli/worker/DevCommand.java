@@ -44,6 +44,7 @@ import picocli.CommandLine.Parameters;
     name = "dev",
     description = "Serves an application from one durable process, and reloads it when it changes.")
 public final class DevCommand implements Callable<Integer> {
+  private static final String NAME = "dev";
 
   private static final int RELOAD_MILLIS = 300;
   private static final String WAYS_ON =
@@ -91,14 +92,14 @@ public final class DevCommand implements Callable<Integer> {
           HashDisk.open(
               folder.resolve("store"),
               MemoryBounds.diskBytes(),
-              full -> Witness.requireReplaceable(full, log));
+              doomed -> Witness.requireReplaceable(doomed, log, NAME));
       byte[] code = codeOf(compiled);
       if (!Witness.holdsState(disk)) { // Otherwise the log was lost, and the worker says so.
         Founder.foundIfEmpty(log, code);
       }
       RunningWorker worker =
           RunningWorker.alone(
-              "dev",
+              NAME,
               new RunningWorker.Parts(
                   settings,
                   log,

@@ -129,7 +129,7 @@ public final class WorkerCommand implements Callable<Integer> {
           HashDisk.open(
               folder.resolve("store"),
               MemoryBounds.diskBytes(),
-              full -> awaitReplaceable(full, kafka, log));
+              doomed -> awaitReplaceable(doomed, kafka, log));
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       PeerIdentity identity = new PeerIdentity(address, Topic.await(kafka), tls);
@@ -176,17 +176,17 @@ public final class WorkerCommand implements Callable<Integer> {
   }
 
   /** Waits for as long as the log is down, since the store may then be the last copy. */
-  private static void awaitReplaceable(Disk full, KafkaSettings kafka, KafkaLog log) {
+  private void awaitReplaceable(Disk doomed, KafkaSettings kafka, KafkaLog log) {
     try {
       Topic.await(kafka);
       for (; ; Thread.sleep(Duration.ofSeconds(1))) {
         try {
-          Witness.requireReplaceable(full, log);
+          Witness.requireReplaceable(doomed, log, name);
           return;
         } catch (LogUnavailable failure) {
           LoggerFactory.getLogger(WorkerCommand.class)
               .warn(
-                  "The store has no room, but is kept until the log answers: {}",
+                  "The store cannot be used, but is kept until the log answers: {}",
                   failure.getMessage());
         }
       }

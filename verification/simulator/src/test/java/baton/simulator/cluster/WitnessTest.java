@@ -349,11 +349,11 @@ class WitnessTest {
   @Test
   void itsStoreMayBeEmptiedForRoomOnlyIfTheLogHasAllOfIt() {
     Log log = cluster.log.connect(() -> false, () -> {});
-    Witness.requireReplaceable(witness.disk, log);
+    Witness.requireReplaceable(witness.disk, log, "witness");
 
     for (Runnable harm : List.of(putTheLogBack, emptyTheLog)) {
       harm.run();
-      assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log))
+      assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log, "witness"))
           .isInstanceOf(FatalException.class);
     }
   }

@@ -95,17 +95,17 @@ public final class Witness {
   }
 
   /**
-   * Call it before a sound store is emptied. Throws {@link FatalException} if the log lacks
-   * anything that the store holds, and {@link LogUnavailable} if that is not known yet.
+   * Call it before a store is emptied. Throws {@link FatalException} if the log lacks anything that
+   * the store holds, and {@link LogUnavailable} if that is not known yet.
    */
-  public static void requireReplaceable(Disk disk, Log log) {
+  public static void requireReplaceable(Disk disk, Log log, String worker) {
     Witness witness = new Witness(log, disk);
     log.confirmEnd(Streams.CONTROL);
     ControlLogState logState = ControlLogState.read(log);
     Optional<Objection> objection =
         witness.objection(held(disk), witness.lastDeploy(), witness.notes.latest(), logState);
     if (objection.isPresent()) {
-      throw objection.get().toException();
+      throw witness.raise(objection.get(), logState, worker);
     } else if (logState.snapshot().isPresent()) {
       new StreamEndsCheck(log, logState).run();
     }
@@ -129,18 +129,26 @@ public final class Witness {
     if (objection.isEmpty()) {
       return accepted(logState, worker);
     }
-    HeldState lacked = objection.get().lacked();
+    throw raise(objection.get(), logState, worker);
+  }
+
+  /** Notes the objection, tells the others even if that fails, and returns what to stop with. */
+  private FatalException raise(Objection objection, ControlLogState logState, String worker) {
+    HeldState lacked = objection.lacked();
     if (logState.snapshot().orElse(null) instanceof Snapshot latest
         && latest.clusterId() == lacked.clusterId()) {
-      notes.sync();
-      if (!objection.get().reason().equals(LOST_REQUESTS)) {
-        disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
-      }
-      if (objection.get().isInTime()) {
-        Objections.to(latest, log).raise(worker);
+      try {
+        notes.sync();
+        if (!objection.reason().equals(LOST_REQUESTS)) {
+          disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
+        }
+      } finally {
+        if (objection.isInTime()) {
+          Objections.to(latest, log).raise(worker);
+        }
       }
     }
-    throw objection.get().toException();
+    return objection.toException();
   }
 
   private ControlLogState readUnlessLossWasSeen(String worker) {
