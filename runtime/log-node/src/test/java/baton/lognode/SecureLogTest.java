@@ -10,6 +10,7 @@ import baton.command.TopicOptions;
 import baton.engine.cluster.port.FatalException;
 import baton.server.archive.LogReader;
 import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.Topic;
 import baton.server.kafka.status.BatchRequest;
 import baton.server.kafka.status.Holdings;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLServerSocketFactory;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,6 +76,7 @@ class SecureLogTest {
       try (Writers writers = new Writers(nodes.settings("baton", client("password=" + SECRET)))) {
         writers.assertNothingLost();
       }
+      oneNodeThatFailsItsHandshakesKeepsNoWorkerOut(nodes);
       for (String wrong : List.of("password=" + SECRET + "x", "password " + SECRET, SECRET)) {
         assertThatThrownBy(() -> Topic.prepare(nodes.settings("baton", client(wrong))))
             .isInstanceOf(FatalException.class)
@@ -86,6 +89,30 @@ class SecureLogTest {
       }
     }
     assertThat(folder.resolve("0.out")).content().doesNotContain(SECRET);
+  }
+
+  private void oneNodeThatFailsItsHandshakesKeepsNoWorkerOut(LogNodes nodes) throws Exception {
+    try (ServerSocket withoutAKey =
+        SSLServerSocketFactory.getDefault()
+            .createServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Thread.ofPlatform().daemon().start(() -> failHandshakes(withoutAKey));
+      String addresses =
+          nodes.settings().bootstrapServers() + ",127.0.0.1:" + withoutAKey.getLocalPort();
+      for (int start = 0; start < 20; start++) {
+        var settings = new KafkaSettings(addresses, "baton", client("password=" + SECRET));
+        assertThat(Topic.await(settings)).isNotEmpty();
+      }
+    }
+  }
+
+  private static void failHandshakes(ServerSocket server) {
+    while (!server.isClosed()) {
+      try (Socket caller = server.accept()) {
+        var _ = caller.getInputStream().read();
+      } catch (IOException expected) {
+        // The caller has been sent the alert.
+      }
+    }
   }
 
   @Test

@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -101,6 +103,28 @@ class TopicOnKafkaTest {
     aPurgeStillBeginsNewFiles();
     codeOfTheLastReleaseOutlastsItsClosedSegment();
     aWorkerReadsTheClocksWithoutTheStatusPorts("new");
+    appendsStopOnceAStreamHasTooFewReplicas();
+  }
+
+  private void appendsStopOnceAStreamHasTooFewReplicas() throws Exception {
+    Topic.prepare(settings("thinned"));
+    try (KafkaLog log = new KafkaLog(settings("thinned"))) {
+      Writers.patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
+      var toOne = Optional.of(new NewPartitionReassignment(List.of(0)));
+      admin
+          .alterPartitionReassignments(Map.of(new TopicPartition("thinned", Streams.CODE), toOne))
+          .all()
+          .get();
+
+      assertThatThrownBy(
+              () -> {
+                for (int tenth = 0; tenth < 600; tenth++) {
+                  log.append(Streams.CONTROL, List.of(new byte[1]));
+                  Thread.sleep(100);
+                }
+              })
+          .hasMessageContaining("at least 3 replicas");
+    }
   }
 
   private void aWorkerReadsTheClocksWithoutTheStatusPorts(String topic) throws Exception {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class Topic {
 
   static final short REPLICAS = 3;
 
+  private static final int MAX_HANDSHAKE_FAILURES = 40;
   private static final int RETRY_MILLIS = 100;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long CREATION_NANOS = Duration.ofMinutes(2).toNanos();
@@ -84,7 +86,24 @@ public final class Topic {
     }
   }
 
+  /**
+   * Kafka's client picks a broker at random, and gives up for good if that one fails the handshake.
+   * One expired certificate must not keep a worker from the others, so new clients try again.
+   */
   private static String open(KafkaSettings settings, boolean creates, Lookup lookup)
+      throws InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return openWithANewClient(settings, creates, lookup);
+      } catch (SslAuthenticationException refusal) {
+        if (attempt == MAX_HANDSHAKE_FAILURES) {
+          throw cannotUse(settings, refusal);
+        }
+      }
+    }
+  }
+
+  private static String openWithANewClient(KafkaSettings settings, boolean creates, Lookup lookup)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     try (Admin admin = Admin.create(settings.forAdmin())) {
@@ -94,7 +113,9 @@ public final class Topic {
         } catch (ExecutionException failure) {
           Throwable cause = failure.getCause();
           boolean isEmpty = !creates && cause instanceof UnknownTopicOrPartitionException;
-          if (!isPassing(cause)) {
+          if (cause instanceof SslAuthenticationException refusal) {
+            throw refusal;
+          } else if (!isPassing(cause)) {
             throw cannotUse(settings, cause);
           } else if (creates && System.nanoTime() - startNanos > CREATION_NANOS) {
             throw new LogUnavailable("after two minutes: " + cause.getMessage(), cause);
@@ -105,6 +126,8 @@ public final class Topic {
           }
         }
       }
+    } catch (SslAuthenticationException refusal) {
+      throw refusal;
     } catch (KafkaException misconfigured) {
       throw cannotUse(settings, misconfigured);
     }
@@ -153,7 +176,9 @@ public final class Topic {
             ? "its client settings, perhaps sasl.jaas.config, are malformed"
             : cause.getMessage();
     String advice =
-        cause instanceof InvalidConfigurationException ? " Baton needs Kafka 3.6 or later." : "";
+        cause.getClass() == InvalidConfigurationException.class
+            ? " Baton needs Kafka 3.6 or later."
+            : "";
     return new FatalException("Cannot use " + settings + ": " + reason + "." + advice);
   }
 
@@ -163,7 +188,7 @@ public final class Topic {
         || cause instanceof InvalidReplicationFactorException;
   }
 
-  private static TopicDescription describe(Admin admin, KafkaSettings log)
+  static TopicDescription describe(Admin admin, KafkaSettings log)
       throws ExecutionException, InterruptedException {
     return admin.describeTopics(List.of(log.topic())).allTopicNames().get().get(log.topic());
   }

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the topic's settings again and again, since they can be changed under a running worker.
- * While they could lose a write, nothing is appended, and so nothing is acknowledged. These calls
- * also show when the admin client has lost its brokers.
+ * Reads the topic's settings and replicas again and again, since they can be changed under a
+ * running worker. While they could lose a write, nothing is appended, and so nothing is
+ * acknowledged. These calls also show when the admin client has lost its brokers.
  */
 final class TopicWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWatch.class);
@@ -53,7 +53,8 @@ final class TopicWatch implements AutoCloseable {
   /** Without an answer the last one stands, so a failover delays no append. */
   private void check() throws InterruptedException {
     try {
-      List<String> found = Topic.flaws(Topic.configOf(admin.get(), settings));
+      List<String> found =
+          Topic.flaws(Topic.describe(admin.get(), settings), Topic.configOf(admin.get(), settings));
       admin.succeeded();
       if (found.equals(flaws)) {
         return;
