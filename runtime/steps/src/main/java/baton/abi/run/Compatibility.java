@@ -134,7 +134,10 @@ public final class Compatibility {
     added.put(LargeInitialValues.RESOURCE, changes.largeInitialValues().toBytes());
     boolean isRecompilation = present.isOfEarlierCompiler() && !isEdited(present, compiled);
     added.put(
-        LastDeploy.RESOURCE, new LastDeploy(isRecompilation, consent.droppedWaits()).toBytes());
+        LastDeploy.RESOURCE,
+        new LastDeploy(
+                isRecompilation, metered(next, upgrade::keptComparisons), consent.droppedWaits())
+            .toBytes());
     added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The records that were stored as copies, and that the next version can tell apart. A comparison of
@@ -113,9 +114,9 @@ public final class IdentityChanges {
    * changed since it was copied would be false, although the code had stored that constant.
    */
   List<String> obstaclesToComparisons(
-      StoredTypes stored, FieldUses uses, BiPredicate<Object, Object> isReadAs) {
+      StoredTypes stored, Set<String> statics, BiPredicate<Object, Object> isReadAs) {
     List<String> obstacles = new ArrayList<>();
-    for (String name : successors.isEmpty() ? Set.<String>of() : uses.comparedStatics()) {
+    for (String name : successors.isEmpty() ? Set.<String>of() : statics) {
       Object old = staticIn(mapping.old(), mapping::successorName, name);
       List<?> before = elementsOf(old);
       List<?> after = elementsOf(staticIn(next, UnaryOperator.identity(), name));
@@ -137,6 +138,27 @@ public final class IdentityChanges {
       }
     }
     return obstacles;
+  }
+
+  /** The statics that hold such records, and the same ones in both versions. */
+  Set<String> unchangedAmong(Set<String> statics, BiPredicate<Object, Object> isReadAs) {
+    Set<String> unchanged = new HashSet<>();
+    for (String name : successors.isEmpty() ? Set.<String>of() : statics) {
+      List<?> before = elementsOf(staticIn(mapping.old(), mapping::successorName, name));
+      List<?> after = elementsOf(staticIn(next, UnaryOperator.identity(), name));
+      if (before.size() == after.size()
+          && !before.isEmpty()
+          && IntStream.range(0, before.size())
+              .allMatch(
+                  i ->
+                      before.get(i) instanceof Object was
+                          && successors.containsKey(was.getClass())
+                          && after.get(i) instanceof Object now
+                          && isReadAs.test(was, now))) {
+        unchanged.add(name);
+      }
+    }
+    return unchanged;
   }
 
   /** A value that holds no others is its own element. */

@@ -89,7 +89,12 @@ public final class Upgrade {
   public static List<String> obstaclesFromEarlier(
       Version earlier, Version next, LastDeploy deploy) {
     Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
-    upgrade.checkLayouts(!deploy.isRecompilation());
+    upgrade.checkLayouts();
+    // What uses stored values as the running code does is no obstacle, since a refusal helps
+    // nobody.
+    if (!deploy.isRecompilation()) {
+      upgrade.checkUses(deploy.keptComparisons());
+    }
     return List.copyOf(upgrade.obstacles);
   }
 
@@ -121,7 +126,8 @@ public final class Upgrade {
             });
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
-    checkLayouts(true);
+    checkLayouts();
+    checkUses(Set.of());
     return List.copyOf(obstacles);
   }
 
@@ -366,8 +372,7 @@ public final class Upgrade {
     }
   }
 
-  /** A recompilation uses what is stored as the running code does, so refusing it helps nobody. */
-  private void checkLayouts(boolean mayHaveNewUses) {
+  private void checkLayouts() {
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
       if (WaitChanges.isWait(type) && !waits.obstacles(type).isEmpty()) {
@@ -388,9 +393,6 @@ public final class Upgrade {
         obstacles.addAll(waits.obstaclesToConstants(type, old.literals(), nextVersion.literals()));
       }
     }
-    if (mayHaveNewUses) {
-      checkUses();
-    }
     Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
     stored.classes().forEach(type -> readAs.put(type, mapping.successor(type)));
     SubtypeIndex read = new SubtypeIndex(readAs.keySet());
@@ -399,14 +401,20 @@ public final class Upgrade {
     old.codecs().classes().forEach(this::checkOptIns);
   }
 
-  private void checkUses() {
+  private void checkUses(Set<String> keptComparisons) {
     indexes.kept().forEach(this::checkIndex);
-    obstacles.addAll(
-        identities.obstaclesToComparisons(
-            stored,
-            nextVersion.fieldUses(),
-            (was, now) ->
-                new ConstantChanges(mapping, codeChanges, kotlin, stored).isReadAs(was, now)));
+    Set<String> compared = new TreeSet<>(nextVersion.fieldUses().comparedStatics());
+    compared.removeAll(keptComparisons);
+    obstacles.addAll(identities.obstaclesToComparisons(stored, compared, this::isReadAs));
+  }
+
+  /** For the {@link LastDeploy} of the next version. */
+  public Set<String> keptComparisons() {
+    return identities.unchangedAmong(old.fieldUses().comparedStatics(), this::isReadAs);
+  }
+
+  private boolean isReadAs(Object was, Object now) {
+    return new ConstantChanges(mapping, codeChanges, kotlin, stored).isReadAs(was, now);
   }
 
   private void checkIndex(IndexChanges.Kept index) {

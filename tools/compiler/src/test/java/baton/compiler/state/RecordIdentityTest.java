@@ -284,9 +284,8 @@ class RecordIdentityTest {
     assertAnswers(deploys, ABORT);
   }
 
-  /** The running code compares them already, so an unrelated edit should be accepted. */
   @Test
-  void knownIssueAComparisonThat030AcceptedStopsTheFirstEdit() {
+  void aComparisonThatTheRunningCodeHasDoesNotStopAnotherEdit() {
     Deploys deploys = stored(SOURCE);
     byte[] first = deploys.jar();
     String comparing =
@@ -297,7 +296,7 @@ class RecordIdentityTest {
     assertThat(deploys.deploy(comparing.replace("visits++", "visits--"))).isEmpty();
 
     assertThat(Compatibility.checkEarlier(Programs.load(first), Programs.load(deploys.jar())))
-        .anyMatch(obstacle -> obstacle.contains("Main.NONE"));
+        .isEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -67,7 +68,9 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
             Program.class.getClassLoader(),
             new Class<?>[] {Program.class},
             (_, method, arguments) ->
-                method.getName().equals("resource") ? dropped : method.invoke(program, arguments));
+                method.getName().equals("resource") && arguments[0].equals(SearchPlan.RESOURCE)
+                    ? Objects.requireNonNullElse(program.resource(SearchPlan.RESOURCE), dropped)
+                    : method.invoke(program, arguments));
   }
 
   @Override

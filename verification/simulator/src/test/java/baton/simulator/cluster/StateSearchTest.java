@@ -11,13 +11,20 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.steps.program.Program;
+import baton.steps.upgrade.CodeGraph;
+import baton.steps.upgrade.LargeInitialValues;
+import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +59,39 @@ class StateSearchTest extends ClusterFixture {
 
     assertRefused();
     assertThat(notices).contains(LifecycleEvent.PLANNED_CHANGE);
+  }
+
+  @Test
+  void anEntityThatANewFieldMakesTooLargeIsNotDecodedByTheNewCode() {
+    SearchPlan plan =
+        new SearchPlan(
+            new TreeMap<>(Map.of(0, "Note")),
+            List.of(new CodeGraph.Ref(CodeGraph.Kind.CODE, "Product")),
+            Set.of());
+    Map<String, byte[]> resources =
+        Map.of(
+            SearchPlan.RESOURCE,
+            plan.toBytes(),
+            LargeInitialValues.RESOURCE,
+            new LargeInitialValues(List.of(new LargeInitialValues.Added("sold", "Product", 3_000)))
+                .toBytes());
+    List<String> decoded = new ArrayList<>();
+    readKindsBy(
+        (_, key, _) -> {
+          decoded.add(key);
+          return new BitSet();
+        });
+    answerInTheNewCode("resource", arguments -> resources.get((String) arguments[0]));
+    answerInTheNewCode(
+        "newKeyCheck", _ -> (Program.StateCheck) (_, _, _) -> Optional.of("Too large."));
+    form(3);
+    serveFor(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+
+    deployAndWait();
+
+    assertThat(verdicts).singleElement().asString().contains("Too large.");
+    assertThat(decoded).isEmpty();
   }
 
   @Test
@@ -378,11 +418,15 @@ class StateSearchTest extends ClusterFixture {
   }
 
   private void readKindsByEachOf(Supplier<Program.KindReader> newReader) {
+    answerInTheNewCode("newLiveKindReader", _ -> newReader.get());
+  }
+
+  private void answerInTheNewCode(String methodName, Function<Object[], Object> answer) {
     Program program = programs.get(1);
     InvocationHandler handler =
         (_, method, arguments) ->
-            method.getName().equals("newLiveKindReader")
-                ? newReader.get()
+            method.getName().equals(methodName)
+                ? answer.apply(arguments)
                 : method.invoke(program, arguments);
     programs.set(
         1,

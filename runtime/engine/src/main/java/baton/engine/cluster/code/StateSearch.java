@@ -13,6 +13,7 @@ import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
+import baton.steps.upgrade.LargeInitialValues;
 import baton.steps.upgrade.SearchPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -151,7 +152,12 @@ public final class StateSearch {
               plan.obstacleIn(typeName + "/" + key, reader.kindsIn(typeName, key, state)));
     }
     if (!plan.changedCallbacks().isEmpty()) {
-      checks.add(next.newKeyCheck(present));
+      // It begins with the size of new fields, which could fill the heap as the entity is decoded.
+      boolean mayGrow =
+          !LargeInitialValues.fromBytes(next.resource(LargeInitialValues.RESOURCE))
+              .fields()
+              .isEmpty();
+      checks.add(mayGrow ? 0 : checks.size(), next.newKeyCheck(present));
     }
     return (typeName, key, state) ->
         checks.stream().flatMap(each -> each.obstacleIn(typeName, key, state).stream()).findFirst();
