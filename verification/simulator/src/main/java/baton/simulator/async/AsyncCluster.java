@@ -28,6 +28,7 @@ import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.engine.state.Store;
 import baton.simulator.cluster.EventLoop;
+import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,8 @@ public final class AsyncCluster {
    * often.
    */
   private static final int MILLIS_IN_A_MILLI = 10;
+
+  private static final int GENERATIONS_FOR_AN_AUDIT = 4;
 
   /**
    * @param budgets by shard. A host has those of the shard with its own index
@@ -317,10 +320,19 @@ public final class AsyncCluster {
         : address - (topology.isSlowHost(address) ? topology.slowHost(0) : topology.host(0));
   }
 
+  /** An audit encodes each entity at each run, so only some generations have one. */
+  private Program programOf(int address) {
+    boolean isAudited =
+        !setup.isCalm
+            && !topology.isShard(address)
+            && setup.first.seedLow() % GENERATIONS_FOR_AN_AUDIT == 0;
+    return isAudited ? UndoAudit.of(history.program()) : history.program();
+  }
+
   private AsyncContext contextOf(int address) {
     AsyncContext own =
         new AsyncContext(
-            history.program(),
+            programOf(address),
             topology,
             setup.tuning,
             setup.budgets.apply(indexOf(address)),

@@ -23,6 +23,7 @@ public final class EventLoop {
     }
   }
 
+  final long seed;
   public final SplittableRandom random;
   public final Map<String, Long> counters = new TreeMap<>();
 
@@ -32,6 +33,7 @@ public final class EventLoop {
   private long scheduled;
 
   public EventLoop(long seed, Consumer<String> trace) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     this.trace = trace;
   }

@@ -114,6 +114,7 @@ public final class FillSimulation {
 
     Node(String name) {
       member = new ClusterMember(name, name, "zone", 1);
+      disk.vary(eventLoop.seed);
     }
 
     void start() {

@@ -23,6 +23,14 @@ final class SimulatedDisk implements Disk {
 
   record Copy(byte[] note, List<Change> contents) {}
 
+  /** What a scan does with a key that was written after it began. {@link Disk} allows each. */
+  private enum Rewritten {
+    VISITED_IF_EQUAL,
+    /** As by the real store. */
+    SKIPPED,
+    VISITED_AS_IT_WAS
+  }
+
   private static final int KEYS_IN_A_SCAN_STEP = 32;
 
   private final TreeMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
@@ -50,6 +58,14 @@ final class SimulatedDisk implements Disk {
   private int acknowledgmentCount;
   private long busyStep;
   private int askedCount;
+  private Rewritten rewritten = Rewritten.VISITED_IF_EQUAL;
+  private boolean keepsExpired;
+
+  /** Lets that number choose among the behaviours that {@link Disk} leaves open. */
+  void vary(long variant) {
+    rewritten = Rewritten.values()[Math.floorMod(variant, Rewritten.values().length)];
+    keepsExpired = variant % 2 != 0;
+  }
 
   @Override
   public boolean isInMemory(HashedKey key) {
@@ -70,14 +86,14 @@ final class SimulatedDisk implements Disk {
   public void write(List<Change> changes) {
     for (Change change : changes) {
       replaced.add(new Change(change.key(), contents.get(change.key())));
-      contents.compute(change.key(), (_, _) -> change.value());
+      contents.compute(change.key(), (_, _) -> change.isDeletion() ? null : change.value().clone());
       if (full) {
         throw new Full();
       }
     }
   }
 
-  /** A few keys at a time, and like a real one it leaves out whatever has changed meanwhile. */
+  /** A few keys at a time. */
   @Override
   public Scan scan(BitSet partitions) {
     Queue<Map.Entry<byte[], byte[]>> left = new ArrayDeque<>();
@@ -92,7 +108,7 @@ final class SimulatedDisk implements Disk {
       public boolean advance(Consumer<Change> visitor) {
         for (int i = 0; i < KEYS_IN_A_SCAN_STEP && !left.isEmpty(); i++) {
           Map.Entry<byte[], byte[]> next = left.remove();
-          if (Arrays.equals(contents.get(next.getKey()), next.getValue())) {
+          if (isVisited(next.getValue(), contents.get(next.getKey()))) {
             visitor.accept(new Change(next.getKey(), next.getValue()));
           }
         }
@@ -106,6 +122,15 @@ final class SimulatedDisk implements Disk {
     };
   }
 
+  /** Each write stores a new array. */
+  private boolean isVisited(byte[] atStart, byte[] now) {
+    return switch (rewritten) {
+      case VISITED_IF_EQUAL -> Arrays.equals(atStart, now);
+      case SKIPPED -> atStart == now;
+      case VISITED_AS_IT_WAS -> true;
+    };
+  }
+
   @Override
   public long lastingBytes(BitSet partitions) {
     return contents.entrySet().stream()
@@ -114,10 +139,10 @@ final class SimulatedDisk implements Disk {
         .sum();
   }
 
-  /** As early as it may. */
+  /** As early as it may, or else never. The real store waits for a compaction. */
   @Override
   public void expireBefore(long horizonMillis) {
-    if (horizonMillis > 0) {
+    if (horizonMillis > 0 && !keepsExpired) {
       contents.keySet().removeIf(key -> new Change(key, null).dateMillis() < horizonMillis);
     }
   }

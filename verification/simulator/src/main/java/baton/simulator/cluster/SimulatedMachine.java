@@ -60,6 +60,7 @@ final class SimulatedMachine {
     name = "worker-" + number;
     zone = "zone-" + number % cluster.zoneCount;
     settings = () -> cluster.settings;
+    disk.vary(cluster.eventLoop.seed + number);
   }
 
   String name() {

@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Replies are kept for two seconds, and the simulated disks drop each record as early as they may.
@@ -37,12 +39,17 @@ class ExpiryTest {
   private static final long CALLS_FROM = 5 * SECOND;
   private static final long CALLS_FOR = 15 * SECOND;
 
-  @Test
-  void aRetryGetsItsFirstReplyOrAnExpiryThroughCrashesOldDisksAndClockJumps() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryGetsItsFirstReplyOrAnExpiryThroughCrashesOldDisksAndClockJumps(
+      boolean someDisksKeepRecords) {
     int expiredAfterRunning = 0;
     int expiredUnrun = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       Run run = new Run(seed);
+      if (someDisksKeepRecords) {
+        run.cluster.machines.forEach(each -> each.disk.vary(run.eventLoop.seed + each.number));
+      }
       for (int i = 0; i < 6; i++) {
         run.eventLoop.after(run.eventLoop.random.nextLong(CALLS_FOR + 5 * SECOND), run::strike);
       }
@@ -197,7 +204,9 @@ class ExpiryTest {
           new SimulatedCluster(eventLoop, settings, new SimulatedReleases(workload.releases()));
       oracle = new LogOracle(eventLoop, cluster.log, workload);
       for (int i = 0; i < settings.membership().expectedWorkers(); i++) {
-        cluster.addMachine().start();
+        SimulatedMachine machine = cluster.addMachine();
+        machine.disk.vary(0);
+        machine.start();
       }
       assertThat(eventLoop.runUntil(cluster::isWhole, CALLS_FROM)).isTrue();
     }

@@ -767,7 +767,7 @@ public final class BatchHost {
         replies.add(batch.batch.firstPosition(), parcel.reply.body().length);
         batch.replyBytes += parcel.reply.body().length;
       }
-      policy.keepAskedLuggage(parcel);
+      policy.keepAskedLuggage(parcel, batch);
       leave(parcel);
       if (isSlow) {
         queued.forEach(this::letOthersIn);
@@ -973,6 +973,7 @@ public final class BatchHost {
   private void close(HostBatch batch) {
     run.endChanges(batch);
     unsaved.saveUrgent();
+    batch.close();
     closed.add(batch);
     if (isSlow) {
       outbox.sendMark(batch.epoch + 1);

@@ -5,6 +5,7 @@ import baton.engine.batch.Batch;
 import baton.engine.waits.StageTimes;
 import baton.engine.waits.WaitStage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,6 +31,9 @@ public final class HostBatch {
 
   /** The residents that its logged calls used. Only their names may be read by another thread. */
   final List<HostedSlot> keys = new ArrayList<>();
+
+  /** Once it is closed, the indexes of the {@link #keys} that it may have written. */
+  final BitSet writtenKeys = new BitSet();
 
   final HostedWrites writes = new HostedWrites();
 
@@ -80,6 +84,17 @@ public final class HostBatch {
 
   long nextPosition() {
     return batch.firstPosition() + usedCount;
+  }
+
+  /** Copies what the encoder needs of the residents, since the host goes on changing them. */
+  void close() {
+    for (int i = 0; i < keys.size(); i++) {
+      writtenKeys.set(i, mayHaveWritten(keys.get(i)));
+    }
+  }
+
+  boolean mayHaveWritten(HostedSlot slot) {
+    return slot.written >= batch.firstPosition();
   }
 
   /** Its results leave the worker at that time. */

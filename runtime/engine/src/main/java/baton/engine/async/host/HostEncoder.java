@@ -1,5 +1,7 @@
 package baton.engine.async.host;
 
+import static baton.engine.async.common.Invariants.require;
+
 import baton.engine.async.common.AsyncContext;
 import baton.engine.async.common.BatchInput;
 import baton.engine.async.common.BatchReport;
@@ -47,21 +49,20 @@ public final class HostEncoder {
   private BatchReport encode(HostBatch batch) {
     long firstPosition = batch.batch.firstPosition();
     BatchInput input = new BatchInput(firstPosition, types, inputBuffer);
-    // The host may have raised a resident's stamp since, which only makes a read count as a write.
-    batch.keys.forEach(slot -> input.addKey(slot.type, slot.key, slot.written >= firstPosition));
+    for (int i = 0; i < batch.keys.size(); i++) {
+      HostedSlot resident = batch.keys.get(i);
+      input.addKey(resident.type, resident.key, batch.writtenKeys.get(i));
+    }
     for (Parcel parcel : batch.finished) {
       if (parcel.isLogged) {
         input.addCall((Submission.Call) parcel.join.submission(), parcel.reply, parcel.isImposed);
       }
       for (HostedSlot slot : parcel.luggage.inOrder()) {
-        parcel.usefulClasses |= slot.lastRun == 0 ? 0 : KeyTypes.bitOf(slot.type);
-        if (parcel.isLogged && slot.lastRun != 0) {
-          input.addKey(slot.type, slot.key, slot.written >= firstPosition);
+        require(slot.access == HostedSlot.Access.LUGGAGE, "an encoder has no resident", slot);
+        if (parcel.noteUseOf(slot)) {
+          input.addKey(slot.type, slot.key, batch.mayHaveWritten(slot));
         }
-        if (slot.access
-            == HostedSlot.Access.LUGGAGE) { // What the host has kept never becomes that again.
-          sendHome(slot, parcel);
-        }
+        sendHome(slot, parcel);
       }
       long age = parcel.join.age();
       outbox.sendToOrigin(

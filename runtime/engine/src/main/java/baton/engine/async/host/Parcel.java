@@ -225,16 +225,33 @@ public final class Parcel {
         join.needs());
   }
 
-  void forgetKeptLuggage() {
+  /** Call it for each piece of luggage at the end. Returns whether the log must name its key. */
+  boolean noteUseOf(HostedSlot brought) {
+    boolean wasUsed = brought.lastRun != 0;
+    usefulClasses |= wasUsed ? KeyTypes.bitOf(brought.type) : 0;
+    return wasUsed && isLogged;
+  }
+
+  /** Only the host's thread may touch what it has kept, so the encoder must not find that here. */
+  void dropKeptSlots() {
     List<HostedSlot> brought = List.copyOf(luggage.inOrder());
-    List<Loan> loans = new ArrayList<>(brought.size());
     luggage.clear();
+    for (HostedSlot slot : brought) {
+      if (slot.access == HostedSlot.Access.LUGGAGE) {
+        luggage.add(slot);
+      }
+    }
+  }
+
+  void forgetKeptLuggage() {
+    List<HostedSlot> brought = luggage.inOrder();
+    List<Loan> loans = new ArrayList<>(brought.size());
     for (int i = 0; i < brought.size(); i++) {
       if (brought.get(i).access == HostedSlot.Access.LUGGAGE) {
-        luggage.add(brought.get(i));
         loans.add(join.luggage().get(i));
       }
     }
+    dropKeptSlots();
     join = onward(join.moves(), loans, join.needs());
   }
 

@@ -159,7 +159,8 @@ final class ResidentPolicy {
    * Keeps what a finished request has brought and this host has asked for meanwhile, which spares
    * it the way through its owner.
    */
-  void keepAskedLuggage(Parcel parcel) {
+  void keepAskedLuggage(Parcel parcel, HostBatch batch) {
+    boolean hasKept = false;
     List<HostedSlot> luggage = parcel.luggage.inOrder();
     for (int i = 0; i < luggage.size(); i++) {
       HostedSlot slot = luggage.get(i);
@@ -173,7 +174,14 @@ final class ResidentPolicy {
         unsaved.save(slot);
         residents.adopt(slot);
         keeping.awaited(slot);
+        if (parcel.noteUseOf(slot)) {
+          batch.keys.add(slot);
+        }
+        hasKept = true;
       }
+    }
+    if (hasKept) {
+      parcel.dropKeptSlots();
     }
   }
 

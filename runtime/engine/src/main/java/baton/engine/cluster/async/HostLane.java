@@ -214,16 +214,18 @@ final class HostLane {
       host.setClock(nowNanos);
       host.receive(decoder.decode(envelopes));
       envelopes.clear();
-      long nextNanos = nowNanos;
-      for (int turn = 0; !isClosed && nextNanos <= nowNanos && turn < MAX_TURNS_IN_A_JOB; turn++) {
-        BatchHost.Output output = host.advance(nowNanos);
+      boolean isDue = true;
+      for (int turn = 0; !isClosed && isDue && turn < MAX_TURNS_IN_A_JOB; turn++) {
+        // A lease that counted from before a long wait or run would be over as it began.
+        long turnNanos = Math.max(nowNanos, platform.monotonicNanos());
+        BatchHost.Output output = host.advance(turnNanos);
         awaitsCommit = host.awaitsCommit();
         HostEncoder encoder = encoders.get(nextEncoder);
         encoding.accept(nextEncoder, inTurn(() -> encode(encoder, output)));
         if (isRelieved && !output.closed().isEmpty()) {
           nextEncoder = nextEncoder == CodecLane.FIRST ? CodecLane.SECOND : CodecLane.FIRST;
         }
-        nextNanos = output.wakeAtNanos();
+        isDue = output.wakeAtNanos() <= turnNanos;
         if (isSlow && !(output.closed().isEmpty() && output.envelopes().isEmpty())) {
           break; // Or they would wait for a long run.
         }

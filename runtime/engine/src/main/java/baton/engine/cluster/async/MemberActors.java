@@ -203,6 +203,7 @@ final class MemberActors implements HostLane.Results {
   }
 
   private void deliverToShard() {
+    Overtaking.requireNoneUrgentBefore(shardInbox, urgent);
     shard.receiveAll(shardInbox, context.clock().monotonicNanos());
   }
 

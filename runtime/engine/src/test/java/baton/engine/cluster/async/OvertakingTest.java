@@ -1,6 +1,7 @@
 package baton.engine.cluster.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.async.wire.Envelope;
 import baton.steps.bytes.ByteSlice;
@@ -24,6 +25,23 @@ class OvertakingTest {
 
     assertThat(urgent).containsExactly(saved, returned, ask);
     assertThat(waiting).containsExactly(other);
+  }
+
+  @Test
+  void aShardMayNotHurryItsMarksPastTheVersionsOfOthers() {
+    List<Envelope> waiting = new ArrayList<>(List.of(from(1, false), from(0, false)));
+
+    assertThatThrownBy(() -> Overtaking.add(from(0, true), waiting, new ArrayList<>()))
+        .hasMessageContaining("no actor hurries an envelope to itself");
+  }
+
+  @Test
+  void aTurnMayNotDeliverAnEnvelopeAheadOfItsSendersHurriedOne() {
+    List<Envelope> urgent = List.of(from(1, true));
+
+    Overtaking.requireNoneUrgentBefore(List.of(from(2, false)), urgent);
+    assertThatThrownBy(() -> Overtaking.requireNoneUrgentBefore(List.of(from(1, false)), urgent))
+        .hasMessageContaining("hurried envelopes are delivered before a turn");
   }
 
   private static Envelope from(int sender, boolean isHurried) {

@@ -53,6 +53,9 @@ class HostLaneTest implements HostLane.Results {
   private final List<String> sent = new ArrayList<>();
   private long nowNanos;
 
+  /** How long each job waits for its thread. */
+  private long waitNanos;
+
   /** Or each change of generation would put one more run of it ahead of the one that counts. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0"})
@@ -103,6 +106,21 @@ class HostLaneTest implements HostLane.Results {
     assertThat(sent).containsExactly("Seal", "Seal", "1 ran at 0", "2 ran at 1", "Mark");
   }
 
+  /** Its leases and the pace of its seals go by that time. */
+  @Test
+  void aHostIsToldTheTimeAtWhichItsJobRuns() {
+    HostLane lane = laneOf(topology.host(0), RehearsalLane.PLAIN, Long.MAX_VALUE);
+    for (int age = 1; age <= 2; age++) {
+      lane.receive(toHost(0, read(age, 1)));
+      lane.beginTurn();
+      lane.advance(nowNanos, true);
+      waitNanos += 1_000_000_000;
+      jobs.removeFirst().run().run();
+    }
+
+    assertThat(sent).containsExactly("Seal", "Seal");
+  }
+
   /** Runs the jobs in order, and their events in the opposite one. */
   private void takeTurn(HostLane lane) {
     nowNanos += 100_000_000;
@@ -146,7 +164,9 @@ class HostLaneTest implements HostLane.Results {
             Platform.class.getClassLoader(),
             new Class<?>[] {Platform.class},
             (_, method, arguments) ->
-                method.getName().equals("monotonicNanos") ? 0L : jobs.add((Job) arguments[1]));
+                method.getName().equals("monotonicNanos")
+                    ? (Object) (nowNanos + waitNanos)
+                    : jobs.add((Job) arguments[1]));
   }
 
   @Override
