@@ -20,6 +20,10 @@ public record Limits(
         int valueBytes) {
   public static final Limits DEFAULT = new Limits(100_000, 1_000, 100_000_000, 64 << 20, 16 << 20);
 
+  public Limits withAllocatedBytes(long bytes) {
+    return new Limits(calls, depth, loopTurns, bytes, valueBytes);
+  }
+
   public Limits withLoopTurns(long turns) {
     return new Limits(calls, depth, turns, allocatedBytes, valueBytes);
   }

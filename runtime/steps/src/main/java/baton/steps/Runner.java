@@ -52,6 +52,11 @@ public interface Runner {
     public static final Usage NONE = new Usage(0, 0, 0, false, false);
   }
 
+  /** Whether the last visit met {@link Limits#allocatedBytes}. */
+  default boolean exceededAllocation() {
+    return false;
+  }
+
   /** Whether the last visit was stopped as {@link Host#guardsHeap} allows. */
   default boolean foundHeapFull() {
     return false;

@@ -24,7 +24,11 @@ final class CallFootprint {
   CallFootprint(long budgetBytes, long workersHeapBytes) {
     this.budgetBytes = budgetBytes;
     maxCountedBytes = budgetBytes + budgetBytes / 4;
-    maxHeapBytes = workersHeapBytes / 100 * MAX_HEAP_PERCENT;
+    maxHeapBytes = maxBytesIn(workersHeapBytes);
+  }
+
+  static long maxBytesIn(long workersHeapBytes) {
+    return workersHeapBytes / 100 * MAX_HEAP_PERCENT;
   }
 
   /** It must be decoded. */

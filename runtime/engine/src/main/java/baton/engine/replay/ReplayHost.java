@@ -63,6 +63,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private final long budgetBytes;
   private final boolean isSoleHost;
   private final CallFootprint footprint;
+  private final AllocationCap cap;
   private final StepExecutor executor;
   private final Runner.Parking parking;
   private final ReplayScout scout;
@@ -109,6 +110,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       long heapBytes,
       boolean isSoleHost) {
     footprint = new CallFootprint(budgetBytes, heapBytes);
+    cap = new AllocationCap(heapBytes);
     this.batches = batches;
     this.calls = calls;
     this.unparsed = unparsed;
@@ -204,7 +206,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   private boolean mustGiveUp() {
-    return isSoleHost ? hasOutgrownWorker || footprint.exceedsWorker() : isFull();
+    return hasOutgrownWorker || (isSoleHost ? footprint.exceedsWorker() : isFull());
   }
 
   private boolean isFull() {
@@ -226,7 +228,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   private Facts factsOf(BatchPart.LoggedCall logged) {
-    return batchOf(logged).factsAt(logged.position());
+    return cap.factsOf(batchOf(logged), logged.position());
   }
 
   private Batch batchOf(BatchPart.LoggedCall logged) {
@@ -246,7 +248,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   private boolean proceed() {
     BatchPart.LoggedCall logged = calls.get(nextCall);
     batch = batchOf(logged);
-    Facts facts = batch.factsAt(logged.position());
+    Facts facts = cap.factsOf(batch, logged.position());
     if (logged.imposedError() != null) {
       finish(logged, new Outcome.Aborted(logged.imposedError()));
       return true;
@@ -265,9 +267,10 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
       forgetRun();
       return proceed(); // All its objects are here now, so it will not wait again.
     }
-    if (isSoleHost
-        && outcome instanceof Outcome.Committed
-        && footprint.hasOutgrownWorker(executor, facts, written)) {
+    if (cap.hasStopped(executor, batch)
+        || (isSoleHost
+            && outcome instanceof Outcome.Committed
+            && footprint.hasOutgrownWorker(executor, facts, written))) {
       hasOutgrownWorker = true;
       return false;
     }

@@ -52,6 +52,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   /** As much as a host may have, which first ran these batches. No host runs during a replay. */
   private final long maxHeldBytes;
 
+  private final AllocationCap cap;
   private final StepExecutor executor;
   private final ReplayedOutcomes outcomes;
   private final ReplayedWrites writes;
@@ -80,7 +81,9 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private boolean hasEnded;
   private volatile boolean hasGivenUp;
 
-  ReplayLane(Program program, LaneInput input, long fingerprintKey, long budgetBytes) {
+  ReplayLane(
+      Program program, LaneInput input, long fingerprintKey, long budgetBytes, long heapBytes) {
+    cap = new AllocationCap(heapBytes);
     this.input = input;
     this.budgetBytes = budgetBytes;
     maxHeldBytes = budgetBytes + budgetBytes / 2;
@@ -220,9 +223,12 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   private void run(BatchPart.LoggedCall logged) {
     Outcome outcome =
         logged.imposedError() == null
-            ? executor.runOnce(this, batch.factsAt(logged.position()), logged.call())
+            ? executor.runOnce(this, cap.factsOf(batch, logged.position()), logged.call())
             : new Outcome.Aborted(logged.imposedError());
     hold(executor.takeDecodedBytes());
+    if (logged.imposedError() == null && cap.hasStopped(executor, batch)) {
+      giveUp();
+    }
     if (outcome instanceof Outcome.Committed) {
       written.forEach(this::keepWrites);
     } else {

@@ -130,7 +130,8 @@ public final class ReplayMember {
   }
 
   private void begin(Prepared prepared) {
-    stretch.lane = new ReplayLane(program, prepared.input, fingerprintKey, budgetBytes);
+    stretch.lane =
+        new ReplayLane(program, prepared.input, fingerprintKey, budgetBytes, ports.heapBytes());
     for (int worker = 0; worker < owners.workerCount(); worker++) {
       ports.send(worker, prepared.claims.get(worker));
     }

@@ -187,6 +187,11 @@ public final class StepExecutor {
     return runner.usage();
   }
 
+  /** See {@link Runner#exceededAllocation}. */
+  public boolean exceededAllocation() {
+    return runner.exceededAllocation();
+  }
+
   /** See {@link Runner#foundHeapFull}. */
   public boolean foundHeapFull() {
     return runner.foundHeapFull();

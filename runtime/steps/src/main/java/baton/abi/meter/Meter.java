@@ -58,6 +58,7 @@ public final class Meter {
   private Limits limits;
   private long ticksLeft;
   private long bytesLeft;
+  private boolean hasExceededAllocation;
   private long heavyBelowBytesLeft;
   private BooleanSupplier allowsHeavy = () -> true;
   private long checkBelowTicksLeft;
@@ -89,6 +90,7 @@ public final class Meter {
     ticksLeft = tickLimit();
     scheduleHeapCheck();
     bytesLeft = byteLimit();
+    hasExceededAllocation = false;
     heavyBelowBytesLeft = bytesLeft - HEAVY_BYTES;
     depthLimit = limits.depth();
     pending = null;
@@ -143,6 +145,10 @@ public final class Meter {
 
   public long allocatedBytes() {
     return byteLimit() - bytesLeft;
+  }
+
+  public boolean hasExceededAllocation() {
+    return hasExceededAllocation;
   }
 
   public int depthLimit() {
@@ -293,6 +299,7 @@ public final class Meter {
   /** Aborts unless that much could still be allocated, and charges nothing. */
   public void requireRoom(long bytes) {
     if (bytes > bytesLeft) {
+      hasExceededAllocation = true;
       throw limitExceeded("over " + limits.allocatedBytes() + " bytes allocated");
     }
   }

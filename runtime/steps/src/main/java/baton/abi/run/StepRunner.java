@@ -312,6 +312,11 @@ final class StepRunner implements Runner {
   }
 
   @Override
+  public boolean exceededAllocation() {
+    return execution.meter.hasExceededAllocation();
+  }
+
+  @Override
   public Undo undo() {
     return execution.journal;
   }

@@ -62,6 +62,9 @@ public final class AsyncSimulator {
     /** Whether a log that is replayed says who ran each batch. If not, one worker runs it all. */
     public boolean knowsRunners = true;
 
+    /** Of each worker in a replay. */
+    public long heapBytes = Long.MAX_VALUE;
+
     /** Makes the last worker's tuning from that of the others. */
     public UnaryOperator<Tuning> lastTuning = UnaryOperator.identity();
   }
@@ -111,6 +114,7 @@ public final class AsyncSimulator {
     CutPoint start = new CutPoint(joined.getFirst().batch().firstPosition(), 0, 0, 0);
     SimulatedReplay replay =
         new SimulatedReplay(loop, loop.random, stored, options.fingerprintKey, start);
+    replay.limitHeapsTo(options.heapBytes);
     var _ =
         replay.run(
             program,

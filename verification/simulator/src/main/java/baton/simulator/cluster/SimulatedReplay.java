@@ -44,6 +44,7 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
   private BooleanSupplier crashes;
 
   private boolean hasEnded;
+  private long heapBytes = Long.MAX_VALUE;
 
   /** The map holds the state at that point, and gets each snapshot and the final state. */
   public SimulatedReplay(
@@ -57,6 +58,10 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
     this.stored = stored;
     this.fingerprintKey = fingerprintKey;
     reached = start;
+  }
+
+  public void limitHeapsTo(long bytes) {
+    heapBytes = bytes;
   }
 
   /** What the map holds. */
@@ -198,6 +203,11 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
 
     Queue<Runnable> linkTo(int worker) {
       return links.get(self * members.size() + worker);
+    }
+
+    @Override
+    public long heapBytes() {
+      return heapBytes;
     }
 
     @Override
