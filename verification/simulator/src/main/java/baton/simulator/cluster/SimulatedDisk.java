@@ -28,8 +28,7 @@ final class SimulatedDisk implements Disk {
     VISITED_IF_EQUAL,
     /** As by the real store. */
     SKIPPED,
-    VISITED_AS_IT_WAS
-  }
+    VISITED_AS_IT_IS }
 
   private static final int KEYS_IN_A_SCAN_STEP = 32;
 
@@ -109,7 +108,7 @@ final class SimulatedDisk implements Disk {
         for (int i = 0; i < KEYS_IN_A_SCAN_STEP && !left.isEmpty(); i++) {
           Map.Entry<byte[], byte[]> next = left.remove();
           if (isVisited(next.getValue(), contents.get(next.getKey()))) {
-            visitor.accept(new Change(next.getKey(), next.getValue()));
+            visitor.accept(new Change(next.getKey(), contents.get(next.getKey())));
           }
         }
         return !left.isEmpty();
@@ -127,7 +126,7 @@ final class SimulatedDisk implements Disk {
     return switch (rewritten) {
       case VISITED_IF_EQUAL -> Arrays.equals(atStart, now);
       case SKIPPED -> atStart == now;
-      case VISITED_AS_IT_WAS -> true;
+      case VISITED_AS_IT_IS -> now != null;
     };
   }
 
