@@ -131,7 +131,8 @@ final class Generation implements MemberChannel {
                 this,
                 services.admission(),
                 snapshot,
-                this::handle));
+                this::handle),
+            services.crashes().suspectTypes());
     memberRole = new MemberRole(services, jobs, this, scheduler, snapshot);
     clusterClock = services.clusterClock();
     clusterClock.generationBegan(roster.size());

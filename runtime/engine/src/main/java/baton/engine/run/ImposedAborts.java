@@ -51,6 +51,12 @@ public final class ImposedAborts {
             .formatted(maxBytes >> 20));
   }
 
+  public static Outcome.Aborted unstorable(ValueSlot entity) {
+    return abort(
+        "the request would leave %s in a state that cannot be stored. This is a bug in Baton; please report it with the worker's log"
+            .formatted(entity));
+  }
+
   private static Outcome.Aborted abort(String message) {
     return new Outcome.Aborted(Errors.json(LimitExceeded.class.getName(), message));
   }

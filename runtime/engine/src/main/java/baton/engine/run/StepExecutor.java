@@ -153,7 +153,23 @@ public final class StepExecutor {
    */
   public void endChange(ValueSlot slot) {
     if (slot.change != null) {
-      slot.change.end(runner);
+      try {
+        slot.change.end(runner);
+      } catch (RuntimeException failure) {
+        throw new VisitFailure(slot, failure);
+      }
+    }
+  }
+
+  /** Whether the entity could be encoded with its present writes. This walks all of it. */
+  public boolean isStorable(ValueSlot slot) {
+    try {
+      if (slot.entity != null) {
+        var _ = runner.canonicalForm(slot.entity);
+      }
+      return true;
+    } catch (RuntimeException _) {
+      return false;
     }
   }
 

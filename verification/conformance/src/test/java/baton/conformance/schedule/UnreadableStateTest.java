@@ -75,7 +75,10 @@ class UnreadableStateTest {
     assertThat(cluster.snapshot().get(BAD)).isEqualTo(damaged);
   }
 
-  /** No application is known to get here, so the failure is planted. */
+  /**
+   * The failure shows only after the commit, as it would for a large, busy entity that no digest
+   * covers. No application is known to get here, so it is planted.
+   */
   @Test
   void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
     AsyncSimulator cluster = start(1, failingToEncode(TILLS.program()));

@@ -32,7 +32,7 @@ final class PoisonRequests {
 
   static final long MAX_RESTART_MICROS = 3 * SECOND;
 
-  private static final String PLANTED = "planted by the simulator";
+  static final String PLANTED = "planted by the simulator";
 
   private final EventLoop eventLoop;
 

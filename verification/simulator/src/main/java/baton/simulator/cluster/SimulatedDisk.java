@@ -28,7 +28,8 @@ final class SimulatedDisk implements Disk {
     VISITED_IF_EQUAL,
     /** As by the real store. */
     SKIPPED,
-    VISITED_AS_IT_IS }
+    VISITED_AS_IT_IS
+  }
 
   private static final int KEYS_IN_A_SCAN_STEP = 32;
 

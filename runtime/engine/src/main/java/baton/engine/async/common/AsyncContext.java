@@ -1,5 +1,6 @@
 package baton.engine.async.common;
 
+import baton.abi.EntityType;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.KeyTypes;
 import baton.engine.async.wire.Topology;
@@ -8,6 +9,7 @@ import baton.engine.settings.Tuning;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
+import java.util.Set;
 
 /**
  * What every actor of a generation is built from. It is immutable.
@@ -16,6 +18,8 @@ import baton.steps.program.Program;
  * @param first the position, the earliest time, the seed and the limits of the generation
  * @param fingerprintKey the secret key of the hash in request records
  * @param queuesHeavyAtOrigins false while the cluster version lacks the messages for that
+ * @param suspectTypes the classes of which an entity has passed every check and yet failed to
+ *     encode. Only hosts write those, and encode each after each request, in time to abort that
  */
 public record AsyncContext(
     Program program,
@@ -26,7 +30,8 @@ public record AsyncContext(
     Batch first,
     long fingerprintKey,
     PeerMemory peers,
-    boolean queuesHeavyAtOrigins) {
+    boolean queuesHeavyAtOrigins,
+    Set<String> suspectTypes) {
   /** In place of a time to wake, for an actor that only waits for messages. */
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -61,7 +66,8 @@ public record AsyncContext(
         first,
         fingerprintKey,
         PeerMemory.EQUAL,
-        /* queuesHeavyAtOrigins= */ true);
+        /* queuesHeavyAtOrigins= */ true,
+        Set.of());
   }
 
   public AsyncContext withPeers(PeerMemory others) {
@@ -74,12 +80,40 @@ public record AsyncContext(
         first,
         fingerprintKey,
         others,
-        queuesHeavyAtOrigins);
+        queuesHeavyAtOrigins,
+        suspectTypes);
   }
 
   public AsyncContext withQueuesHeavyAtOrigins(boolean queues) {
     return new AsyncContext(
-        program, types, topology, tuning, budgets, first, fingerprintKey, peers, queues);
+        program,
+        types,
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey,
+        peers,
+        queues,
+        suspectTypes);
+  }
+
+  public AsyncContext withSuspectTypes(Set<String> names) {
+    return new AsyncContext(
+        program,
+        types,
+        topology,
+        tuning,
+        budgets,
+        first,
+        fingerprintKey,
+        peers,
+        queuesHeavyAtOrigins,
+        names);
+  }
+
+  public boolean isSuspect(EntityType type) {
+    return !suspectTypes.isEmpty() && suspectTypes.contains(type.name());
   }
 
   /** What a request may use anywhere but on a slow host. */

@@ -343,6 +343,11 @@ final class HostRun {
     isRefused |= isSlow && executor.foundHeapFull();
     parcel.isImposed = false;
     keepsWrites = outcome instanceof Outcome.Committed && !call.isRead();
+    if (keepsWrites && !hasMissed && firstUnstorable() instanceof HostedSlot unstorable) {
+      keepsWrites = false;
+      parcel.isImposed = true;
+      return ImposedAborts.unstorable(unstorable);
+    }
     if (isSlow
         && keepsWrites
         && !hasMissed
@@ -353,6 +358,17 @@ final class HostRun {
       keepsWrites = false;
     }
     return outcome;
+  }
+
+  /** Returns null if the run has left every entity of a suspect class fit to be stored. */
+  private HostedSlot firstUnstorable() {
+    for (int i = 0; i < touched.size() && !context.suspectTypes().isEmpty(); i++) {
+      HostedSlot slot = touched.get(i);
+      if (slot.isChanged() && context.isSuspect(slot.type) && !executor.isStorable(slot)) {
+        return slot;
+      }
+    }
+    return null;
   }
 
   boolean dependsOnItsPlace() {

@@ -339,7 +339,9 @@ public final class Visits {
 
   /** Likewise for an object that it writes. */
   private boolean claim(Home home) {
-    return (!ticket.hasPosition() || (mayRead(home) && mayWrite(home))) && take(home);
+    return (!ticket.hasPosition()
+            || (mayRead(home) && mayWrite(home) && !context.isSuspect(home.type)))
+        && take(home);
   }
 
   /**

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * The scheduler in which no step waits for every worker. This class takes one member from the
@@ -56,6 +57,7 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   private final SchedulerContext context;
+  private final Set<String> suspectTypes;
   private final long maxUncutBytes;
   private final AsyncPackets packets;
   private final Relayed relayed = new Relayed();
@@ -89,7 +91,9 @@ public final class AsyncScheduler implements Scheduler {
   private boolean wasFullOfChanges;
   private boolean hasEnded;
 
-  public AsyncScheduler(SchedulerContext context) {
+  /** For {@code suspectTypes}, see {@link AsyncContext}. */
+  public AsyncScheduler(SchedulerContext context, Set<String> suspectTypes) {
+    this.suspectTypes = suspectTypes;
     this.context = context;
     maxUncutBytes = context.settings().snapshots().maxUncutBytes();
     packets =
@@ -335,7 +339,7 @@ public final class AsyncScheduler implements Scheduler {
     int version = context.channel().roster().version();
     AsyncContext own =
         contextFrom(serve).withQueuesHeavyAtOrigins(version >= ClusterVersion.V0_3_1);
-    own = own.withPeers(peersIn(serve, own.topology()));
+    own = own.withPeers(peersIn(serve, own.topology())).withSuspectTypes(suspectTypes);
     actors =
         new MemberActors(
             context, own, packets, overlay, pending, this::cut, this::fail, this::runUnlessEnded);

@@ -235,7 +235,7 @@ final class HostLane {
       return () -> {};
     } catch (VisitFailure failure) {
       hasFailed = true;
-      return unlessClosed(() -> results.failed(failure));
+      return reportOf(failure);
     }
   }
 
@@ -262,13 +262,27 @@ final class HostLane {
   }
 
   private Runnable encode(HostEncoder encoder, BatchHost.Output output) {
-    HostEncoder.Output encoded = encoder.encode(output);
+    HostEncoder.Output encoded;
+    try {
+      encoded = encoder.encode(output);
+    } catch (VisitFailure failure) {
+      return reportOf(failure);
+    }
     long nextNanos = output.wakeAtNanos();
     return unlessClosed(
         () -> {
           wakeAtNanos = nextNanos;
           output.closed().forEach(batch -> batch.noteWaitsIn(times, platform.monotonicNanos()));
           results.encoded(encoded);
+        });
+  }
+
+  /** Nothing that follows it may leave, since some of the host's envelopes are lost. */
+  private Runnable reportOf(VisitFailure failure) {
+    return unlessClosed(
+        () -> {
+          close();
+          results.failed(failure);
         });
   }
 

@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 public interface Disk extends Store {
   /**
    * Visits each key that is not written or deleted meanwhile once, in any order. It may visit the
-   * others too, but only with a value that they had during that very step, since a fill does not apply earlier deltas again.
+   * others too, but only with a value that they had during that very step, since a fill does not
+   * apply earlier deltas again.
    */
   interface Scan {
     /** Blocks while it visits a few more keys, and returns whether any may be left. */

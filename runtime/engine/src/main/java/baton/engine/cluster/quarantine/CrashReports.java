@@ -12,9 +12,11 @@ import baton.engine.run.VisitFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -32,6 +34,7 @@ public final class CrashReports {
   /** By incarnation, what the members that were stuck at their last pong were stuck in. */
   private final Map<Long, Crash> stuckMembers = new TreeMap<>();
 
+  private final Set<String> suspectTypes = new HashSet<>();
   private List<ClusterMember> lastMembers = List.of();
   private final WorkerClock clock;
   private final Telemetry telemetry;
@@ -59,9 +62,18 @@ public final class CrashReports {
     failure.getCause().printStackTrace(new PrintWriter(trace));
     telemetry.notice(
         LifecycleEvent.REQUEST_FAILED, failure.getMessage() + " with " + trace.toString().strip());
+    if (failure.unstorableType().isPresent()) {
+      suspectTypes.add(failure.unstorableType().get());
+      return;
+    }
     Crash.Suspect suspect =
         new Crash.Suspect(failure.requestId(), failure.workflow(), Crash.Evidence.THREW);
     unlogged = Optional.of(new Crash(generation, List.of(suspect)));
+  }
+
+  /** The classes of which this process has failed to encode an entity. */
+  public Set<String> suspectTypes() {
+    return Set.copyOf(suspectTypes);
   }
 
   /**
