@@ -27,9 +27,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -389,6 +392,108 @@ class HashDiskTest {
       overwrite(victim, random.nextInt(1 << 10), new byte[64]);
     }
     assertThat(partlyKept).isPositive();
+  }
+
+  /** Each block of each file, and each small file, goes back to each version that it has had. */
+  @Test
+  void anOlderVersionOfOneBlockLeavesAnEarlierState(@TempDir Path copies) throws IOException {
+    List<Map<ByteBuffer, ByteBuffer>> history = new ArrayList<>(List.of(Map.of()));
+    List<Map<String, byte[]>> images = new ArrayList<>();
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, 11)) {
+      for (int step = 1; step <= 700; step++) {
+        if (step <= 400) {
+          act(disk, 1);
+        } else { // New keys end the compaction, so the last file may count as torn.
+          write(disk, List.of(new Change(key(0, step), new byte[30])));
+        }
+        history.add(Map.copyOf(model));
+        if (step % 10 == 0) {
+          images.add(image());
+        }
+      }
+    }
+
+    Set<Integer> ages = new HashSet<>();
+    for (Map.Entry<String, ByteBuffer> older : withOneOlderBlock(images)) {
+      Path copy = Files.createTempDirectory(copies, "store");
+      for (Map.Entry<String, byte[]> file : images.getLast().entrySet()) {
+        Files.write(copy.resolve(file.getKey()), file.getValue());
+      }
+      Files.write(copy.resolve(older.getKey()), older.getValue().array());
+      try (HashDisk disk = HashDisk.open(copy, 1_000_000, 11)) {
+        ages.add(history.lastIndexOf(contents(disk)));
+      }
+    }
+
+    assertThat(images.getLast()).containsKey("bounds");
+    assertThat(ages).doesNotContain(-1).hasSizeGreaterThan(2);
+  }
+
+  /** A fill would keep an older one, since it does not apply earlier deltas again. */
+  @Test
+  void aScanVisitsNoValueThatWasReplacedBeforeItsStep() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+      IntStream.range(0, 30).forEach(_ -> act(disk, 300));
+      List<Change> visited = new ArrayList<>();
+
+      Disk.Scan scan = disk.scan(IndexTables.ALL_PARTITIONS);
+      while (scan.advance(
+          change -> {
+            assertThat(change.value()).isEqualTo(expected(change.key()));
+            visited.add(change);
+          })) {
+        act(disk, 300);
+      }
+
+      assertThat(visited).hasSizeGreaterThan(1_000);
+    }
+  }
+
+  /** The files have no tags, and the last release must open them on the way back. */
+  @Test
+  void itWritesTheBytesThatTheLastReleaseDid() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, 7)) {
+      for (String name : List.of("ada", "adam", "bob", "bobby", "cy", "dora", "eve", "finn")) {
+        disk.write(
+            List.of(new Change(new StateKey("Account", name).encode(), new byte[] {1, 2, 3, 4})));
+      }
+      disk.write(List.of(new Change(key(1, 1), null)));
+      disk.erase(1, 2);
+    }
+
+    CRC32C sum = new CRC32C();
+    for (Path file : files()) {
+      sum.update(Files.readAllBytes(file));
+    }
+    assertThat(files()).hasSize(2);
+    assertThat(sum.getValue()).isEqualTo(757_881_377L);
+  }
+
+  private Map<String, byte[]> image() throws IOException {
+    Map<String, byte[]> bytesByName = new HashMap<>();
+    try (Stream<Path> all = Files.list(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        bytesByName.put(file.getFileName().toString(), Files.readAllBytes(file));
+      }
+    }
+    return bytesByName;
+  }
+
+  private static Set<Map.Entry<String, ByteBuffer>> withOneOlderBlock(
+      List<Map<String, byte[]>> images) {
+    int blockBytes = 256;
+    Set<Map.Entry<String, ByteBuffer>> files = new HashSet<>();
+    for (Map.Entry<String, byte[]> last : images.getLast().entrySet()) {
+      for (Map<String, byte[]> image : images) {
+        byte[] older = image.getOrDefault(last.getKey(), new byte[0]);
+        for (int at = 0; at < older.length; at += blockBytes) {
+          byte[] mixed = Arrays.copyOf(last.getValue(), older.length);
+          System.arraycopy(older, at, mixed, at, Math.min(blockBytes, older.length - at));
+          files.add(Map.entry(last.getKey(), ByteBuffer.wrap(mixed)));
+        }
+      }
+    }
+    return files;
   }
 
   @Test
