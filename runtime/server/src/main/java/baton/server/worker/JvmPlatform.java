@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import org.slf4j.event.Level;
 import baton.abi.values.RunnerThread;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.port.CodecLane;
@@ -206,7 +207,8 @@ final class JvmPlatform implements Platform {
   @Override
   public void notice(LifecycleEvent notice, String detail) {
     String what = notice.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-    LOG.info("{}: {}", what, detail);
+    // `baton dev` shows only warnings, and would wait for a larger heap without a word.
+    LOG.atLevel(notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER ? Level.WARN : Level.INFO).log("{}: {}", what, detail);
     events.add(what, detail);
   }
 
