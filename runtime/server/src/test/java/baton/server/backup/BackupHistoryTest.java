@@ -152,6 +152,20 @@ class BackupHistoryTest {
     }
   }
 
+  /** The second restore has only the same backup, and a clock that was set back. */
+  @Test
+  void knownIssueTwoRestoresOfOneBackupOnWrongClocksSharePositions() {
+    long now = 1L << 50;
+    long reached = Timeline.EMPTY.restoredAt(10, 10, 20, now).nextPosition(10) + 5_000_000;
+    assertThat(Timeline.EMPTY.restoredAt(10, 10, 20, now + 60_000_000).nextPosition(10))
+        .isGreaterThan(reached);
+
+    long second = Timeline.EMPTY.restoredAt(10, 10, 20, now + 1_000_000).nextPosition(10);
+
+    assertThatThrownBy(() -> assertThat(second).as("a new position").isGreaterThan(reached))
+        .hasMessageContaining("a new position");
+  }
+
   @Test
   void aSnapshotWithinABatchEndsNoBackupAndRepeatsNoBatch() throws IOException {
     backUp(old.batch(10, 2));

@@ -47,6 +47,7 @@ final class SimulatedDisk implements Disk {
   boolean hasNotedObjection;
 
   boolean full;
+  int maxKeyCount = Integer.MAX_VALUE;
 
   /** Whether it claims that every third read would wait. */
   boolean isPagedOut;
@@ -87,7 +88,7 @@ final class SimulatedDisk implements Disk {
     for (Change change : changes) {
       replaced.add(new Change(change.key(), contents.get(change.key())));
       contents.compute(change.key(), (_, _) -> change.isDeletion() ? null : change.value().clone());
-      if (full) {
+      if (full || keyCount() > maxKeyCount) {
         throw new Full();
       }
     }
@@ -195,6 +196,10 @@ final class SimulatedDisk implements Disk {
   @Override
   public boolean hasNotedObjection() {
     return hasNotedObjection;
+  }
+
+  int keyCount() {
+    return contents.size();
   }
 
   int stepCount() {

@@ -157,6 +157,22 @@ class ClockTest extends ClusterFixture {
         .hasMessageContaining("the true time");
   }
 
+  /** Every disk and every clock is then just as after an outage of an hour. */
+  @Test
+  void knownIssueClocksThatAreAllAheadAtAColdStartMoveTheTime() {
+    form(3);
+    assertThat(timeOfCall(0)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
+    cluster.machines.forEach(SimulatedMachine::stop);
+    moveAllClocks(HOUR_MILLIS);
+    cluster.machines.forEach(SimulatedMachine::start);
+
+    long millis = timeOfCall(1);
+
+    assertThatThrownBy(
+            () -> assertThat(millis).as("the true time").isLessThan(eventLoop.wallMillis() + 1_000))
+        .hasMessageContaining("the true time");
+  }
+
   @Test
   void aWorkerThatWasOutvotedDoesNotBelieveItsClockOnceItIsAlone() {
     form(3);

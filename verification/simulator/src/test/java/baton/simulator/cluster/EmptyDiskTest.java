@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
@@ -68,6 +69,25 @@ class EmptyDiskTest extends ClusterFixture {
     BitSet fetched = (BitSet) assignmentOf(oracle.roster().orElseThrow(), standby).owned().clone();
     fetched.and(uncopied);
     assertThat(fetched.cardinality()).isLessThan(uncopied.cardinality());
+  }
+
+  @Test
+  void knownIssueAWorkerThatStartsEarlyStopsIfAllTheStateOverfillsItsDisk() {
+    form(4);
+    serveFor(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+    SimulatedMachine early = cluster.machines.getFirst();
+    early.disk.maxKeyCount = early.disk.keyCount() * 3 / 2;
+    restartAll();
+    assertThat(early.process()).isPresent();
+
+    cluster.machines.forEach(SimulatedMachine::stop);
+    early.start();
+    eventLoop.runFor(5 * SECOND);
+
+    assertThatThrownBy(
+            () -> assertThat(eventLoop.counters).doesNotContainKey("stopped_by_full_disk"))
+        .hasMessageContaining("stopped_by_full_disk");
   }
 
   @Test
