@@ -15,7 +15,7 @@ From then on only hosts write that class there, and they encode each entity afte
 | Remember the entity, and not its class | Such a bug would hit many entities, and each would cost a generation |
 | Refuse the entity's calls, and keep the log from its last stored form | Those calls used other entities too, so no snapshot could ever be committed again |
 
-**Test.** `UnstorableEntityTest` failed without the fix.
+**Test.** `UnstorableEntityTest`, and `HostLaneTest` for an encoder's thread. Both failed without the fix.
 
 **Cost.** One change of generation for each worker and class. Each write to that class then costs a walk of its entity, until the worker restarts. No format changes.
 

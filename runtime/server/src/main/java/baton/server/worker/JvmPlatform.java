@@ -1,6 +1,5 @@
 package baton.server.worker;
 
-import org.slf4j.event.Level;
 import baton.abi.values.RunnerThread;
 import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.port.CodecLane;
@@ -30,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Real threads, clocks and randomness for the worker's state machine. */
 final class JvmPlatform implements Platform {
@@ -208,7 +208,8 @@ final class JvmPlatform implements Platform {
   public void notice(LifecycleEvent notice, String detail) {
     String what = notice.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     // `baton dev` shows only warnings, and would wait for a larger heap without a word.
-    LOG.atLevel(notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER ? Level.WARN : Level.INFO).log("{}: {}", what, detail);
+    LOG.atLevel(notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER ? Level.WARN : Level.INFO)
+        .log("{}: {}", what, detail);
     events.add(what, detail);
   }
 

@@ -2,6 +2,7 @@ package baton.engine.cluster.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.conformance.schedule.PlainAndCompiled;
 import baton.conformance.schedule.SerialRun;
@@ -12,15 +13,19 @@ import baton.engine.async.host.HostEncoder;
 import baton.engine.async.wire.AsyncCodec;
 import baton.engine.async.wire.AsyncMessage;
 import baton.engine.async.wire.Envelope;
+import baton.engine.async.wire.Loan;
 import baton.engine.async.wire.Topology;
 import baton.engine.batch.IdRules;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Platform;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
+import baton.engine.run.ValueSlot;
 import baton.engine.run.VisitFailure;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
+import baton.simulator.cluster.InterceptedProgram;
+import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -37,6 +42,8 @@ class HostLaneTest implements HostLane.Results {
               """
               import baton.*;
               public class Sums {
+                public static class Note extends Entity { Note(String key) { super(key); } }
+                @Workflow public static void note() { new Note("n"); }
                 @Workflow(readOnly = true) public static long upTo(int end) {
                   long sum = 0;
                   for (int n = 0; n < end; n++) sum += n;
@@ -46,7 +53,7 @@ class HostLaneTest implements HostLane.Results {
               """));
 
   private final Topology topology = new Topology(Placement.even(1), 1, 1);
-  private final AsyncContext context =
+  private AsyncContext context =
       new AsyncContext(
           SUMS.program(), topology, AsyncTuning.DEFAULT, Tuning.DEFAULT, SerialRun.FIRST_BATCH, 0);
   private final List<Job> jobs = new ArrayList<>();
@@ -104,6 +111,54 @@ class HostLaneTest implements HostLane.Results {
     takeTurn(lane);
 
     assertThat(sent).containsExactly("Seal", "Seal", "1 ran at 0", "2 ran at 1", "Mark");
+  }
+
+  @Test
+  void luggageThatCannotBeEncodedEndsTheGenerationAndNoResultLeaves() {
+    Program failing =
+        new InterceptedProgram(
+            SUMS.program(),
+            (runner, method, arguments) -> {
+              if (method.getName().equals("canonicalForm")) {
+                throw new IllegalStateException("planted");
+              }
+              return method.invoke(runner, arguments);
+            });
+    context =
+        new AsyncContext(
+            failing, topology, AsyncTuning.DEFAULT, Tuning.DEFAULT, SerialRun.FIRST_BATCH, 0);
+    HostLane lane = laneOf(topology.host(0), RehearsalLane.PLAIN, 1);
+    List<Loan> luggage =
+        List.of(
+            absent(context.types().record(), "id"),
+            absent(
+                failing.entityTypes().stream()
+                    .filter(type -> type.name().endsWith("Note"))
+                    .findAny()
+                    .orElseThrow(),
+                "n"));
+    lane.receive(
+        toHost(
+            0,
+            new AsyncMessage.Join(
+                1,
+                SUMS.submission("id", Call.of("Sums", "note")),
+                0,
+                true,
+                0,
+                luggage,
+                List.of())));
+    takeTurn(lane);
+
+    lane.receive(toHost(topology.sequencer(), placed(0)));
+    lane.receive(toHost(topology.sequencer(), new AsyncMessage.Cut(1)));
+    takeTurn(lane);
+
+    assertThat(sent).containsExactly("Seal", "unstorable");
+  }
+
+  private static Loan absent(EntityType type, String key) {
+    return new Loan(type, key, 0, Loan.NO_STAMP, Loan.NO_STAMP, ValueSlot.ABSENT);
   }
 
   /** Its leases and the pace of its seals go by that time. */
@@ -183,6 +238,9 @@ class HostLaneTest implements HostLane.Results {
 
   @Override
   public void failed(VisitFailure failure) {
-    throw failure;
+    if (failure.unstorableType().isEmpty()) {
+      throw failure;
+    }
+    sent.add("unstorable");
   }
 }
