@@ -62,6 +62,11 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     return generation != null || leaderElect != null;
   }
 
+  /** Whether it may stop without handing anything over. */
+  boolean isDispensable() {
+    return !isInside() || (leaderElect != null && leaderElect.awaitsWitnessesAlone());
+  }
+
   boolean hasRetired() {
     return joiner == null && !isInside();
   }

@@ -349,7 +349,7 @@ public final class Worker {
     boolean isLast = generation.filter(own -> own.roster().size() == 1).isPresent();
     if (isLast && admission.heldCount() > 0) {
       return; // Nobody else could answer those calls.
-    } else if (!roles.isInside() || (isLast && !generation.get().isServing())) {
+    } else if (roles.isDispensable() || (isLast && !generation.get().isServing())) {
       roles.retire();
       if (replyGate.isEmpty()) {
         leaveCallbacks.forEach(Runnable::run);

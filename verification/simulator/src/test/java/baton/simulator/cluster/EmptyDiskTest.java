@@ -90,6 +90,28 @@ class EmptyDiskTest extends ClusterFixture {
         .hasMessageContaining("stopped_by_full_disk");
   }
 
+  /** Its roster would name only itself, so the others' disks would no longer count as witnesses. */
+  @Test
+  void aWorkerThatIsStoppedWhileItAwaitsWitnessesAloneLeavesAtOnce() {
+    form(3);
+    serveFor(5 * SECOND);
+    SimulatedMachine empty = cluster.machines.getFirst();
+    cluster.machines.forEach(SimulatedMachine::stop);
+    empty.disk.goBack(Integer.MAX_VALUE);
+    empty.start();
+    eventLoop.runFor(10 * SECOND);
+    assertThat(notices).contains(LifecycleEvent.AWAITING_WORKERS);
+
+    empty
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.leave(() -> eventLoop.after(0, empty::stop)));
+    eventLoop.runFor(SECOND);
+
+    assertThat(empty.process()).isEmpty();
+    assertThat(memberNames()).hasSize(3);
+  }
+
   @Test
   void aWorkerThatStartsEarlyStopsFetchingWhatTheOthersBring() {
     form(4);

@@ -170,6 +170,11 @@ public final class LeaderElect {
     return logState.generation();
   }
 
+  /** Whether it only waits for the disks of missing members, and nobody else has come. */
+  public boolean awaitsWitnessesAlone() {
+    return gathering && hasSaidWhomItAwaits && gathered.isEmpty();
+  }
+
   public boolean hasFailed() {
     return controlLog.hasEnded()
         || Math.max(controlLog.troubleMillis(), jobs.troubleMillis()) > settings.logTimeoutMillis();
