@@ -86,7 +86,6 @@ def test_the_log_starts_after_a_power_loss_that_leaves_garbage_on_two_disks(cont
     promise(count, f"nothing is served: {site.lines(REFUSAL, site.logs)[-1:]}")
 
 
-@known_issue("check-6")
 @not_in_ci("it waits a fixed time for an answer")
 def test_two_log_nodes_serve_if_one_crashes_soon_after_the_third_fell_silent(control):
     site = counted_once(Site(app(COUNTER), workers=1))
@@ -140,3 +139,40 @@ def test_four_log_nodes_have_a_way_back_from_two_lost_disks(control):
             break
     assert count in (None, 2)
     promise(count, "every stream has a whole copy, but `baton trust-disk` on either disk or both does not bring the log back")
+
+
+def longest_pause(site, seconds):
+    """Calls all that time, and returns the seconds that the slowest call took."""
+    longest, end = 0, time.monotonic() + seconds
+    while (sent := time.monotonic()) < end:
+        site.reply("Shop/next", seconds=max(1, end - sent))
+        longest = max(longest, time.monotonic() - sent)
+        time.sleep(0.02)
+    print(f"the longest pause was {longest:.1f} s")
+    return longest
+
+
+@not_in_ci("it waits a fixed time for an answer")
+def test_the_log_serves_in_a_ring_of_cuts(control):
+    """The first cut drops one replica from those in sync. The others leave the one that is then eligible without a controller."""
+    site = counted_once(Site(app(COUNTER), workers=1))
+    for turn in range(1 if control else 4):
+        first, second, third = site.logs if turn % 2 else site.logs[::-1]
+        ring = connections([first], [second]) + connections([second], [third]) + connections([third], [first])
+        with dropping(ring[:1] if control else ring):
+            longest_pause(site, 10)
+            promise(site.reply("Shop/next", seconds=45), "nothing is served")
+        time.sleep(5)
+
+
+@not_in_ci("it measures over two minutes")
+def test_streams_do_not_return_to_a_log_node_that_its_peers_cannot_call(control):
+    site = counted_once(Site(app(COUNTER), workers=1))
+    deaf, *peers = site.logs
+    with dropping(connections(peers, [] if control else [deaf])):
+        longest_pause(site, 25)
+        before = len(site.lines("whose leader nobody copied from", site.logs))
+        assert control or before
+        longest_pause(site, 110)
+        later = len(site.lines("whose leader nobody copied from", site.logs)) - before
+    promise(not later, f"{later} streams went back to it, and stalled again")

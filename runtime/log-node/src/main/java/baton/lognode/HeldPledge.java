@@ -14,9 +14,10 @@ import java.util.Optional;
  * without this node, so it vouches for that peer, whatever disk that comes back on.
  *
  * @param due how far the peer had come when it was first heard to give the pledge
+ * @param isHeldIfKept whether the pledge is tentative, and would otherwise be held
  */
-record HeldPledge(Receipt receipt, RaftPosition due) {
-  static final HeldPledge NONE = new HeldPledge(Receipt.NONE, RaftPosition.NONE);
+record HeldPledge(Receipt receipt, RaftPosition due, boolean isHeldIfKept) {
+  static final HeldPledge NONE = new HeldPledge(Receipt.NONE, RaftPosition.NONE, false);
 
   /**
    * Takes the peer's statuses in the order in which it gave them.
@@ -28,13 +29,16 @@ record HeldPledge(Receipt receipt, RaftPosition due) {
       return NONE;
     }
     PledgeStatus theirs = peer.pledge().get();
-    if (theirs.holder() != self) {
-      boolean held = receipt.held() && theirs.holder() == PledgeStatus.AS_BEFORE;
-      return new HeldPledge(new Receipt(theirs.serial(), held), RaftPosition.NONE);
+    if (!theirs.isGivenTo(self)) {
+      boolean wasKept = isHeldIfKept && theirs.serial() == Pledge.serialAfterKept(receipt.serial());
+      boolean held = (receipt.held() || wasKept) && theirs.holder() == PledgeStatus.AS_BEFORE;
+      return new HeldPledge(new Receipt(theirs.serial(), held), RaftPosition.NONE, false);
     }
     RaftPosition needed = theirs.serial() == receipt.serial() ? due : reachOf(peer);
-    boolean held = receipt.held() || own.filter(position -> position.reaches(needed)).isPresent();
-    return new HeldPledge(new Receipt(theirs.serial(), held), needed);
+    boolean hasAll = own.filter(position -> position.reaches(needed)).isPresent();
+    return theirs.holder() == self
+        ? new HeldPledge(new Receipt(theirs.serial(), receipt.held() || hasAll), needed, false)
+        : new HeldPledge(new Receipt(theirs.serial(), false), needed, hasAll);
   }
 
   /** A vote can be forgotten too, so every election that the peer knows of must be over. */

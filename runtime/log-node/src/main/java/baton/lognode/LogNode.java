@@ -109,6 +109,7 @@ public final class LogNode {
     checkFiles(trustDisk);
     isTrusted = trustDisk;
     admission.survey();
+    pledges.takeOverFromLastRun();
     StatusServer.serve(
         settings.statusServer(settings.self()), peers.tls(), this::status, this::answer);
     for (int peer : settings.others()) {

@@ -4,6 +4,7 @@ import static baton.server.kafka.status.PledgeStatus.AS_BEFORE;
 import static baton.server.kafka.status.PledgeStatus.NOBODY;
 
 import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
 import baton.server.kafka.status.RaftPosition;
 import java.util.Collections;
@@ -19,6 +20,10 @@ import java.util.Set;
  * <p>The rule is that a controller listens to one peer only while the other is known not to hold
  * its pledge. Nothing here is kept on a disk, which may be old, and nothing depends on a clock.
  *
+ * <p>A <em>tentative</em> pledge binds nobody: the first message from the third node breaks it. But
+ * a run that dies before that has behaved as if it had ignored that node. If the next run can show
+ * this, by the {@link PledgeMarker}, the holder takes the pledge for a binding one.
+ *
  * @param serial tells a receipt for the present {@code holder} from a late one
  * @param ignored the nodes whose messages the controller must drop
  * @param mark that of the {@link RejoinCheck} with which this node started
@@ -30,6 +35,11 @@ record Pledge(int self, long serial, int holder, Set<Integer> ignored, RaftPosit
   static Pledge atStart(int self, long serial) {
     Set<Integer> others = Set.of((self + 1) % NODE_COUNT, (self + 2) % NODE_COUNT);
     return new Pledge(self, serial, AS_BEFORE, others, RaftPosition.NONE);
+  }
+
+  /** The serial with which a run starts if the last one has kept that tentative pledge. */
+  static long serialAfterKept(long tentativeSerial) {
+    return ~tentativeSerial;
   }
 
   /** The node that is neither this one nor that peer. */
@@ -59,7 +69,16 @@ record Pledge(int self, long serial, int holder, Set<Integer> ignored, RaftPosit
 
   /** A node that is still behind cannot tell the holder how far it once had come. */
   boolean canBeGivenTo(int peer, RaftPosition own) {
-    return holder == NOBODY && !ignored.contains(peer) && own.reaches(mark);
+    return (holder == NOBODY || isTentative()) && !ignored.contains(peer) && own.reaches(mark);
+  }
+
+  boolean isTentative() {
+    return holder < AS_BEFORE;
+  }
+
+  /** The marker must be set, and the controller watched, before anybody is told. */
+  Pledge givenTentativelyTo(int peer, long newSerial) {
+    return new Pledge(self, newSerial, PledgeStatus.tentativelyTo(peer), ignored, mark);
   }
 
   /** The controller must ignore the third node before anybody is told. */

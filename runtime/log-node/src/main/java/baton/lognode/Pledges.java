@@ -40,15 +40,20 @@ final class Pledges {
   private static final long SILENCE_NANOS =
       Duration.ofSeconds(Long.getLong("baton.logNodeSilenceSeconds", 60)).toNanos();
 
+  /** A tentative pledge prevents nothing, so this only keeps one from being given all the time. */
+  private static final long BRIEF_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+
   private final int self;
   private final Peers peers;
   private final RaftFilter filter;
+  private final PledgeMarker marker;
   private final Supplier<Optional<RaftPosition>> position;
   private final SecureRandom serials = new SecureRandom();
   private final Map<Integer, HeldPledge> held = new HashMap<>();
   private final Map<Integer, NodeStatus> latest = new HashMap<>();
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
   private final Map<Integer, IdleConnection> connections = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> answeredNanos = new ConcurrentHashMap<>();
   private final Set<Integer> missing;
   private final boolean isEnabled;
   private Pledge pledge;
@@ -65,9 +70,16 @@ final class Pledges {
     this.filter = filter;
     this.position = position;
     self = peers.settings().self();
+    marker = PledgeMarker.of(peers.settings());
     isEnabled = peers.settings().nodes().size() == Pledge.NODE_COUNT;
     missing = new HashSet<>(peers.settings().others());
     pledge = Pledge.atStart(self, serials.nextLong());
+    publish();
+  }
+
+  /** Call it once the folder is locked, and before the node answers anybody. */
+  synchronized void takeOverFromLastRun() {
+    marker.take().ifPresent(kept -> pledge = Pledge.atStart(self, Pledge.serialAfterKept(kept)));
     publish();
   }
 
@@ -133,6 +145,9 @@ final class Pledges {
     long askedNanos = System.nanoTime();
     boolean isAlive = filter.takeSignOfLife(peer);
     Optional<NodeStatus> answer = peers.askIfReachable(peer, ASK_MILLIS);
+    if (answer.isPresent()) {
+      answeredNanos.put(peer, System.nanoTime());
+    }
     if (answer.filter(NodeStatus::running).isPresent()) {
       connection.renew(peers.controller(peer));
     }
@@ -156,7 +171,9 @@ final class Pledges {
         && silentSinceNanos.isEmpty()
         && pledge.ignored().isEmpty()
         && holderAtStop == PledgeStatus.NOBODY
-        && answer.pledge().filter(theirs -> theirs.holder() == self).isEmpty()
+        && !isBrieflySilent(pledge.besides(peer))
+        && !pledge.isTentative()
+        && answer.pledge().filter(theirs -> theirs.isGivenTo(self)).isEmpty()
         && latest.containsKey(peer)
         && answer.pledge().equals(latest.get(peer).pledge());
   }
@@ -199,6 +216,7 @@ final class Pledges {
     }
     if (own.isPresent()) {
       reconsider(peer, own.get());
+      reconsiderTentative(peer, own.get());
     }
     publish();
   }
@@ -221,6 +239,9 @@ final class Pledges {
         && latest.get(peer).running()
         && latest.get(peer).voting()
         && pledge.canBeGivenTo(peer, own)) {
+      if (pledge.holder() != PledgeStatus.tentativelyTo(peer)) {
+        filter.unmark(); // Or both peers could come to hold a pledge, each against the other.
+      }
       Pledge given = pledge.givenTo(peer, serials.nextLong());
       filter.ignore(given.ignored());
       filter.awaitEffect();
@@ -235,6 +256,32 @@ final class Pledges {
           peers.addressOf(pledge.besides(peer)),
           peer);
     }
+  }
+
+  private void reconsiderTentative(int peer, RaftPosition own) throws InterruptedException {
+    int third = pledge.besides(peer);
+    boolean isBack = pledge.holder() == PledgeStatus.tentativelyTo(third);
+    if (pledge.isTentative() && (isBack || !filter.isMarked())) {
+      pledge = pledge.recalled(serials.nextLong());
+    }
+    if (pledge.holder() != PledgeStatus.NOBODY) {
+      return;
+    }
+    filter.unmark();
+    long serial = serials.nextLong();
+    // While it ignores a node it waits for a receipt, which each new serial would make stale.
+    if (isBrieflySilent(third)
+        && pledge.ignored().isEmpty()
+        && pledge.canBeGivenTo(peer, own)
+        && filter.markUntilHeard(third, marker, serial)) {
+      filter.awaitEffect();
+      pledge = pledge.givenTentativelyTo(peer, serial);
+    }
+  }
+
+  private boolean isBrieflySilent(int peer) {
+    Long sinceNanos = answeredNanos.get(peer);
+    return sinceNanos == null || System.nanoTime() - sinceNanos >= BRIEF_SILENCE_NANOS;
   }
 
   private boolean isDueTo(int peer) {

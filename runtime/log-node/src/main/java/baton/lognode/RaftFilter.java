@@ -1,5 +1,7 @@
 package baton.lognode;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import baton.server.net.Address;
 import java.lang.reflect.Field;
 import java.util.Optional;
@@ -39,11 +41,14 @@ final class RaftFilter implements RaftMessageQueue {
   private record Entry(RaftMessage message, CompletableFuture<RaftMessage> future)
       implements QueueEntry {}
 
+  private record Watch(int node, PledgeMarker marker) {}
+
   private final IntFunction<Address> controllers;
   private final AtomicLong polls = new AtomicLong();
   private final Set<Integer> senders = ConcurrentHashMap.newKeySet();
   private volatile RaftMessageQueue queue;
   private volatile Set<Integer> ignored = Set.of();
+  private Optional<Watch> watch = Optional.empty();
 
   /**
    * @param controllers gives the address of each node's controller
@@ -54,6 +59,40 @@ final class RaftFilter implements RaftMessageQueue {
 
   void ignore(Set<Integer> nodes) {
     ignored = nodes;
+  }
+
+  /**
+   * Sets the marker, which goes again before the controller takes a message from that node. False
+   * if it cannot be set.
+   */
+  synchronized boolean markUntilHeard(int node, PledgeMarker marker, long serial) {
+    if (watch.isPresent()) {
+      throw new IllegalStateException("A marker stands for one pledge only.");
+    }
+    watch = marker.set(serial) ? Optional.of(new Watch(node, marker)) : Optional.empty();
+    return watch.isPresent();
+  }
+
+  synchronized boolean isMarked() {
+    return watch.isPresent();
+  }
+
+  /** A failure on the controller's thread ends the process, which so keeps its pledge. */
+  synchronized void unmark() {
+    try {
+      if (watch.isPresent()) {
+        watch.get().marker().remove();
+        watch = Optional.empty();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private synchronized void unmarkIfWatched(RaftMessage message) {
+    if (watch.isPresent() && mayBeFrom(Set.of(watch.get().node()), message)) {
+      unmark();
+    }
   }
 
   /** Whether that node's controller has sent a request since the last call, ignored or not. */
@@ -101,28 +140,33 @@ final class RaftFilter implements RaftMessageQueue {
         .flatMap(entry -> sendersOf(entry.message().data()))
         .filter(node -> node >= 0 && node < Pledge.NODE_COUNT)
         .forEach(senders::add);
-    return next.flatMap(entry -> filtered(entry, ignored));
+    Optional<QueueEntry> taken = next.flatMap(entry -> filtered(entry, ignored));
+    taken.ifPresent(entry -> unmarkIfWatched(entry.message()));
+    return taken;
   }
 
   private static Optional<QueueEntry> filtered(QueueEntry entry, Set<Integer> ignored) {
-    if (ignored.isEmpty()) {
+    RaftMessage message = entry.message();
+    if (ignored.isEmpty() || !mayBeFrom(ignored, message)) {
       return Optional.of(entry);
     }
-    RaftMessage message = entry.message();
     if (message instanceof RaftResponse.Inbound response) {
-      // A bootstrap server has a negative ID, so it may be any of the nodes.
-      if (response.source().id() >= 0 && !ignored.contains(response.source().id())) {
-        return Optional.of(entry);
-      }
       RaftMessage failure =
           new RaftResponse.Inbound(message.correlationId(), refusal(message), response.source());
       return Optional.of(new Entry(failure, entry.future()));
     }
-    if (sendersOf(message.data()).noneMatch(ignored::contains)) {
-      return Optional.of(entry);
-    }
     entry.future().complete(new RaftResponse.Outbound(message.correlationId(), refusal(message)));
     return Optional.empty();
+  }
+
+  private static boolean mayBeFrom(Set<Integer> nodes, RaftMessage message) {
+    if (message instanceof RaftResponse.Inbound response) {
+      // A bootstrap server has a negative ID, so it may be any of the nodes. A refusal is what
+      // Kafka makes up for a node that does not answer.
+      return (response.source().id() < 0 || nodes.contains(response.source().id()))
+          && !response.data().equals(refusal(message));
+    }
+    return sendersOf(message.data()).anyMatch(nodes::contains);
   }
 
   /** The other requests neither vote nor acknowledge. They ask, or append like any client. */

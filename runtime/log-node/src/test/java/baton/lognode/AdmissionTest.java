@@ -228,11 +228,10 @@ class AdmissionTest {
   }
 
   /**
-   * In docs/guarantees.md. The peer has not yet taken the silent node for down, so it holds no
-   * pledge.
+   * In docs/guarantees.md. The peer has not yet taken the silent node for down, and the marker of a tentative pledge has gone with the host's memory. So it holds no pledge.
    */
   @Test
-  void knownIssueANodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
+  void knownIssueANodeThatRebootsInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
     AtomicInteger questions = new AtomicInteger();
     StatusServer.serve(
         settings.statusServer(1),

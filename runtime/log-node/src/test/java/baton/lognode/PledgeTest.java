@@ -41,17 +41,25 @@ class PledgeTest {
     RUNNING
   }
 
-  private record Node(Phase phase, int records, Pledge pledge, Map<Integer, HeldPledge> held) {
+  /**
+   * @param marker the serial in the host's memory, or 0
+   */
+  private record Node(
+      Phase phase, int records, Pledge pledge, Map<Integer, HeldPledge> held, long marker) {
+    Node marked(long serial) {
+      return new Node(phase, records, pledge, held, serial);
+    }
+
     Node with(Pledge next) {
-      return new Node(phase, records, next, held);
+      return new Node(phase, records, next, held, marker);
     }
 
     Node with(int count) {
-      return new Node(phase, count, pledge, held);
+      return new Node(phase, count, pledge, held, marker);
     }
 
     Node runningWith(Pledge next) {
-      return new Node(Phase.RUNNING, records, next, held);
+      return new Node(Phase.RUNNING, records, next, held, marker);
     }
 
     RaftPosition position() {
@@ -93,6 +101,8 @@ class PledgeTest {
   private int maxRecords = 1;
   private int maxLate = 0;
   private boolean arePledgesKept = true;
+  private boolean areSomeTentative;
+  private boolean areMarkersRemoved = true;
 
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
@@ -136,6 +146,30 @@ class PledgeTest {
       }
     }
     assertThat(vouchedStarts).isGreaterThan(10);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void norIfPledgesAreTentative() {
+    maxRecords = Integer.getInteger("baton.records", 0); // One makes four million states.
+    areSomeTentative = true;
+    Set<World> worlds = explore();
+    assertThat(worlds.stream().filter(this::isUnsafe).findAny()).isEmpty();
+    assertThat(worlds.stream().filter(world -> !isWhole(settled(world))).findAny()).isEmpty();
+  }
+
+  @Test
+  void norInRandomWalksWithTentativePledges() {
+    areSomeTentative = true;
+    norInRandomWalksWhereAllGivePledgesAndManyAnswersComeLate();
+  }
+
+  /** As it would on the disk, where an old copy brings it back. */
+  @Test
+  void aMarkerThatOutlastsAMessageFromTheThirdNodeLosesRecords() {
+    areSomeTentative = true;
+    areMarkersRemoved = false;
+    assertThat(explore().stream().anyMatch(this::losesARecord)).isTrue();
   }
 
   /** A survivor that has run without a break, and saw the third node go, proves nothing by that. */
@@ -203,7 +237,7 @@ class PledgeTest {
   private World first() {
     List<Node> nodes =
         NODES.stream()
-            .map(id -> new Node(Phase.RUNNING, 0, Pledge.atStart(id, 1).trusted(1), Map.of()))
+            .map(id -> new Node(Phase.RUNNING, 0, Pledge.atStart(id, 1).trusted(1), Map.of(), 0))
             .toList();
     return new World(nodes, 0, List.of());
   }
@@ -240,7 +274,7 @@ class PledgeTest {
       Node node = world.node(id);
       if (node.phase != Phase.DOWN) {
         List<Answer> late = world.late.stream().filter(answer -> answer.to != id).toList();
-        Node dead = new Node(Phase.DOWN, node.records, Pledge.atStart(id, 0), Map.of());
+        Node dead = new Node(Phase.DOWN, node.records, Pledge.atStart(id, 0), Map.of(), node.marker);
         next.add(new World(world.nodes, world.decided, late).with(id, dead));
       } else if (node.records > 0
           && othersOf(id).stream().anyMatch(peer -> world.node(peer).records == world.decided)) {
@@ -258,6 +292,9 @@ class PledgeTest {
         next.addAll(List.of(vouchedFor(world, id, peer), given(world, id, peer)));
         next.addAll(List.of(copied(world, id, peer, 0), copied(world, id, peer, 1)));
         next.addAll(List.of(heardNow(world, peer, id), asked(world, peer, id)));
+        if (areSomeTentative) {
+          next.addAll(List.of(givenTentatively(world, id, peer), startedWithMarker(world, id)));
+        }
       }
     }
     for (Answer answer : world.late) {
@@ -279,7 +316,31 @@ class PledgeTest {
                 Phase.STARTING,
                 node.records,
                 givers.contains(id) ? pledge : pledge.trusted(1),
-                Map.of()));
+                Map.of(),
+                node.marker));
+  }
+
+  /** Any other start is on another host, and leaves the marker for a later one to find. */
+  private World startedWithMarker(World world, int id) {
+    Node node = world.node(id);
+    Pledge pledge = Pledge.atStart(id, Pledge.serialAfterKept(node.marker));
+    return node.phase == Phase.DOWN && node.marker != 0
+        ? world.with(id, new Node(Phase.STARTING, node.records, pledge, Map.of(), 0))
+        : world;
+  }
+
+  private World givenTentatively(World world, int id, int peer) {
+    Node node = world.node(id);
+    long serial = serial(world, id);
+    return given(world, id, peer).equals(world)
+        ? world
+        : world.with(id, node.with(node.pledge.givenTentativelyTo(peer, serial)).marked(serial));
+  }
+
+  private Node afterHearing(Node node, int other) {
+    boolean isBroken =
+        node.pledge.holder() == PledgeStatus.tentativelyTo(node.pledge.besides(other));
+    return isBroken && areMarkersRemoved ? node.marked(0) : node;
   }
 
   private World admitted(World world, int id) {
@@ -306,7 +367,7 @@ class PledgeTest {
   }
 
   private World given(World world, int id, int peer) {
-    Node node = world.node(id);
+    Node node = afterHearing(world.node(id), peer);
     return givers.contains(id)
             && node.phase == Phase.RUNNING
             && node.pledge.canBeGivenTo(peer, node.position())
@@ -316,7 +377,9 @@ class PledgeTest {
 
   private World recalled(World world, int id) {
     Node node = world.node(id);
-    if (node.pledge.holder() < 0) {
+    if (node.pledge.isTentative()) {
+      return world.with(id, node.with(node.pledge.recalled(serial(world, id))).marked(0));
+    } else if (node.pledge.holder() < 0) {
       return world;
     }
     RaftPosition third = world.node(node.pledge.besides(node.pledge.holder())).position();
@@ -332,8 +395,8 @@ class PledgeTest {
       return world;
     }
     return new World(world.nodes, Math.max(world.decided, records), world.late)
-        .with(one, world.node(one).with(records))
-        .with(two, world.node(two).with(records));
+        .with(one, afterHearing(world.node(one), two).with(records))
+        .with(two, afterHearing(world.node(two), one).with(records));
   }
 
   private boolean canAsk(World world, int from, int to) {
@@ -369,7 +432,7 @@ class PledgeTest {
       held.put(answer.from, before.heard(answer.to, answer.status, own));
     }
     Pledge pledge = node.pledge.heard(answer.from, answer.status);
-    return world.with(answer.to, new Node(node.phase, node.records, pledge, Map.copyOf(held)));
+    return world.with(answer.to, new Node(node.phase, node.records, pledge, Map.copyOf(held), node.marker));
   }
 
   private static NodeStatus status(World world, int id) {
@@ -404,8 +467,9 @@ class PledgeTest {
       PledgeStatus said = answer.status.pledge().orElseThrow();
       used.add(answer.from == id ? said.serial() : said.receiptFor(id).serial());
     }
+    used.add(world.node(id).marker);
     long serial = 1;
-    while (used.contains(serial)) {
+    while (used.contains(serial) || used.contains(Pledge.serialAfterKept(serial))) {
       serial++;
     }
     return serial;

@@ -1,5 +1,18 @@
 package baton.lognode;
 
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.raft.RaftMessage;
+import org.apache.kafka.raft.RaftResponse;
+import org.apache.kafka.raft.RaftUtil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.server.kafka.status.Holdings;
@@ -40,7 +53,7 @@ class PledgesTest {
           .mapToObj(node -> Address.loopback(firstPort + node * LogNodePorts.COUNT))
           .toList();
   private final LogNodeSettings settings =
-      new LogNodeSettings(addresses, 0, null, new Properties());
+      new LogNodeSettings(addresses, 0, Path.of("unused"), new Properties());
   private final RaftFilter filter = new RaftFilter(_ -> Address.loopback(1));
   private final Pledges pledges =
       new Pledges(
@@ -115,6 +128,53 @@ class PledgesTest {
     pollUntilFound(1);
     pollUntilFound(2);
     assertThat(said().holder()).isEqualTo(1);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aMarkerOutlastsAllButAMessageThatMayBeFromTheThirdNode() {
+    var answer = new FetchResponseData();
+    var timeout = RaftUtil.errorResponse(ApiKeys.FETCH, Errors.BROKER_NOT_AVAILABLE);
+    assertThat(markerAfter(requestFrom(1))).hasValue(7);
+    assertThat(markerAfter(responseFrom(1, answer))).hasValue(7);
+    assertThat(markerAfter(responseFrom(2, timeout))).hasValue(7);
+    assertThat(markerAfter(requestFrom(2))).isEmpty();
+    assertThat(markerAfter(responseFrom(2, answer))).isEmpty();
+    assertThat(markerAfter(responseFrom(-2, answer))).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyTheNextRunTakesAMarkerOver() {
+    PledgeMarker marker = PledgeMarker.of(settings);
+    assertThat(marker.set(7)).isTrue();
+    pledges.takeOverFromLastRun();
+    assertThat(said().serial()).isEqualTo(Pledge.serialAfterKept(7));
+    assertThat(marker.take()).isEmpty();
+  }
+
+  @AfterEach
+  void removeMarker() {
+    filter.unmark();
+  }
+
+  private OptionalLong markerAfter(RaftMessage message) {
+    PledgeMarker marker = PledgeMarker.of(settings);
+    RaftFilter watching = new RaftFilter(_ -> Address.loopback(1));
+    watching.standInFor(new BlockingMessageQueue());
+    assertThat(watching.markUntilHeard(2, marker, 7)).isTrue();
+    var _ = watching.add(message);
+    assertThat(watching.poll(0).orElseThrow().message()).isSameAs(message);
+    return marker.take();
+  }
+
+  private static RaftMessage requestFrom(int node) {
+    var fetch = new FetchSnapshotRequestData().setReplicaId(node);
+    return new RaftRequest.Inbound(null, 1, (short) 1, fetch, 0);
+  }
+
+  private static RaftMessage responseFrom(int node, ApiMessage data) {
+    return new RaftResponse.Inbound(1, data, new Node(node, "localhost", 1));
   }
 
   private void pollUntilFound(int peer) throws Exception {

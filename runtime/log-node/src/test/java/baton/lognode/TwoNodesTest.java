@@ -1,5 +1,8 @@
 package baton.lognode;
 
+import baton.server.kafka.status.NodeStatus;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -174,6 +177,69 @@ class TwoNodesTest {
     nodes.start(1);
     nodes.awaitServing(1);
     writers.assertNothingLost();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void eitherOfTwoCrashesSoonAfterTheThirdFellSilent() throws Exception {
+    startAndSilenceTheThird();
+    for (int crashed : List.of(1, 0)) {
+      awaitTentativePledge(crashed, 1 - crashed);
+      nodes.copyDisk(crashed);
+      writers.awaitProgress();
+      awaitTentativePledge(crashed, 1 - crashed);
+      nodes.kill(crashed);
+      if (crashed == 0) {
+        nodes.restoreDisk(crashed);
+      }
+      nodes.start(crashed);
+      nodes.awaitServing(crashed);
+      writers.assertNothingLost();
+    }
+  }
+
+  /** Both disks are then as in the last test, and node 0 has heard the same. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeThatHasBrokenItsTentativePledgeWaitsForTheThird() throws Exception {
+    startAndSilenceTheThird();
+    awaitTentativePledge(1, 0);
+    nodes.signal(0, "STOP");
+    nodes.copyDisk(1);
+    nodes.signal(2, "CONT");
+    nodes.awaitInSync(1, 2);
+    writers.awaitProgress();
+
+    nodes.kill(1, 2);
+    nodes.restoreDisk(1);
+    nodes.signal(0, "CONT");
+    nodes.start(1);
+    nodes.awaitOutput("Waiting for the log node at " + nodes.address(2) + ", which may know");
+    assertThat(pledgeOf(0).receiptFor(1).held()).isFalse();
+    nodes.start(2);
+    writers.assertNothingLost();
+  }
+
+  private void startAndSilenceTheThird() throws Exception {
+    nodes.environment.put("JAVA_TOOL_OPTIONS", "-Dbaton.logNodeSilenceSeconds=600");
+    start();
+    nodes.signal(2, "STOP");
+    writers.awaitProgress();
+  }
+
+  /** Until the holder has heard of it, has come as far as the giver then was, and has noticed. */
+  private void awaitTentativePledge(int giver, int holder) throws InterruptedException {
+    nodes.awaitInSync(0, 1);
+    for (int steadyPolls = 0; steadyPolls < 20; Thread.sleep(50)) {
+      NodeStatus status = nodes.status(giver);
+      PledgeStatus given = status.pledge().orElseThrow();
+      while (!nodes.status(holder).position().reaches(status.position())) {
+        Thread.sleep(50);
+      }
+      boolean isHeard =
+          given.isGivenTo(holder) && pledgeOf(holder).receiptFor(giver).serial() == given.serial();
+      steadyPolls = isHeard ? steadyPolls + 1 : 0;
+    }
   }
 
   private void awaitVouching(int voucher, int node) throws InterruptedException {
