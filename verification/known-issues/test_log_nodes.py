@@ -156,13 +156,14 @@ def longest_pause(site, seconds):
 def test_the_log_serves_in_a_ring_of_cuts(control):
     """The first cut drops one replica from those in sync. The others leave the one that is then eligible without a controller."""
     site = counted_once(Site(app(COUNTER), workers=1))
-    for turn in range(1 if control else 4):
-        first, second, third = site.logs if turn % 2 else site.logs[::-1]
-        ring = connections([first], [second]) + connections([second], [third]) + connections([third], [first])
-        with dropping(ring[:1] if control else ring):
-            longest_pause(site, 10)
-            promise(site.reply("Shop/next", seconds=45), "nothing is served")
-        time.sleep(5)
+    controller, second, third = site.controller_first()
+    ring = connections([controller], [second]) + connections([second], [third]) + connections([third], [controller])
+    with dropping(ring[:1]):
+        longest_pause(site, 10)
+    with dropping(ring[:1] if control else ring):
+        longest_pause(site, 10)
+        promise(longest_pause(site, 45) < 40, "nothing is served")
+        promise(attempt("purge", "--url", site.url)[0], "some stream takes no appends")
 
 
 @not_in_ci("it measures over two minutes")

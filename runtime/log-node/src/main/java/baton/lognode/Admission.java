@@ -88,7 +88,9 @@ final class Admission {
         (stream, replica) ->
             gapped.contains(folders.get(stream)) ? replica.with(Cut.UNDECIDED) : replica);
     replicas = found;
-    writtenMillis = folder.writtenMillis();
+    // A date that is yet to come shows that a clock was set back, and so says nothing.
+    long lastMillis = folder.writtenMillis();
+    writtenMillis = lastMillis > System.currentTimeMillis() ? 0 : lastMillis;
   }
 
   /** What the disk held before the broker started. */
@@ -399,8 +401,33 @@ final class Admission {
       survey();
       return false;
     }
+    if (!isVouchedFor() && insistOnHiddenRecordsBesideAnOldDisk()) {
+      survey();
+      return false;
+    }
     behind = check().behind(settings.self());
     return true;
+  }
+
+  /**
+   * A disk that has gone back may have had the records that another's damage hides. The sign of
+   * that is gone once the controllers run, so the damaged node first writes it into its cuts. True
+   * if this node has done so.
+   */
+  private boolean insistOnHiddenRecordsBesideAnOldDisk() throws IOException {
+    List<NodeStatus> judged = new ArrayList<>(nodes);
+    for (int node = 0; node < nodes.size(); node++) {
+      if (RejoinCheck.showsAnOldDisk(node, nodes)) {
+        judged.set(node, nodes.get(node).with(check().withHiddenRecordsCommitted(node)));
+      }
+    }
+    Map<StreamId, Replica> raised = new HashMap<>(judged.get(settings.self()).holdings().replicas());
+    raised.entrySet().removeAll(nodes.get(settings.self()).holdings().replicas().entrySet());
+    for (Map.Entry<StreamId, Replica> own : raised.entrySet()) {
+      folder.raiseCut(own.getKey(), own.getValue().cut().committedOffset());
+    }
+    nodes = judged;
+    return !raised.isEmpty();
   }
 
   /** Kafka may know this node as the one complete replica of a stream, and would wait for it. */

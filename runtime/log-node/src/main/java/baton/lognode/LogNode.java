@@ -144,7 +144,10 @@ public final class LogNode {
     Watches.repeated(
         "controller-committed",
         NOTE_MILLIS,
-        () -> new CommittedOffsets(folder).noteController(kafka.committed()));
+        () -> {
+          new CommittedOffsets(folder).noteController(kafka.committed());
+          controllerLog.keepElections();
+        });
     admission.awaitHarmlessBroker(kafka);
     Watches.vital("log-start-offsets", () -> trims.keepCopying(kafka::replicasByName));
     kafka.startBroker(folder.salvage());

@@ -139,6 +139,20 @@ public record RejoinCheck(int self, RaftPosition mark) {
     return mayCandidateBeUnheard ? heard + 1 : heard;
   }
 
+  /**
+   * Whether that starting node's disk shows that another has gone back: it has noted a position as
+   * committed, which no majority has any more. A running node's note may be later than the others'
+   * answers, and shows nothing.
+   */
+  static boolean showsAnOldDisk(int node, List<NodeStatus> nodes) {
+    RaftPosition committed = nodes.get(node).quorum().history().committed();
+    long holderCount =
+        IntStream.range(0, nodes.size())
+            .filter(other -> other == node || nodes.get(other).position().reaches(committed))
+            .count();
+    return !nodes.get(node).running() && 2 * holderCount <= nodes.size();
+  }
+
   /** No controller has ever been elected, so there is nothing to lose. */
   public boolean isFirstStart() {
     return mark.equals(RaftPosition.NONE);

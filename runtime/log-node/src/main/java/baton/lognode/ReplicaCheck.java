@@ -1,5 +1,9 @@
 package baton.lognode;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
@@ -72,12 +76,7 @@ record ReplicaCheck(List<Holdings> nodes) {
     if (copies.stream().anyMatch(copy -> copy.cut().committedOffset() > best.endOffset())) {
       return true;
     }
-    Predicate<Replica> heldMore =
-        copy ->
-            copy.cut().heldOffset() > trimmedOffset(stream)
-                && (copy.cut().heldEpoch() == best.epoch()
-                    ? copy.cut().heldOffset() > best.endOffset()
-                    : copy.cut().heldEpoch() > best.epoch());
+    Predicate<Replica> heldMore = copy -> heldMore(stream, copy, best);
     long shorterCount =
         nodes.stream()
             .filter(node -> !mayHaveLostItsCopy(node, stream))
@@ -87,6 +86,37 @@ record ReplicaCheck(List<Holdings> nodes) {
     return copies.stream().anyMatch(heldMore)
         && (shorterCount < 2 || hasACopyGoneBack(copies))
         && !doesAPowerLossExplain(stream, heldMore);
+  }
+
+  private boolean heldMore(StreamId stream, Replica copy, Replica best) {
+    return copy.cut().heldOffset() > trimmedOffset(stream)
+        && (copy.cut().heldEpoch() == best.epoch()
+            ? copy.cut().heldOffset() > best.endOffset()
+            : copy.cut().heldEpoch() > best.epoch());
+  }
+
+  /**
+   * That node's holdings, where the first record that only its damage hides counts as committed.
+   * Nobody then leads that stream until a disk comes that has more.
+   */
+  Holdings withHiddenRecordsCommitted(int node) {
+    Holdings holdings = nodes.get(node);
+    Map<StreamId, Replica> replicas = new HashMap<>(holdings.replicas());
+    replicas.replaceAll(
+        (stream, copy) -> {
+          Replica best = Collections.max(copies(stream), order(stream));
+          Cut cut = copy.cut();
+          long committedOffset = Math.max(cut.committedOffset(), best.endOffset() + 1);
+          return heldMore(stream, copy, best)
+              ? copy.with(new Cut(committedOffset, cut.heldEpoch(), cut.heldOffset()))
+              : copy;
+        });
+    return new Holdings(
+        replicas,
+        holdings.behind(),
+        holdings.writtenMillis(),
+        holdings.wasInSync(),
+        holdings.isTrusted());
   }
 
   /**

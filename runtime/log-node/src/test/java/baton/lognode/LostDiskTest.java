@@ -298,6 +298,51 @@ class LostDiskTest {
     writers.assertNothingLost();
   }
 
+  @Test
+  void aLaterFolderStaysOutOnceTheForkHasBeenTrimmed() throws Exception {
+    nodes.awaitReady(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      nodes.copyDisk(node);
+    }
+    awaitNewNote(0);
+    writers.pause();
+    nodes.kill(0, 1, 2);
+    Path later = Files.move(folder.resolve("log-0"), folder.resolve("later"));
+    Files.createDirectory(folder.resolve("log-0"));
+    for (int node = 0; node < 3; node++) {
+      nodes.restoreDisk(node);
+    }
+    String trimming = // By default the first trim takes days.
+        """
+        metadata.log.max.snapshot.interval.ms=2000
+        metadata.log.segment.ms=2000
+        metadata.max.retention.ms=2000
+        """;
+    Path config = Files.writeString(folder.resolve("trimming.properties"), trimming);
+    nodes.flags.addAll(List.of("--kafka-config", config.toString()));
+    nodes.startAll();
+    awaitTrimOfTheControllersLogs(new KafkaFolder(later).position().endOffset());
+
+    nodes.kill(0);
+    Files.move(later, folder.resolve("log-0.old"));
+    nodes.restoreDisk(0);
+    nodes.start(0);
+    while (!nodes.output().contains("two histories of this log")) {
+      assertThat(nodes.status(0).running()).as("the later folder is let in").isFalse();
+      Thread.sleep(50);
+    }
+  }
+
+  private void awaitTrimOfTheControllersLogs(long offset) throws Exception {
+    String name = "%020d.log".formatted(offset);
+    for (int node = 0; node < 3; node++) {
+      Path log = new KafkaFolder(folder.resolve("log-" + node)).controllerLog();
+      while (KafkaFolder.segmentsOf(log).getFirst().file().compareTo(log.resolve(name)) <= 0) {
+        Thread.sleep(200);
+      }
+    }
+  }
+
   private void goOnFromTheFirstDiskAlone() throws Exception {
     nodes.kill(0, 1, 2);
     nodes.wipeDisk(1);
@@ -388,6 +433,44 @@ class LostDiskTest {
     Files.write(damaged, bytes);
     nodes.start(0, 1, 2);
     nodes.awaitOutput("Records that may have been acknowledged");
+
+    nodes.kill(0);
+    Files.write(damaged, whole);
+    nodes.start(0);
+    nodes.awaitServing(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
+  /** The stream was idle since the copy was made, so only the controller's log shows its age. */
+  @Test
+  void theLogWaitsForDamagedRecordsBesideALaggardAndADiskFromAnIdleTime() throws Exception {
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.awaitReady(0, 1, 2);
+    nodes.kill(2);
+    nodes.awaitInSync(0, 1);
+    nodes.copyDisk(1);
+    RaftPosition copied = nodes.status(1).position();
+    while (copied.reaches(nodes.status(0).quorum().history().committed())) {
+      Thread.sleep(50);
+    }
+    writers.resume();
+    writers.awaitProgress();
+    writers.pause();
+    nodes.kill(0, 1);
+    nodes.restoreDisk(1);
+    deleteNotesOfWhatIsCommitted(0);
+    Path damaged = segments(0).getFirst().file();
+    byte[] whole = Files.readAllBytes(damaged);
+    byte[] bytes = whole.clone();
+    bytes[(int) segments(1).getFirst().check().goodBytes() + CHECKSUM_AT] ^= 1;
+    Files.write(damaged, bytes);
+    nodes.start(0, 1, 2);
+    while (!nodes.output().contains("Records that may have been acknowledged")) {
+      assertThat(nodes.status(0).serving()).as("it goes on without them").isFalse();
+      Thread.sleep(50);
+    }
+    writers.resume(); // Had another node come to lead, they would now see the stream go back.
 
     nodes.kill(0);
     Files.write(damaged, whole);

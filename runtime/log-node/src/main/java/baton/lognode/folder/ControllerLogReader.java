@@ -39,10 +39,12 @@ public final class ControllerLogReader {
   }
 
   private final KafkaFolder folder;
+  private final ElectionsFile elections;
   private final Map<Path, Scan> scans = new TreeMap<>();
 
   public ControllerLogReader(KafkaFolder folder) {
     this.folder = folder;
+    elections = new ElectionsFile(folder);
   }
 
   public synchronized End read() throws IOException {
@@ -65,7 +67,7 @@ public final class ControllerLogReader {
     return new End(position, listing.voters());
   }
 
-  /** The log as the last {@link #read} found it. */
+  /** The log as the last {@link #read} found it, with the epochs that have been trimmed. */
   public synchronized ControllerHistory history() throws IOException {
     ControllerHistory history =
         new ControllerHistory(List.of(), new CommittedOffsets(folder).ofController());
@@ -76,7 +78,16 @@ public final class ControllerLogReader {
         }
       }
     }
-    return history;
+    return history.precededBy(elections.read());
+  }
+
+  /** Call it after each note of what is committed, so that no epoch is trimmed unseen. */
+  public synchronized void keepElections() throws IOException {
+    var _ = read();
+    List<Span> committed = history().committedSpans();
+    if (!committed.isEmpty()) {
+      elections.update(committed);
+    }
   }
 
   private static Scan resume(Path file, Scan before) throws IOException {

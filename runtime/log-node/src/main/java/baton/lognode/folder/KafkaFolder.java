@@ -325,6 +325,14 @@ public final class KafkaFolder {
     new CommittedOffsets(this).lowerTo(replica, endOffset);
   }
 
+  /** For a replica that has been cut: its records below that offset count as committed. */
+  public void raiseCut(StreamId stream, long committedOffset) throws IOException {
+    OffsetFile file = new OffsetFile(cutsFile());
+    Map<String, Long> cuts = new TreeMap<>(file.readSealed());
+    cuts.merge(replicasByStream().get(stream).getFileName().toString(), committedOffset, Math::max);
+    file.writeSealed(cuts);
+  }
+
   public Map<StreamId, Path> replicasByStream() throws IOException {
     Map<StreamId, Path> found = new HashMap<>();
     for (Path replica : replicas()) {

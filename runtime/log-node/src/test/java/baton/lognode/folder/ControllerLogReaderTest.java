@@ -1,5 +1,7 @@
 package baton.lognode.folder;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,6 +97,57 @@ class ControllerLogReaderTest {
     append(list(1, 2));
     reader.read();
     assertThat(reader.history().contradicts(other)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkShowsAfterHundredsOfElectionsAndAfterATrim(boolean isTrimmed) throws IOException {
+    for (int epoch = 2; epoch <= 300; epoch++) {
+      append(list(epoch - 1, epoch));
+    }
+    goOnInANewFile(300, 300);
+    if (isTrimmed) {
+      Files.delete(segment);
+    }
+    var oldCopy = new ControllerHistory(List.of(new Span(1, 0, 0, 1)), new RaftPosition(1, 1));
+    var fork = new ControllerHistory(List.of(new Span(1, 0, 0, 5)), new RaftPosition(1, 5));
+    assertThat(historyAfterRestart().contradicts(oldCopy)).isFalse();
+    assertThat(historyAfterRestart().contradicts(fork)).isTrue();
+  }
+
+  /** The node was away for so long that it was given a snapshot. */
+  @Test
+  void electionsThatANodeHasMissedAreNoFork() throws IOException {
+    Path second = goOnInANewFile(1, 1);
+    Files.delete(segment);
+    Files.delete(second);
+    goOnInANewFile(90, 7);
+    assertThat(historyAfterRestart().spans()).containsExactly(new Span(7, 0, 90, 91));
+  }
+
+  @Test
+  void aDamagedListOfElectionsCountsAsNone() throws IOException {
+    goOnInANewFile(1, 2);
+    Files.delete(segment);
+    assertThat(historyAfterRestart().spans()).hasSize(2);
+    Path file = folder.resolve("baton-elections");
+    Files.writeString(file, Files.readString(file).replace("date 1 0", "date 1 8"));
+    assertThat(historyAfterRestart().spans()).containsExactly(new Span(2, 0, 1, 2));
+  }
+
+  private Path goOnInANewFile(long offset, int epoch) throws IOException {
+    Path file = segment.resolveSibling("%020d.log".formatted(offset));
+    Files.write(file, list(offset, epoch));
+    folder.abstainThrough(epoch);
+    new CommittedOffsets(folder).noteController(new RaftPosition(epoch, offset + 1));
+    reader.keepElections();
+    return file;
+  }
+
+  private ControllerHistory historyAfterRestart() throws IOException {
+    reader = new ControllerLogReader(folder);
+    reader.keepElections();
+    return reader.history();
   }
 
   private Path snapshot(long endOffset, int epoch) {

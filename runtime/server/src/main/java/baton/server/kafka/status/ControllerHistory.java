@@ -16,7 +16,8 @@ import java.util.List;
 public record ControllerHistory(List<Span> spans, RaftPosition committed) {
   public static final ControllerHistory NONE = new ControllerHistory(List.of(), RaftPosition.NONE);
 
-  private static final int MAX_SPANS = 64;
+  /** So many fit a socket's buffer, which a status must, since its server never waits. */
+  private static final int MAX_SPANS = 512;
 
   /**
    * The records of one epoch.
@@ -25,6 +26,10 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
    *     only tells two elections apart, so the clock may be wrong.
    */
   public record Span(int epoch, long electedMillis, long startOffset, long endOffset) {
+    private Span endingAt(long offset) {
+      return new Span(epoch, electedMillis, startOffset, offset);
+    }
+
     private boolean isOtherElection(Span other) {
       return epoch == other.epoch
           && electedMillis != 0
@@ -40,8 +45,7 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
     }
     List<Span> all = new ArrayList<>(spans);
     if (all.getLast().epoch == next.epoch) {
-      Span last = all.removeLast();
-      all.add(new Span(last.epoch, last.electedMillis, last.startOffset, next.endOffset));
+      all.add(all.removeLast().endingAt(next.endOffset));
     } else {
       all.add(next);
     }
@@ -49,6 +53,35 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
       all.removeFirst();
     }
     return new ControllerHistory(all, committed);
+  }
+
+  /**
+   * Adds what has been trimmed, if those go on up to the epoch in which this log begins.
+   *
+   * @param starts of consecutive epochs, in order. Their ends are ignored.
+   */
+  public ControllerHistory precededBy(List<Span> starts) {
+    List<Span> all = new ArrayList<>();
+    for (int index = 0; index < starts.size() && !spans.isEmpty(); index++) {
+      Span start = starts.get(index);
+      Span first = spans.getFirst();
+      if (start.epoch == first.epoch && start.startOffset <= first.startOffset) {
+        all.add(first.electedMillis == 0 ? start.endingAt(first.endOffset) : first);
+        all.addAll(spans.subList(1, spans.size()));
+        return new ControllerHistory(
+            all.subList(Math.max(0, all.size() - MAX_SPANS), all.size()), committed);
+      } else if (index + 1 < starts.size()) {
+        all.add(start.endingAt(starts.get(index + 1).startOffset));
+      }
+    }
+    return this;
+  }
+
+  /** The epochs of which a record is known to be committed. None if the log lacks that record. */
+  public List<Span> committedSpans() {
+    return holds(committed)
+        ? spans.stream().filter(span -> span.epoch <= committed.epoch()).toList()
+        : List.of();
   }
 
   /** For the operator, who must tell which nodes share a history. */

@@ -9,7 +9,7 @@ import java.util.Set;
  * @param behind the streams that it must not lead until it has caught up; empty once its broker has
  *     been started
  * @param writtenMillis the date of the last record in its controller's log when the node started,
- *     or 0
+ *     or 0 if it has none, or that lay in the future
  * @param wasInSync whether this disk has ever been in sync in every stream. Until then a copy may
  *     stand in for one that was lost
  * @param isTrusted whether the operator has said that the log may go on from this disk. That lasts

@@ -49,6 +49,11 @@ public record NodeStatus(
         clusterId, at, election, running, hasVote, serving, health, holdings, pledge, quorum);
   }
 
+  public NodeStatus with(Holdings other) {
+    return new NodeStatus(
+        clusterId, position, election, running, voting, serving, health, other, pledge, quorum);
+  }
+
   public NodeStatus stopped() {
     return new NodeStatus(
         clusterId, position, election, false, voting, serving, health, holdings, pledge, quorum);
