@@ -421,7 +421,8 @@ final class Admission {
         judged.set(node, nodes.get(node).with(check().withHiddenRecordsCommitted(node)));
       }
     }
-    Map<StreamId, Replica> raised = new HashMap<>(judged.get(settings.self()).holdings().replicas());
+    Map<StreamId, Replica> raised =
+        new HashMap<>(judged.get(settings.self()).holdings().replicas());
     raised.entrySet().removeAll(nodes.get(settings.self()).holdings().replicas().entrySet());
     for (Map.Entry<StreamId, Replica> own : raised.entrySet()) {
       folder.raiseCut(own.getKey(), own.getValue().cut().committedOffset());

@@ -63,6 +63,21 @@ final class LeaderElector {
     return streams.keySet();
   }
 
+  /** The fenced brokers that some stream waits for. */
+  static Set<Integer> awaitedBrokers(MetadataImage image) {
+    Set<Integer> active = activeBrokers(image);
+    return leaderships(image).values().stream()
+        .flatMap(stream -> stream.awaitedReplicas(active).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Integer> activeBrokers(MetadataImage image) {
+    return image.cluster().brokers().values().stream()
+        .filter(broker -> !broker.fenced() && !broker.inControlledShutdown())
+        .map(BrokerRegistration::id)
+        .collect(Collectors.toSet());
+  }
+
   void poll() throws ReflectiveOperationException, InterruptedException {
     if (!kafka.isActiveController()) {
       handovers.forget();
@@ -70,11 +85,7 @@ final class LeaderElector {
     }
     MetadataImage image = kafka.image();
     Map<StreamId, Leadership> streams = leaderships(image);
-    Set<Integer> active =
-        image.cluster().brokers().values().stream()
-            .filter(broker -> !broker.fenced() && !broker.inControlledShutdown())
-            .map(BrokerRegistration::id)
-            .collect(Collectors.toSet());
+    Set<Integer> active = activeBrokers(image);
     Map<StreamId, Leadership> due = handovers.due(streams, active, System.nanoTime() / 1_000_000);
     if (!due.isEmpty()) {
       apply(due, image, "whose leader nobody copied from");

@@ -60,6 +60,11 @@ record Leadership(
                     List.of()));
   }
 
+  /** If the stream takes no appends, and all its eligible replicas are fenced: those. */
+  List<Integer> awaitedReplicas(Set<Integer> active) {
+    return inSync.size() > 1 || eligible.stream().anyMatch(active::contains) ? List.of() : eligible;
+  }
+
   /**
    * Drops the nodes that say they are behind. If that leaves nobody, it elects a longest replica,
    * once every replica has been heard and that one's broker runs, unless it {@link

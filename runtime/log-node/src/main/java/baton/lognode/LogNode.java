@@ -30,6 +30,7 @@ import baton.server.kafka.status.StreamId;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kafka.server.KafkaConfig;
@@ -60,6 +62,8 @@ public final class LogNode {
   private static final int FIRST_SYNC_POLL_MILLIS = 200;
   private static final int TAKEOVER_POLL_MILLIS = 20;
   private static final int LAST_CHANCE_MILLIS = 100;
+  private static final int RESIGNATION_POLL_MILLIS = 250;
+  private static final Duration SUCCESSORS_CHANCE = Duration.ofSeconds(4);
 
   private final LogNodeSettings settings;
   private final KafkaConfig config;
@@ -138,6 +142,18 @@ public final class LogNode {
     kafka.startController(filter);
     started = Optional.of(kafka);
     Watches.repeated("leader-elector", POLL_MILLIS, new LeaderElector(kafka, this::holdings)::poll);
+    ResignationPolicy resignations = new ResignationPolicy();
+    Watches.repeated(
+        "resignations", RESIGNATION_POLL_MILLIS, () -> resignIfInTheWay(kafka, resignations));
+    if (settings.balancesLeaders()) {
+      Watches.repeated(
+          "preferred-leaders",
+          Math.clamp(
+              TimeUnit.SECONDS.toMillis(config.leaderImbalanceCheckIntervalSeconds()),
+              0,
+              Integer.MAX_VALUE),
+          new PreferredLeaders(kafka, peers)::restore);
+    }
     Watches.repeated("lost-majority", LostMajority.POLL_MILLIS, new LostMajority(peers)::poll);
     Watches.repeated(
         "lost-copies", LostCopies.POLL_MILLIS, new LostCopies(kafka, peers, this::holdings)::poll);
@@ -326,6 +342,26 @@ public final class LogNode {
         && kafka.fence(replaced.getAsInt())) {
       LOG.warn(
           "Fenced log node {}, which was the controller and does not answer", replaced.getAsInt());
+    }
+  }
+
+  /** A controller that only resigned would win the next election. */
+  private void resignIfInTheWay(RunningKafka kafka, ResignationPolicy resignations) {
+    List<Integer> running =
+        kafka.isActiveController()
+            ? LeaderElector.awaitedBrokers(kafka.image()).stream()
+                .filter(node -> node != settings.self())
+                .filter(
+                    node ->
+                        peers.askQuickly(node, ASK_MILLIS).filter(NodeStatus::serving).isPresent())
+                .toList()
+            : List.of();
+    if (resignations.isDue(!running.isEmpty(), System.nanoTime() / 1_000_000)) {
+      LOG.warn(
+          "Streams wait for log node {}, which cannot call this controller, so it resigns",
+          running);
+      filter.loseElectionsFor(SUCCESSORS_CHANCE);
+      kafka.resignIfControllerLeads();
     }
   }
 

@@ -26,6 +26,7 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 public record LogNodeSettings(List<Address> nodes, int self, Path folder, Properties overrides) {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
+  private static final String KAFKAS_BALANCING = "auto.leader.rebalance.enable";
   private static final String ANY_HOST = "0.0.0.0";
 
   Address controller(int node) {
@@ -66,6 +67,11 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
       }
     }
     return Optional.empty();
+  }
+
+  /** False if the operator has turned Kafka's own balancing of leaders on, or off. */
+  boolean balancesLeaders() {
+    return !overrides.containsKey(KAFKAS_BALANCING);
   }
 
   /** Whether the overrides may keep somebody from Kafka who can reach the status server. */
@@ -156,6 +162,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("replica.fetch.wait.max.ms", "200");
     // A follower may hear of a new leader just before that leader does.
     kafka.put("replica.fetch.backoff.ms", "20");
+    kafka.put(KAFKAS_BALANCING, "false"); // PreferredLeaders does that, at this interval.
     kafka.put("leader.imbalance.check.interval.seconds", "60");
     kafka.put("log.retention.check.interval.ms", "5000");
     // After a blackout, every worker reads all that was trimmed since this last ran.

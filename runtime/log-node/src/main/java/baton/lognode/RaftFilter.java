@@ -1,9 +1,10 @@
 package baton.lognode;
 
+import baton.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import baton.server.net.Address;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotRequestData;
 import org.apache.kafka.common.message.VoteRequestData;
+import org.apache.kafka.common.message.VoteResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -48,6 +50,7 @@ final class RaftFilter implements RaftMessageQueue {
   private final Set<Integer> senders = ConcurrentHashMap.newKeySet();
   private volatile RaftMessageQueue queue;
   private volatile Set<Integer> ignored = Set.of();
+  private volatile long standsAgainNanos = System.nanoTime();
   private Optional<Watch> watch = Optional.empty();
 
   /**
@@ -59,6 +62,11 @@ final class RaftFilter implements RaftMessageQueue {
 
   void ignore(Set<Integer> nodes) {
     ignored = nodes;
+  }
+
+  /** The controller gets no votes for that long, though it still gives its own. */
+  void loseElectionsFor(Duration time) {
+    standsAgainNanos = System.nanoTime() + time.toNanos();
   }
 
   /**
@@ -145,9 +153,11 @@ final class RaftFilter implements RaftMessageQueue {
     return taken;
   }
 
-  private static Optional<QueueEntry> filtered(QueueEntry entry, Set<Integer> ignored) {
+  private Optional<QueueEntry> filtered(QueueEntry entry, Set<Integer> ignored) {
     RaftMessage message = entry.message();
-    if (ignored.isEmpty() || !mayBeFrom(ignored, message)) {
+    boolean isUnwantedVote =
+        message.data() instanceof VoteResponseData && System.nanoTime() - standsAgainNanos < 0;
+    if (!isUnwantedVote && (ignored.isEmpty() || !mayBeFrom(ignored, message))) {
       return Optional.of(entry);
     }
     if (message instanceof RaftResponse.Inbound response) {

@@ -1,14 +1,14 @@
 package baton.lognode;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;

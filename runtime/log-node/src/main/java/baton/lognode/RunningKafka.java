@@ -8,6 +8,7 @@ import baton.server.kafka.status.StreamId;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -20,8 +21,10 @@ import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.controller.ControllerRequestContext;
@@ -225,14 +228,33 @@ final class RunningKafka {
             .setBrokerEpoch(registration.epoch())
             .setCurrentMetadataOffset(registration.epoch())
             .setWantFence(true);
-    var context =
-        new ControllerRequestContext(
-            new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
     try {
-      return controller.controller().processBrokerHeartbeat(context, heartbeat).get().isFenced();
+      return controller
+          .controller()
+          .processBrokerHeartbeat(ownRequest(), heartbeat)
+          .get()
+          .isFenced();
     } catch (ExecutionException | KafkaException refused) {
       return false;
     }
+  }
+
+  /** Kafka passes over each of those whose first replica is not in sync. */
+  void electPreferredLeaders(String topic, List<Integer> partitions)
+      throws InterruptedException, ExecutionException {
+    var election = new ElectLeadersRequestData().setElectionType(ElectionType.PREFERRED.value);
+    election
+        .topicPartitions()
+        .add(
+            new ElectLeadersRequestData.TopicPartitions()
+                .setTopic(topic)
+                .setPartitions(partitions));
+    controller.controller().electLeaders(ownRequest(), election).get();
+  }
+
+  private static ControllerRequestContext ownRequest() {
+    return new ControllerRequestContext(
+        new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
   }
 
   void resignIfControllerLeads() {

@@ -228,7 +228,8 @@ class AdmissionTest {
   }
 
   /**
-   * In docs/guarantees.md. The peer has not yet taken the silent node for down, and the marker of a tentative pledge has gone with the host's memory. So it holds no pledge.
+   * In docs/guarantees.md. The peer has not yet taken the silent node for down, and the marker of a
+   * tentative pledge has gone with the host's memory. So it holds no pledge.
    */
   @Test
   void knownIssueANodeThatRebootsInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {

@@ -2,7 +2,6 @@ package baton.lognode;
 
 import static baton.lognode.Handovers.FIRST_WAIT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.StreamId;
 import java.util.List;
@@ -56,11 +55,19 @@ class HandoversTest {
 
   /** 2 cannot call the controller, which is 0 and cannot call 1. But 0 could copy from 2. */
   @Test
-  void knownIssueInARingOfCutsTheOnlyEligibleReplicaIsFencedAndNobodyTakesOver() {
+  void inARingOfCutsTheControllerGivesWayToOneThatTheEligibleReplicaMayReach() {
     Leadership stuck = stream(1, List.of(1), List.of(2));
-    assertThat(due(stuck, Set.of(0, 1), 0)).isEmpty();
-    assertThatThrownBy(() -> assertThat(due(stuck, Set.of(0, 1), 60_000)).isPresent())
-        .isInstanceOf(AssertionError.class);
+    assertThat(stuck.awaitedReplicas(Set.of(0, 1))).containsExactly(2);
+    assertThat(stuck.awaitedReplicas(ALL)).isEmpty();
+
+    long waitMillis = ResignationPolicy.FIRST_WAIT_MILLIS;
+    ResignationPolicy resignations = new ResignationPolicy();
+    assertThat(resignations.isDue(true, 0)).isFalse();
+    assertThat(resignations.isDue(true, waitMillis)).isTrue();
+    assertThat(resignations.isDue(false, 2 * waitMillis)).isFalse();
+    assertThat(resignations.isDue(true, 3 * waitMillis)).isFalse();
+    assertThat(resignations.isDue(true, 4 * waitMillis)).as("once elected again").isFalse();
+    assertThat(resignations.isDue(true, 5 * waitMillis)).isTrue();
   }
 
   private Optional<Leadership> due(Leadership stream, Set<Integer> active, long nowMillis) {

@@ -274,7 +274,8 @@ class PledgeTest {
       Node node = world.node(id);
       if (node.phase != Phase.DOWN) {
         List<Answer> late = world.late.stream().filter(answer -> answer.to != id).toList();
-        Node dead = new Node(Phase.DOWN, node.records, Pledge.atStart(id, 0), Map.of(), node.marker);
+        Node dead =
+            new Node(Phase.DOWN, node.records, Pledge.atStart(id, 0), Map.of(), node.marker);
         next.add(new World(world.nodes, world.decided, late).with(id, dead));
       } else if (node.records > 0
           && othersOf(id).stream().anyMatch(peer -> world.node(peer).records == world.decided)) {
@@ -432,7 +433,8 @@ class PledgeTest {
       held.put(answer.from, before.heard(answer.to, answer.status, own));
     }
     Pledge pledge = node.pledge.heard(answer.from, answer.status);
-    return world.with(answer.to, new Node(node.phase, node.records, pledge, Map.copyOf(held), node.marker));
+    return world.with(
+        answer.to, new Node(node.phase, node.records, pledge, Map.copyOf(held), node.marker));
   }
 
   private static NodeStatus status(World world, int id) {

@@ -3,7 +3,6 @@ package baton.lognode.folder;
 import baton.server.kafka.status.ControllerHistory.Span;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,8 @@ import java.util.Set;
  * peer its pledge decides nothing with the third node until that peer has given the pledge back.
  *
  * @param serial is drawn anew at each start of the node, and whenever {@code holder} changes
- * @param holder the node that has this node's pledge, one of the constants, or {@link #tentativelyTo} a node
+ * @param holder the node that has this node's pledge, one of the constants, or {@link
+ *     #tentativelyTo} a node
  * @param missing the nodes that this one takes for down
  * @param receipts for each peer, what this node has made of the last that it heard from it
  */
