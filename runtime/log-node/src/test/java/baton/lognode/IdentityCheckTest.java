@@ -94,7 +94,10 @@ class IdentityCheckTest {
     assertNoneStarts(earlier, node(ClusterIds.draw(1_001), "topic", 2, 1_500, false));
   }
 
-  /** Not tolerated, by the guarantees. The clocks were set back between the two logs. */
+  /**
+   * Not tolerated, by the guarantees. The clocks were set back between the two logs, and have since
+   * passed both dates.
+   */
   @Test
   void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
     NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);

@@ -2,6 +2,8 @@ package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.Topic;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real log nodes carry out what {@link Handovers} decides. */
+/** Real log nodes carry out what {@link Handovers} and {@link PreferredLeaders} decide. */
 @Tag("processes")
 @Timeout(300)
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
@@ -42,6 +44,33 @@ class LeaderElectorTest {
         // This needs both copies, so node 1 must lead and node 0 copy from it.
         assertThat(producer.send(new ProducerRecord<>(topic, new byte[8])).get().hasOffset())
             .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aStreamGoesBackToItsFirstReplica() throws Exception {
+    Path config =
+        Files.writeString(
+            folder.resolve("often.properties"), "leader.imbalance.check.interval.seconds=1\n");
+    try (LogNodes nodes = new LogNodes(folder)) {
+      nodes.flags.addAll(List.of("--kafka-config", config.toString()));
+      nodes.startAll();
+      Topic.prepare(nodes.settings());
+      nodes.kill(0);
+      nodes.awaitInSync(1, 2);
+      nodes.start(0);
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", nodes.address(1).toString()))) {
+        while (admin
+            .describeTopics(List.of("baton"))
+            .allTopicNames()
+            .get()
+            .get("baton")
+            .partitions()
+            .stream()
+            .anyMatch(stream -> !stream.replicas().getFirst().equals(stream.leader()))) {
+          Thread.sleep(200); // The test's timeout ends this.
+        }
       }
     }
   }

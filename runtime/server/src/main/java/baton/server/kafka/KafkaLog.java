@@ -233,9 +233,13 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   }
 
   @Override
-  public void requireBack(LostRecords lost) {
-    requireEnd(lost.stream(), lost.endOffset());
-    lost.samples().forEach(sample -> audit.requireUnchanged(lost.stream(), sample));
+  public void requireUnchanged(int stream, LostRecords.Sample sample) {
+    audit.requireUnchanged(stream, sample);
+  }
+
+  @Override
+  public void expect(int stream, LostRecords.Sample sample) {
+    audit.expect(stream, sample);
   }
 
   @Override

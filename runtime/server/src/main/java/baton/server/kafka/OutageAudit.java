@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a stream which has been without two replicas in sync has kept what this process knew
@@ -36,6 +37,9 @@ final class OutageAudit {
   /** For each stream in doubt, the last record that this process appended before the outage. */
   private final Map<Integer, Sample> doubted = new ConcurrentHashMap<>();
 
+  /** For each stream, the last record that the control stream was seen to refer to. */
+  private final Map<Integer, Sample> expected = new ConcurrentHashMap<>();
+
   OutageAudit(KnownEnds knownEnds, Source source) {
     this.knownEnds = knownEnds;
     this.source = source;
@@ -46,6 +50,10 @@ final class OutageAudit {
         stream,
         new Sample(offset, Blobs.checksum(record, 0)),
         (one, other) -> one.offset() > other.offset() ? one : other);
+  }
+
+  void expect(int stream, Sample sample) {
+    expected.put(stream, sample);
   }
 
   /**
@@ -99,10 +107,19 @@ final class OutageAudit {
     }
   }
 
-  /** Adds the last record that this process appended to that stream before the outage, if any. */
+  /**
+   * Adds the last record that this process appended to that stream before the outage, and the one
+   * that it expected there.
+   */
   LostRecords withSample(LostRecords lost) {
     int stream = lost.stream();
     Sample last = doubted.getOrDefault(stream, lastByStream.getOrDefault(stream, NOTHING));
-    return last.equals(NOTHING) ? lost : new LostRecords(stream, lost.endOffset(), List.of(last));
+    Sample named = expected.getOrDefault(stream, NOTHING);
+    List<Sample> samples =
+        Stream.of(last, named.offset() < lost.endOffset() ? named : NOTHING)
+            .filter(sample -> !sample.equals(NOTHING))
+            .distinct()
+            .toList();
+    return new LostRecords(stream, lost.endOffset(), samples);
   }
 }

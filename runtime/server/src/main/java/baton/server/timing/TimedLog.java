@@ -53,8 +53,13 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
-  public void requireBack(LostRecords lost) {
-    log.requireBack(lost);
+  public void requireUnchanged(int stream, LostRecords.Sample sample) {
+    log.requireUnchanged(stream, sample);
+  }
+
+  @Override
+  public void expect(int stream, LostRecords.Sample sample) {
+    log.expect(stream, sample);
   }
 
   @Override

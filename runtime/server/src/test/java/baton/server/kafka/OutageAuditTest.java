@@ -64,6 +64,14 @@ class OutageAuditTest implements OutageAudit.Source {
         .hasMessageContaining("lost acknowledged records");
   }
 
+  @Test
+  void aLossAlsoNamesARecordThatAnotherWorkerWrote() {
+    assertThat(audit.withSample(new LostRecords(STREAM, 9)).hasSampleOfLastRecord()).isFalse();
+    audit.expect(STREAM, new LostRecords.Sample(8, 7));
+    assertThat(audit.withSample(new LostRecords(STREAM, 9)).hasSampleOfLastRecord()).isTrue();
+    assertThat(audit.withSample(new LostRecords(STREAM, 8)).samples()).hasSize(1);
+  }
+
   private void append(int value) {
     records.add(new byte[] {(byte) value});
     ends.reached(STREAM, records.size());

@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
+import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
@@ -43,6 +44,9 @@ final class SimulatedLog {
 
   /** Reads of given offsets time out, which holds up a search while the cluster goes on. */
   boolean holdsUpReads;
+
+  /** False for a log whose stream of objections can be read, and takes no append. */
+  boolean takesObjections = true;
 
   /** A larger append times out, as on a slow link. */
   long maxAppendBytes = Long.MAX_VALUE;
@@ -158,6 +162,7 @@ final class SimulatedLog {
     private final Runnable timedOut;
     private final long[] confirmedEnds = new long[Streams.COUNT];
     private final long[] appendedEnds = new long[Streams.COUNT];
+    private final LostRecords.Sample[] expected = new LostRecords.Sample[Streams.COUNT];
     private Consumer<LostRecords> lossListener = _ -> {};
 
     Connection(BooleanSupplier isCutOff, Runnable timedOut) {
@@ -170,7 +175,8 @@ final class SimulatedLog {
       if (records.stream().anyMatch(record -> record.length > MAX_RECORD_BYTES)) {
         throw new AssertionError("a record is too large for the log");
       }
-      if (records.stream().mapToLong(record -> record.length).sum() > maxAppendBytes) {
+      if (records.stream().mapToLong(record -> record.length).sum() > maxAppendBytes
+          || (stream == Streams.OBJECTIONS && !takesObjections)) {
         throw timeout();
       }
       if (fails(stream)) {
@@ -240,12 +246,31 @@ final class SimulatedLog {
       requireNoLoss(stream, endOffset);
     }
 
+    @Override
+    public void requireUnchanged(int stream, LostRecords.Sample sample) {
+      requireNoLoss(stream, sample.offset() + 1);
+      if (sample.offset() >= starts[stream]
+          && Blobs.checksum(archived(stream, sample.offset()), 0) != sample.checksum()) {
+        reportLoss(stream, sample.offset() + 1);
+      }
+    }
+
+    @Override
+    public void expect(int stream, LostRecords.Sample sample) {
+      expected[stream] = sample;
+    }
+
     private void requireNoLoss(int stream, long endOffset) {
       if (streams.get(stream).size() < endOffset) {
-        LostRecords lost = new LostRecords(stream, endOffset);
-        lossListener.accept(lost);
-        throw lost.toException();
+        reportLoss(stream, endOffset);
       }
+    }
+
+    private void reportLoss(int stream, long endOffset) {
+      LostRecords lost =
+          new LostRecords(stream, endOffset, Stream.ofNullable(expected[stream]).toList());
+      lossListener.accept(lost);
+      throw lost.toException();
     }
 
     @Override

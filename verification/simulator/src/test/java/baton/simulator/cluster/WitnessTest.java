@@ -20,6 +20,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.Witness;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
@@ -298,7 +299,8 @@ class WitnessTest {
     putTheLogBack.run();
 
     cluster.addMachine().start();
-    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isTrue();
+    boolean serves = eventLoop.runUntil(cluster::isWhole, 60 * SECOND);
+    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -530,6 +532,59 @@ class WitnessTest {
       }
     }
     serve(witness, 1);
+  }
+
+  @Test
+  void norOverOneThatOtherRecordsHaveFilledUp() {
+    Runnable mendTheLog = cluster.log.copy();
+    int stream = streamOfTheLastDelta();
+    replaceLastRecord(stream);
+    assertStops("stream %d had reached".formatted(stream));
+    assertStops("stream %d had reached".formatted(stream));
+
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  /** This process has written nothing to that stream, so only the control stream names a record. */
+  @Test
+  void itServesTheRightLogAfterALossOfStateToWhichItCouldNotObject() {
+    Runnable mendTheLog = cluster.log.copy();
+    cluster.log.lateLandingChance = 0;
+    cluster.log.takesObjections = false;
+    cluster.log.loseLastRecord(streamOfTheLastDelta());
+    assertStops("has gone back");
+
+    cluster.log.takesObjections = true;
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  /** In docs/known-issues.md. No leader was new while the snapshot that needs it was the last. */
+  @Test
+  void knownIssueAHoleBehindLaterRecordsIsFoundOnlyByARestore() {
+    int stream = streamOfTheLastDelta();
+    int offset = recordCounts().get(stream) - 1;
+    serve(witness, 2);
+    cluster.log.archived(stream, offset)[0] ^= 1;
+
+    witness.start();
+    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
+    witness.stop();
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).as("restored").isFalse();
+    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  private int streamOfTheLastDelta() {
+    Log log = cluster.log.connect(() -> false, () -> {});
+    byte[] index = Blobs.read(log, latest().recentIndexes().getFirst());
+    return SnapshotIndex.CODEC.decode(index).parts().getFirst().blobRef().stream();
+  }
+
+  private void replaceLastRecord(int stream) {
+    cluster.log.loseLastRecord(stream);
+    cluster.log.connect(() -> false, () -> {}).append(stream, List.of(new byte[] {1}));
   }
 
   /** Starts the witness, and returns what makes the log lose the request. */

@@ -68,7 +68,14 @@ public interface Log {
   /** Likewise, and also if other records have taken the place of the samples. */
   default void requireBack(LostRecords lost) {
     requireEnd(lost.stream(), lost.endOffset());
+    lost.samples().forEach(sample -> requireUnchanged(lost.stream(), sample));
   }
+
+  /** Likewise, only if another record has taken that one's place. It may have been trimmed. */
+  default void requireUnchanged(int stream, LostRecords.Sample sample) {}
+
+  /** Does not block. That record was acknowledged, so a loss that covers it is to name it. */
+  default void expect(int stream, LostRecords.Sample sample) {}
 
   /**
    * Names who is told when this log is first seen to lack acknowledged records. The listener may

@@ -3,24 +3,35 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.LostRecords.Sample;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A new leader's check that each stream reaches as far as the control log refers to. Streams have
- * their own replicas, so one can go back alone. Workers could then serve on from their disks, but
- * nothing that they acknowledged could ever be restored. One job at a time.
+ * A new leader's check that each stream reaches as far as the control log refers to, and that no
+ * other records have filled it up. Streams have their own replicas, so one can go back alone.
+ * Workers could then serve on from their disks, but nothing that they acknowledged could ever be
+ * restored. One job at a time.
  */
 public final class StreamEndsCheck {
+  /** A record may be too large for a slow link, and nothing but this check needs it. */
+  private static final int MAX_FAILED_COMPARISONS = 5;
+
   private final Log log;
   private final Snapshot latest;
   private final StreamOffsets needed;
   private final long[] checked = new long[Streams.COUNT];
+  private final Map<Integer, Sample> uncompared = new TreeMap<>();
+  private int failedComparisons;
   private boolean knowsLastDelta;
 
   public StreamEndsCheck(Log log, ControlLogState logState) {
@@ -28,18 +39,18 @@ public final class StreamEndsCheck {
     latest = logState.snapshot().orElseThrow();
     knowsLastDelta = latest.recentIndexes().isEmpty();
     needed = new StreamOffsets(latest);
-    needed.note(logState.code().orElseThrow().blobRef());
-    needed.note(latest.base().index());
-    latest.recentIndexes().forEach(needed::note);
+    needed.note(logState.code().orElseThrow().blobRef()); // A copy may stand in for the code.
+    note(latest.base().index());
+    latest.recentIndexes().forEach(this::note);
     Stream.concat(logState.batches().stream(), logState.unsettledBatches().stream())
         .flatMap(batch -> batch.parts().stream())
-        .forEach(needed::note);
+        .forEach(this::note);
     checked[Streams.CONTROL] = logState.nextOffset();
   }
 
   /**
-   * Blocks. Throws {@link FatalException} if a stream is too short. After {@link LogUnavailable},
-   * the next call goes on from there.
+   * Blocks. Throws {@link FatalException} if a stream has lost records. After {@link
+   * LogUnavailable}, the next call goes on from there.
    */
   public void run() {
     requireNeededEnds();
@@ -48,13 +59,39 @@ public final class StreamEndsCheck {
       SnapshotIndex.CODEC
           .decode(Blobs.read(log, latest.recentIndexes().getFirst()))
           .parts()
-          .forEach(part -> needed.note(part.blobRef()));
+          .forEach(part -> note(part.blobRef()));
       knowsLastDelta = true;
       requireNeededEnds();
+    }
+    if (failedComparisons < MAX_FAILED_COMPARISONS) {
+      compareLastRecords();
+    }
+  }
+
+  /** A blob's checksum is that of a record only if it is one record. */
+  private void note(Payload payload) {
+    needed.note(payload);
+    if (payload instanceof BlobRef blob && blob.offsets().size() == 1) {
+      uncompared.merge(
+          blob.stream(),
+          new Sample(blob.offsets().getFirst(), blob.checksum()),
+          (one, other) -> one.offset() > other.offset() ? one : other);
+    }
+  }
+
+  private void compareLastRecords() {
+    try {
+      for (int stream : List.copyOf(uncompared.keySet())) {
+        log.requireUnchanged(stream, uncompared.get(stream));
+        uncompared.remove(stream);
+      }
+    } catch (LogUnavailable _) {
+      failedComparisons++;
     }
   }
 
   private void requireNeededEnds() {
+    uncompared.forEach(log::expect);
     List<Long> ends = needed.offsets();
     for (int stream = 0; stream < Streams.COUNT; stream++) {
       if (ends.get(stream) > checked[stream]) {
