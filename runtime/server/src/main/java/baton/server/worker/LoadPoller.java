@@ -9,6 +9,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.Tag;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ final class LoadPoller {
       long diskStalledMillis,
       Double answersPerSecond,
       boolean isOutOfService,
-      Optional<Long> generation) {
+      @JsonIgnore Optional<Long> generation) {
     boolean hasBacklogsOf(long present) {
       return !isOutOfService && generation.orElse(present) == present;
     }
