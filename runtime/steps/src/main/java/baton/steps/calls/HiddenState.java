@@ -6,13 +6,16 @@ import baton.abi.codec.StoredClasses;
 import baton.steps.Limits;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Reads the fields that the compiler has added to one entity class for its timer and its effects.
@@ -86,17 +89,20 @@ public final class HiddenState {
     return new PendingEffect(id, nameAndKey[0], body.substring(end + 1), className, key);
   }
 
-  /** Whether a body has more members of one of those names than its effect would now be given. */
+  /**
+   * Whether a body has a value under one of those names that its effect would no longer be given.
+   * The name alone proves nothing, since a later deploy may have added such a field again.
+   */
   public static boolean hasBodyWithLostMember(
       Entity entity, Set<String> names, Catalogue catalogue) {
     if (outboxOf(entity) instanceof Outbox outbox) {
       for (Map.Entry<String, Object> effect : outbox.effects().entrySet()) {
         String body = outbox.bodies().get(effect.getKey());
-        if (names.stream().anyMatch(name -> countMembers(body, name) > 0)) {
-          String now = presentBodyOf(effect.getValue(), catalogue);
-          if (names.stream().anyMatch(name -> countMembers(body, name) > countMembers(now, name))) {
-            return true;
-          }
+        Set<String> sent =
+            valuesUnder(names, pending(effect.getKey(), effect.getValue(), body).json());
+        if (!sent.isEmpty()
+            && !valuesUnder(names, presentBodyOf(effect.getValue(), catalogue)).containsAll(sent)) {
+          return true;
         }
       }
     }
@@ -113,8 +119,25 @@ public final class HiddenState {
     }
   }
 
-  private static int countMembers(String json, String name) {
-    return json.split(Pattern.quote('"' + name + "\":"), -1).length - 1;
+  /** The texts, numbers and names within the members that have one of those names. */
+  private static Set<String> valuesUnder(Set<String> names, String json) {
+    Set<String> values = new HashSet<>();
+    try (JsonParser parser = Catalogue.JSON.createParser(json)) {
+      int memberDepth = Integer.MAX_VALUE;
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        int depth = parser.getParsingContext().getNestingDepth();
+        if (token == JsonToken.FIELD_NAME && depth <= memberDepth) {
+          memberDepth = names.contains(parser.currentName()) ? depth : Integer.MAX_VALUE;
+        } else if (depth < memberDepth) {
+          memberDepth = Integer.MAX_VALUE;
+        } else if (token != JsonToken.VALUE_NULL) {
+          values.add(parser.getText());
+        }
+      }
+    } catch (IOException pastALimit) {
+      values.add(json); // Only the very same body then holds all of it.
+    }
+    return values;
   }
 
   @SuppressWarnings("unchecked")

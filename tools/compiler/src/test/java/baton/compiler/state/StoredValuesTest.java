@@ -684,6 +684,9 @@ class StoredValuesTest {
     assertThat(deploys.purged("Order", "a")).as("a body never changes").contains("a@x");
     assertThat(deploys.sendsDroppedValues("Order", "a")).isTrue();
 
+    assertThat(deploys.deploy(source)).isEmpty();
+    assertThat(deploys.sendsDroppedValues("Order", "a")).as("after a rollback").isTrue();
+
     deploys.answerEffects("Order", "a", "\"sent\"");
     assertThat(deploys.sendsDroppedValues("Order", "a")).isFalse();
     assertThat(deploys.purged("Order", "a")).doesNotContain("a@x");
