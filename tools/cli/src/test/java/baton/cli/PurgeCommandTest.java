@@ -11,12 +11,17 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PurgeCommandTest {
   private final List<HttpServer> workers = new ArrayList<>();
   private final List<String> purgedStores = new CopyOnWriteArrayList<>();
+
+  private final AtomicReference<String> firstLateAppends = new AtomicReference<>();
 
   @AfterEach
   void stop() {
@@ -36,7 +41,19 @@ class PurgeCommandTest {
     assertThat(purgedStores).containsExactly("b", "c");
   }
 
-  /** One that refuses a purge of the log. Returns its URL. */
+  @ParameterizedTest
+  @CsvSource({"-60000, -30000, 1", "-60000, 0, 2", "60000, 70000, 1"})
+  void itPurgesAgainIfAnEarlierAppendMayHaveArrivedMeanwhile(long from, long until, int passes)
+      throws IOException {
+    firstLateAppends.set("{\"fromMillis\":%d,\"untilMillis\":%d}".formatted(from, until));
+
+    var outcome = Commands.run("purge", "--url", worker("a", null) + "," + worker("b", null));
+
+    assertThat(outcome.status()).isZero();
+    assertThat(purgedStores).hasSize(passes);
+  }
+
+  /** One that refuses a purge of the log, unless the refusal is null. Returns its URL. */
   private String worker(String name, String refusal) throws IOException {
     HttpServer worker =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -48,8 +65,16 @@ class PurgeCommandTest {
           if (isOfStore) {
             purgedStores.add(name);
           }
-          String body = "{\"name\":\"%s\",\"error\":{\"message\":\"%s\"}}".formatted(name, refusal);
-          exchange.sendResponseHeaders(isOfStore || uri.endsWith("status") ? 200 : 409, 0);
+          boolean isStatus = uri.endsWith("status");
+          String body =
+              "{\"name\":\"%s\",\"error\":{\"message\":\"%s\"},\"lateAppends\":%s}"
+                  .formatted(
+                      name,
+                      refusal,
+                      isStatus && !purgedStores.isEmpty()
+                          ? firstLateAppends.getAndSet(null)
+                          : null);
+          exchange.sendResponseHeaders(isOfStore || isStatus || refusal == null ? 200 : 409, 0);
           exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();
         });

@@ -46,6 +46,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private final BrokerWatch brokerWatch;
   private final RenewableClient<Admin> admins;
   private final KnownEnds knownEnds = new KnownEnds();
+  private final LateAppends lateAppends = new LateAppends();
   private final LeaderlessStreams leaderless = new LeaderlessStreams();
   private final OutageAudit audit = new OutageAudit(knownEnds, new AuditSource());
   private final AtomicBoolean isAuditing = new AtomicBoolean();
@@ -82,6 +83,14 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   KafkaClients clients() {
     return clients;
+  }
+
+  public Optional<LateAppends.Window> lateAppends() {
+    return lateAppends.latest(monotonicMillis());
+  }
+
+  private static long monotonicMillis() {
+    return MonotonicTime.INSTANCE.hiResClockMs();
   }
 
   public LogNodeMonitor monitor() {
@@ -122,9 +131,11 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     leaderless.requireNone();
     KafkaClients used = clients;
     long[] offsets;
+    long beganMillis = monotonicMillis();
     try {
       offsets = used.appenderFor(stream).append(stream, records);
     } catch (LogUnavailable failure) {
+      lateAppends.appendFailed(beganMillis, monotonicMillis());
       checkEndIfDue(nextAppendCheckNanos, stream, end -> used.patience().failed(stream, end));
       throw failure;
     }
@@ -412,6 +423,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     try {
       return read.apply(used);
     } catch (LogUnavailable failure) {
+      lateAppends.readFailed(monotonicMillis());
       if (used == clients) {
         throw failure;
       }

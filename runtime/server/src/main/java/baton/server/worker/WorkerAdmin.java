@@ -13,6 +13,7 @@ import baton.server.disk.HashDisk;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import baton.server.kafka.KafkaLog;
+import baton.server.kafka.LateAppends;
 import baton.server.kafka.LogNodeMonitor;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class WorkerAdmin implements Admin {
   private final WorkerMetrics metrics;
   private final LogReader logReader;
   private final Supplier<List<LogNodeMonitor.LogNode>> logNodes;
+  private final Supplier<Optional<LateAppends.Window>> lateAppends;
   private final boolean hasLogNodes;
   private final Purger purger;
 
@@ -74,6 +76,7 @@ final class WorkerAdmin implements Admin {
     this.events = events;
     hasLogNodes = log instanceof KafkaLog;
     logNodes = log instanceof KafkaLog kafka ? kafka.monitor()::nodes : List::of;
+    lateAppends = log instanceof KafkaLog kafka ? kafka::lateAppends : Optional::empty;
     metrics = new WorkerMetrics(engine, self, logNodes);
   }
 
@@ -110,6 +113,7 @@ final class WorkerAdmin implements Admin {
             && members.stream()
                 .map(MemberView::report)
                 .allMatch(report -> report != null && report.hasBacklogsOf(status.generation())));
+    lateAppends.get().ifPresent(window -> fields.put("lateAppends", window));
     return fields;
   }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,12 +27,36 @@ import picocli.CommandLine.Spec;
 public final class PurgeCommand implements Callable<Integer> {
   private static final Duration USUAL_TIMEOUT = Duration.ofHours(12);
 
+  /** Covers the time that a status takes, and a snapshot that was cut just before the start. */
+  private static final long MARGIN_MILLIS = 2_000;
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Spec CommandSpec spec;
+
+  private long startMillis;
+
+  /** From then on, nothing that a worker sent before the start can still reach the log. */
+  private long settledMillis;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     AdminClient all = new AdminClient(connection);
+    startMillis = monotonicMillis();
+    settledMillis = startMillis;
+    for (long passMillis = startMillis; ; passMillis = monotonicMillis()) {
+      purgeOnce(all);
+      if (settledMillis <= passMillis) {
+        return 0;
+      }
+      spec.commandLine()
+          .getErr()
+          .println(
+              "A worker was cut off from the log, and old records of its may have arrived late. Purging again.");
+      Thread.sleep(Math.max(0, settledMillis + MARGIN_MILLIS - monotonicMillis()));
+    }
+  }
+
+  private void purgeOnce(AdminClient all) throws IOException, InterruptedException {
     String path = "/v1/admin/purge?id=" + UUID.randomUUID();
     Set<String> purged = new HashSet<>();
     Set<String> missed = new TreeSet<>();
@@ -50,6 +75,7 @@ public final class PurgeCommand implements Callable<Integer> {
         refusal = failure; // An effect may be pending for long, and must hold up no other store.
       }
       JsonNode status = new ObjectMapper().readTree(worker.get("/v1/admin/status"));
+      noteLateAppends(status.path("lateAppends"));
       purged.add(status.path("name").asText());
       status.path("members").forEach(member -> missed.add(member.path("name").asText()));
     }
@@ -62,6 +88,18 @@ public final class PurgeCommand implements Callable<Integer> {
               + String.join(", ", missed)
               + "; give every worker in --url.");
     }
-    return 0;
+  }
+
+  /** Takes a worker's latest window of late appends, whose times are relative to the present. */
+  private void noteLateAppends(JsonNode window) {
+    long now = monotonicMillis();
+    if (window.isObject()
+        && now + window.path("fromMillis").asLong() < startMillis + MARGIN_MILLIS) {
+      settledMillis = Math.max(settledMillis, now + window.path("untilMillis").asLong());
+    }
+  }
+
+  private static long monotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }
