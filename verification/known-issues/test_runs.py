@@ -94,6 +94,18 @@ def test_drop_wait_with_unchanged_code_cancels_the_runs_or_fails(control):
     promise(state == ("cancelled" if succeeded else "waiting"), f"the run is {state} after: {output}")
 
 
+def test_a_repeated_drop_wait_spares_the_runs_of_the_new_code(control):
+    source = 'protected String run() { await("approval", () -> isApproved); return "%s"; }'
+    site = site_with_a_waiting_order(order(source % "a"))
+    edited = order(source % "b")
+    assert site.deploy(edited, "--drop-wait", "Order.approval")
+    site.call("Shop/place", "later")
+    site.await_run_at("Order/later", "approval")
+    assert control or site.deploy(edited, "--drop-wait", "Order.approval")
+    state = site.get("/v1/runs/Order/later")["state"]
+    promise(state == "waiting", f"the later run is {state}")
+
+
 def test_a_run_that_is_kept_for_ever_ends(control):
     kept = "Duration.ofDays(365_000_000)" if control else "java.time.temporal.ChronoUnit.FOREVER.getDuration()"
     site = site_with_a_waiting_order(order("""

@@ -6,9 +6,11 @@ import baton.abi.run.Compatibility;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
+import baton.steps.upgrade.LastDeploy;
 import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Loads compiled applications into this process. */
@@ -23,6 +25,12 @@ final class LoadedPrograms implements ProgramLoader {
   @Override
   public boolean isOfEarlierCompiler(byte[] code) {
     return CompilerVersion.isEarlier(new JarLoader(code));
+  }
+
+  @Override
+  public Set<String> waitsDroppedFor(byte[] deployedCode) {
+    return LastDeploy.fromBytes(new JarLoader(deployedCode).entry(LastDeploy.RESOURCE))
+        .droppedWaits();
   }
 
   @Override

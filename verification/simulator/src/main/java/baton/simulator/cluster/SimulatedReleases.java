@@ -73,6 +73,12 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
                     : method.invoke(program, arguments));
   }
 
+  /** Simulated programs have no runs. */
+  @Override
+  public Set<String> waitsDroppedFor(byte[] deployedCode) {
+    return Set.of();
+  }
+
   @Override
   public boolean isOfEarlierCompiler(byte[] code) {
     return programs.get(code[0]).compiler() != CompilerRelease.NEWEST;

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -34,6 +35,9 @@ final class Reviewer {
       return search != null;
     }
   }
+
+  private static final String DROPPED_ALREADY =
+      "The deploy of this code has dropped those waits already. Runs that reached them since go on, unless `baton cancel --force` ends them.";
 
   private final Log log;
   private final ProgramLoader programLoader;
@@ -92,6 +96,9 @@ final class Reviewer {
       return new Verdict(new DeployResult(List.of(), Optional.empty(), true, present.hash()));
     } else if (isLate) {
       return new Verdict(DeployResult.OVERTAKEN);
+    } else if (hash.equals(present.givenHash()) && hasDroppedTheWaits(presentBytes)) {
+      return new Verdict(
+          new DeployResult(List.of(DROPPED_ALREADY), Optional.empty(), true, present.hash()));
     }
     Review review;
     try {
@@ -124,6 +131,12 @@ final class Reviewer {
             storedKinds.cardinality()),
         searches ? search : null,
         searchedThrough);
+  }
+
+  /** A command whose answer was lost is run again, and must then spare the new code's runs. */
+  private boolean hasDroppedTheWaits(byte[] presentBytes) {
+    Set<String> waits = request.consent().droppedWaits();
+    return !waits.isEmpty() && programLoader.waitsDroppedFor(presentBytes).containsAll(waits);
   }
 
   /**

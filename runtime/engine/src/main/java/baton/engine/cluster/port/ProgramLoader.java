@@ -5,6 +5,7 @@ import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
@@ -14,6 +15,9 @@ public interface ProgramLoader {
 
   /** Whether it is such that {@link #review} refuses it, though it may go on running. */
   boolean isOfEarlierCompiler(byte[] code);
+
+  /** The waits whose runs were cancelled by the deploy that logged that code. */
+  Set<String> waitsDroppedFor(byte[] deployedCode);
 
   /**
    * Gives for any earlier code the reasons why the next code could not read what that stored, if
