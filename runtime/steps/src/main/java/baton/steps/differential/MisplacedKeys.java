@@ -50,6 +50,9 @@ public final class MisplacedKeys {
   private static final int MAX_PLACES = 50_000;
   private static final int MAX_OVERRUNS_FOR_A_WORKFLOW = 16;
 
+  /** Each workflow gets an equal share, so that a costly one does not crowd out the others. */
+  private static final long MAX_WORK_IN_A_PHASE = 32 << 20;
+
   /** Where a string or a primitive is stored. */
   private record Place(String entityKey, long path, Object value) {
     Stream<Place> arguments() {
@@ -74,6 +77,7 @@ public final class MisplacedKeys {
   private final ScratchHost next;
   private final StoredPaths paths;
   private final Map<Endpoint, Integer> overrunCounts = new HashMap<>();
+  private final Map<Endpoint, Long> workInPhase = new HashMap<>();
 
   /** Those that answer differently even if each version has its own state. */
   private final Set<Endpoint> editedWorkflows = new HashSet<>();
@@ -127,9 +131,10 @@ public final class MisplacedKeys {
     States states = new States(new LinkedHashMap<>(), new LinkedHashMap<>());
     List<Endpoint> writers =
         oldProgram.catalogue().workflows().stream().filter(each -> !each.isReadOnly()).toList();
+    workInPhase.clear();
     for (int left = callCount(writers, callsForAWorkflow); left > 0; left--) {
       GeneratedCall call = generator.callOfAny(writers, states.old.keySet());
-      if (isAffordable(call)) {
+      if (isAffordable(call, writers.size())) {
         Result was = run(old, call, states.old);
         Result now = was.hasCommitted() ? run(next, call, states.next) : was;
         if (now.hasCommitted() && !was.hasReplyOf(now)) {
@@ -146,9 +151,10 @@ public final class MisplacedKeys {
 
   private void query(CallGenerator generator, States states, Set<String> suspects) {
     List<Endpoint> workflows = oldProgram.catalogue().workflows();
+    workInPhase.clear();
     for (int left = callCount(workflows, QUERIES_FOR_A_WORKFLOW); left > 0; left--) {
       GeneratedCall call = generator.callOfAny(workflows, states.old.keySet());
-      if (!isAffordable(call)) {
+      if (!isAffordable(call, workflows.size())) {
         continue;
       }
       Result was = run(old, call, states.old);
@@ -174,12 +180,14 @@ public final class MisplacedKeys {
     return Math.min(MAX_CALLS_IN_A_PHASE, workflows.size() * callsForAWorkflow);
   }
 
-  private boolean isAffordable(GeneratedCall call) {
-    return overrunCounts.getOrDefault(call.workflow(), 0) < MAX_OVERRUNS_FOR_A_WORKFLOW;
+  private boolean isAffordable(GeneratedCall call, int workflowCount) {
+    return overrunCounts.getOrDefault(call.workflow(), 0) < MAX_OVERRUNS_FOR_A_WORKFLOW
+        && workInPhase.getOrDefault(call.workflow(), 0L) < MAX_WORK_IN_A_PHASE / workflowCount;
   }
 
   private Result run(ScratchHost host, GeneratedCall call, Map<EntityName, byte[]> state) {
     Result result = host.run(call, state);
+    workInPhase.merge(call.workflow(), result.work(), Long::sum);
     if (result.exceededLimit()) {
       overrunCounts.merge(call.workflow(), 1, Integer::sum);
     }

@@ -28,9 +28,14 @@ final class ScratchHost implements Host {
 
   /**
    * @param visited the stored form that the call leaves each entity with, or null if there is none
+   * @param work its loop turns, and the bytes that it allocated, decoded or stored
    */
   record Result(
-      boolean hasCommitted, String json, boolean exceededLimit, Map<EntityName, byte[]> visited) {
+      boolean hasCommitted,
+      String json,
+      boolean exceededLimit,
+      Map<EntityName, byte[]> visited,
+      long work) {
     boolean hasReplyOf(Result other) {
       return hasCommitted == other.hasCommitted && withoutMessage().equals(other.withoutMessage());
     }
@@ -73,7 +78,7 @@ final class ScratchHost implements Host {
     try {
       encoded = call.encodeFor(program.catalogue());
     } catch (BadCall misfit) {
-      return new Result(false, "", false, Map.of());
+      return new Result(false, "", false, Map.of(), 0);
     }
     this.state = state;
     cells.clear();
@@ -85,11 +90,23 @@ final class ScratchHost implements Host {
       cells.forEach(
           (name, cell) ->
               visited.put(name, cell.entity == null ? null : runner.encode(cell.entity)));
-      return new Result(true, new String(committed.resultJson(), UTF_8), false, visited);
+      return new Result(
+          true, new String(committed.resultJson(), UTF_8), false, visited, workFor(visited));
     }
     cells.keySet().forEach(name -> visited.put(name, state.get(name)));
     String error = new String(((Outcome.Aborted) outcome).errorJson(), UTF_8);
-    return new Result(false, error, runner.usage().exceededLimit(), visited);
+    return new Result(false, error, runner.usage().exceededLimit(), visited, workFor(visited));
+  }
+
+  private long workFor(Map<EntityName, byte[]> visited) {
+    Runner.Usage usage = runner.usage();
+    long storedBytes =
+        visited.values().stream().mapToLong(form -> form == null ? 0 : form.length).sum();
+    // A charge that passes a limit is refused, so that work was never done.
+    return Math.min(usage.turns(), LIMITS.loopTurns())
+        + Math.min(usage.allocatedBytes(), LIMITS.allocatedBytes())
+        + usage.walkedBytes()
+        + storedBytes;
   }
 
   Entity decode(EntityName name, byte[] form) {

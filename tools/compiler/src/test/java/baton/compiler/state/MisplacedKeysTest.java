@@ -1,16 +1,25 @@
 package baton.compiler.state;
 
 import static baton.compiler.state.StoredValuesTest.edited;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
+import baton.steps.differential.MisplacedKeys;
+import baton.steps.program.Program;
+import baton.steps.run.Programs;
 import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -152,6 +161,7 @@ class MisplacedKeysTest {
           nested maps change places ¦ true ¦ Map<String, Map<String, Long>> m = new TreeMap<>(); Map<String, Long> in(String k) { m.putIfAbsent(k, new TreeMap<>()); return m.get(k); } @W Long put(String shop, String sku, long n) { return in(shop).put(sku, n); } ¦ in(shop).put(sku => in(sku).put(shop
           flags in a number ¦ true ¦ long flags; @W boolean raise(int i) { long bit = 1L << Objects.checkIndex(i, 20); boolean was = (flags & bit) != 0; flags |= bit; return was; } ¦ 1L => 2L
           new parcels go to the other van ¦ false ¦ List<String> a = new ArrayList<>(), b = new ArrayList<>(); @W int load(String parcel) { List<String> van = a; van.add(parcel); return van.size(); } @W String all() { return a + "" + b; } ¦ van = a => van = b
+          newest first, beside a new count ¦ false ¦ List<String> log = new ArrayList<>(); /**/ @W void post(String line) { log.addLast(line); } @W int size() { return log.size(); } ¦ /**/ => int count; && addLast(line); => addFirst(line); count++; && log.size() => count
           """)
   void knownIssueTheTrialMisjudgesSomeEdits(
       String name, boolean loses, String members, String edit) {
@@ -159,6 +169,39 @@ class MisplacedKeysTest {
 
     assertThatThrownBy(() -> assertThat(isRefused).isEqualTo(loses))
         .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aCostlyWorkflowIsTriedLessOften() {
+    assertThat(callsInATrialOf(60_000)).isBetween(1L, callsInATrialOf(10) / 2);
+  }
+
+  /** Each of twenty workflows makes ten arrays of that length, and stores nothing. */
+  private static long callsInATrialOf(int length) {
+    String workflows =
+        IntStream.range(0, 20)
+            .mapToObj("@Workflow public static void w%d() { print(); }"::formatted)
+            .collect(joining());
+    byte[] jar =
+        OneWorker.jarOf(
+            "public class Main { static void print() { for (int i = 0; i < 10; i++) { byte[] page = new byte[%d]; } } %s }"
+                .formatted(length, workflows));
+    Program program = Programs.load(jar);
+    AtomicLong calls = new AtomicLong();
+    // The catalogue is asked to encode each call.
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          calls.addAndGet(method.getName().equals("catalogue") ? 1 : 0);
+          return method.invoke(program, arguments);
+        };
+    Program counted =
+        (Program)
+            Proxy.newProxyInstance(
+                Program.class.getClassLoader(), new Class<?>[] {Program.class}, counting);
+
+    assertThat(new MisplacedKeys(counted, Programs.load(jar), null).obstacles(AcceptedLosses.NONE))
+        .isEmpty();
+    return calls.get();
   }
 
   private static boolean isRefused(String members, String edit) {
