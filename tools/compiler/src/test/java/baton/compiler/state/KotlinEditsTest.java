@@ -184,6 +184,33 @@ class KotlinEditsTest {
     }
   }
 
+  @Test
+  void knownIssueACacheOfADoubleIsNotRecognised(@TempDir Path folder) throws IOException {
+    String source =
+        """
+        class Quote(key: String, val price: Int) : Entity(key) {
+          @Transient private var whole = 0L
+          @Transient private var half = 0.0
+          fun whole(): Long { if (whole == 0L) whole = price * 2L; return whole }
+          fun half(): Double { if (half == 0.0) half = price / 2.0; return half }
+        }
+        object Main {
+          @JvmStatic @Workflow fun open() { Quote("q", 3) }
+          @JvmStatic @Workflow(readOnly = true) fun whole() = Entity.get(Quote::class.java, "q").whole()
+          @JvmStatic @Workflow(readOnly = true) fun half() = Entity.get(Quote::class.java, "q").half()
+        }
+        """;
+    Deploys deploys = new Deploys(new KotlinBuild(folder, Map.of("shop", source)).jarOf("shop"));
+    deploys.write("open", "[]");
+    assertThat(deploys.read("whole", "[]")).isEqualTo("6");
+
+    String half = deploys.read("half", "[]");
+
+    assertThatThrownBy(() -> assertThat(half).isEqualTo("1.5"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("read-only");
+  }
+
   private static KotlinBuild build(List<Cell> cells, String side, Path folder) throws IOException {
     Map<String, String> sources = new TreeMap<>();
     for (Cell cell : cells) {

@@ -220,6 +220,19 @@ class BehaviourTest extends ClusterFixture {
     assertThat(dryRunAt(machineOf(0))).containsExactly(Optional.empty());
   }
 
+  @Test
+  void knownIssueADryRunWaitsForAPeriodicSnapshot() {
+    cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
+    form(3);
+
+    List<Optional<String>> verdicts = dryRunAt(machineOf(1));
+    eventLoop.runFor(60 * SECOND);
+
+    assertThatThrownBy(() -> assertThat(verdicts).containsExactly(Optional.empty()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("no further within a minute");
+  }
+
   private List<Optional<String>> dryRunAt(SimulatedMachine machine) {
     DeployRequest dryRun =
         new DeployRequest(
