@@ -8,6 +8,8 @@
 
 **Fix.** A report names its generation, and the status is complete only if all name the present one.
 
+The first form of this fix broke the status itself, whose JSON writer takes no `Optional`. The script then saw no wrong count, since it saw none, and we took that for a pass. `baton status` showed it in other work.
+
 **Tests.** `test_a_complete_status_counts_every_effect_after_a_failover`, which was an expected failure. It depends on timing, so CI does not run it.
 
 **Cost.** One more optional field in a report, which 0.3.0 skips.
