@@ -8,6 +8,8 @@
 
 **Fix.** It first sends an inspection through a batch (`ReadBarrier`). That reply follows every earlier manifest.
 
+An independent test of this fix, `placement-1`, showed that it made an idle cluster wait for a snapshot of the inspection itself. That position is now left out if it is the last.
+
 **Test.** `BehaviourTest.aDryRunSeesWhatAnotherWorkerHasJustAcknowledged`.
 
 **Cost.** One inspection, and the wait for the next snapshot. No format changes.

@@ -39,6 +39,7 @@ import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -337,8 +338,13 @@ public final class Worker {
   }
 
   /** A reply follows its own manifest, and so all that were committed before it was asked for. */
-  private void passReadBarrier(Consumer<Boolean> callback) {
-    submit(0, List.of(new Submission.Inspect("", "")), all -> callback.accept(all[0] != null));
+  private void passReadBarrier(Consumer<OptionalLong> callback) {
+    submit(
+        0,
+        List.of(new Submission.Inspect("", "")),
+        all ->
+            callback.accept(
+                all[0] == null ? OptionalLong.empty() : OptionalLong.of(all[0].position())));
   }
 
   private void advanceLeaving() {

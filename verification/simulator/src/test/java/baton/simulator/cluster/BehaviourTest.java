@@ -224,6 +224,9 @@ class BehaviourTest extends ClusterFixture {
   void knownIssueADryRunWaitsForAPeriodicSnapshot() {
     cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
     form(3);
+    assertThat(dryRunAt(machineOf(1)))
+        .as("with no request since the snapshot")
+        .containsExactly(Optional.empty());
 
     List<Optional<String>> verdicts = dryRunAt(machineOf(1));
     eventLoop.runFor(60 * SECOND);

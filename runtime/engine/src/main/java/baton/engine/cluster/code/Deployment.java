@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,7 +64,7 @@ final class Deployment {
   private final DeployRequest request;
   private final List<DeployCaller> callers = new ArrayList<>();
   private boolean isAtReadBarrier;
-  private boolean hasPassedReadBarrier;
+  private OptionalLong barrierPosition = OptionalLong.empty();
 
   /** A snapshot at this position holds all that was acknowledged before a dry run began. */
   private long askedAtPosition = Long.MAX_VALUE;
@@ -219,14 +220,16 @@ final class Deployment {
 
   /** No switch will check a dry run again, and this worker may be behind another's replies. */
   private void learnOfAcknowledgedWrites(long settledPosition) {
-    if (hasPassedReadBarrier) {
-      askedAtPosition = Math.min(askedAtPosition, settledPosition);
+    if (barrierPosition.isPresent()) {
+      // The barrier wrote nothing, so an idle cluster need not wait for a snapshot of it.
+      boolean isLast = settledPosition == barrierPosition.getAsLong() + 1;
+      askedAtPosition = Math.min(askedAtPosition, isLast ? settledPosition - 1 : settledPosition);
     } else if (!isAtReadBarrier) {
       isAtReadBarrier = true;
       readBarrier.pass(
-          hasPassed -> {
+          position -> {
             isAtReadBarrier = false;
-            hasPassedReadBarrier = hasPassed;
+            barrierPosition = position;
           });
     }
   }
