@@ -8,7 +8,7 @@
 
 **Fix.** It first sends an inspection through a batch (`ReadBarrier`). That reply follows every earlier manifest.
 
-An independent test of this fix, `placement-1`, showed that it made an idle cluster wait for a snapshot of the inspection itself. That position is now left out if it is the last.
+An independent test of this fix, `placement-1`, showed that it made an idle cluster wait for a snapshot of the inspection itself. That position is now left out if it is the last. The script still shows the wait, so that stays a known issue: a dry run cannot ask the leader for a snapshot.
 
 **Test.** `BehaviourTest.aDryRunSeesWhatAnotherWorkerHasJustAcknowledged`.
 

@@ -88,7 +88,10 @@ class TrailingSearchTest {
             Proxy.newProxyInstance(
                 Program.class.getClassLoader(),
                 new Class<?>[] {Program.class},
-                (_, method, _) -> method.getName().equals("resource") ? plan.toBytes() : reader);
+                (_, method, arguments) ->
+                    method.getName().equals("resource")
+                        ? Map.of(SearchPlan.RESOURCE, plan.toBytes()).get(arguments[0])
+                        : reader);
     return new StateSearch(log, next, next).allowsSwitchAt(0, latest);
   }
 
