@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * missing from the other nodes. Records are set aside for the operator, and never deleted.
  */
 public record Salvage(Path folder) {
+  private static final String PREFIX = "damaged-";
   private static final Pattern NODES_FILE =
       Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-(?!protections)[a-z-]+");
   private static final Pattern REPLICAS_FILE =
@@ -145,6 +146,13 @@ public record Salvage(Path folder) {
     }
   }
 
+  /** The files that have been set aside, and that the operator has yet to delete. */
+  public long setAsideCount() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(PREFIX)).count();
+    }
+  }
+
   /** Kafka allows no folders but its own. Other files may be the operator's. */
   private boolean isTheNodes(Path file) {
     return Files.isDirectory(file)
@@ -156,7 +164,7 @@ public record Salvage(Path folder) {
   private Path keepingPlace(Path file) {
     String name = folder.relativize(file).toString().replace('/', '-');
     return LongStream.iterate(System.currentTimeMillis(), millis -> millis + 1)
-        .mapToObj(millis -> folder.resolve("damaged-" + name + "-" + millis))
+        .mapToObj(millis -> folder.resolve(PREFIX + name + "-" + millis))
         .filter(Files::notExists)
         .findFirst()
         .orElseThrow();

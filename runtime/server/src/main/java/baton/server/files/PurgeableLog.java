@@ -3,6 +3,8 @@ package baton.server.files;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * A log whose trimmed records can be made to leave its files, which trimming alone does not
@@ -32,6 +34,11 @@ public interface PurgeableLog extends Log {
   /** The other topics of Baton's on the same log nodes, such as the one before a restore. */
   default List<String> otherTopics() throws InterruptedException {
     return List.of();
+  }
+
+  /** How many {@code damaged-*} files each log node keeps. Empty for one that does not say. */
+  default Map<String, OptionalLong> setAsideCounts() {
+    return Map.of();
   }
 
   /** Returns once no file holds a record that was trimmed that far. */

@@ -6,11 +6,13 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
 import baton.engine.cluster.port.Streams;
 import baton.server.files.PurgeableLog;
+import baton.server.kafka.status.StatusServer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -411,6 +413,14 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     } catch (ExecutionException | KafkaException failure) {
       throw new LogUnavailable("Cannot list the topics: " + failure.getMessage(), failure);
     }
+  }
+
+  @Override
+  public Map<String, OptionalLong> setAsideCounts() {
+    Map<String, OptionalLong> counts =
+        StatusPorts.askAll(settings, StatusServer::askForSetAsideCount);
+    // A Kafka that is not Baton's has no such port, and no such files.
+    return counts.values().stream().anyMatch(OptionalLong::isPresent) ? counts : Map.of();
   }
 
   private <T> T reading(Function<KafkaReader, T> read) {

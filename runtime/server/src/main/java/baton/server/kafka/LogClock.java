@@ -1,12 +1,10 @@
 package baton.server.kafka;
 
-import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -80,23 +78,13 @@ public final class LogClock {
   }
 
   private List<Long> askLogNodes() {
-    List<CompletableFuture<List<Long>>> answers =
-        settings
-            .addresses()
-            .current()
-            .orElse(List.of(settings.bootstrapServers().split(",")))
-            .stream()
-            .map(Address::parse)
-            .filter(node -> node.port() + LogNodePorts.COUNT - 1 <= Address.LAST_PORT)
-            .map(node -> CompletableFuture.supplyAsync(() -> ask(node), Thread::startVirtualThread))
-            .toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    return StatusPorts.askAll(settings, LogClock::ask).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private static List<Long> ask(Address node) {
-    return StatusServer.askForTime(LogNodePorts.status(node)).stream()
-        .mapToObj(LogClock::offsetOf)
-        .toList();
+  private static List<Long> ask(Address port) {
+    return StatusServer.askForTime(port).stream().mapToObj(LogClock::offsetOf).toList();
   }
 
   private static long monotonicMillis() {

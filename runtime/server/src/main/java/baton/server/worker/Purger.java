@@ -173,7 +173,20 @@ final class Purger {
               return log.otherTopics();
             });
     log.eraseTrimmed();
-    return report(start.horizonMillis(), otherTopics);
+    return report(start.horizonMillis(), otherTopics) + aboutSetAsideFiles();
+  }
+
+  /** Only the operator deletes those, since one may be a record's last copy. */
+  private String aboutSetAsideFiles() {
+    return log.setAsideCounts().entrySet().stream()
+        .filter(node -> !node.getValue().equals(OptionalLong.of(0)))
+        .map(
+            node ->
+                "The log node at %s %s damaged-* files in its folder, which are not purged. Delete them once every log node serves.\n"
+                    .formatted(
+                        node.getKey(),
+                        node.getValue().isPresent() ? "has" : "did not say whether it has"))
+        .collect(Collectors.joining());
   }
 
   /**

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * could change the request could have another stream's records put into a file.
  *
  * <p>A caller that sends {@code TIME_REQUEST} as it connects gets the node's time of day after the
- * status.
+ * status, and one that sends {@code SET_ASIDE_REQUEST} the number of files that it has set aside.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
@@ -45,7 +45,8 @@ public final class StatusServer {
   private static final int HANDSHAKE_MILLIS = 1_000;
   private static final int MAX_HANDSHAKES = 128;
   private static final int TIME_REQUEST = 'T';
-  private static final int TIME_ATTEMPTS = 5;
+  private static final int SET_ASIDE_REQUEST = 'D';
+  private static final int NUMBER_ATTEMPTS = 5;
 
   public interface Source {
     NodeStatus status() throws IOException;
@@ -56,6 +57,10 @@ public final class StatusServer {
 
     /** Empty if this node has nothing to give. */
     byte[] answer(PeerRequest request) throws IOException;
+
+    default long setAsideCount() throws IOException {
+      return 0;
+    }
   }
 
   private StatusServer() {}
@@ -104,11 +109,23 @@ public final class StatusServer {
 
   /** Empty if the node is down or cannot be reached, or is no log node of Baton's. */
   public static OptionalLong askForTime(Address address) {
-    for (int attempt = 0; attempt < TIME_ATTEMPTS; attempt++) {
+    return askForNumber(address, TIME_REQUEST);
+  }
+
+  /** The number of a node's {@code damaged-*} files. Empty also if it runs 0.3.0. */
+  public static OptionalLong askForSetAsideCount(Address address) {
+    // With certificates, 0.3.0 takes the request for a handshake. Its alert is no count.
+    return askForNumber(address, SET_ASIDE_REQUEST).stream()
+        .filter(count -> count == (int) count)
+        .findFirst();
+  }
+
+  private static OptionalLong askForNumber(Address address, int request) {
+    for (int attempt = 0; attempt < NUMBER_ATTEMPTS; attempt++) {
       try (Socket socket = new Socket()) {
         socket.setTcpNoDelay(true);
         socket.connect(address.resolve(), TIMEOUT_MILLIS);
-        socket.getOutputStream().write(TIME_REQUEST);
+        socket.getOutputStream().write(request);
         socket.setSoTimeout(TIMEOUT_MILLIS);
         DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         var _ = StatusCodec.read(in);
@@ -230,6 +247,8 @@ public final class StatusServer {
         }
       } else if (first == TIME_REQUEST) {
         new DataOutputStream(socket.getOutputStream()).writeLong(System.currentTimeMillis());
+      } else if (first == SET_ASIDE_REQUEST) {
+        new DataOutputStream(socket.getOutputStream()).writeLong(requests.setAsideCount());
       } else if (first >= 0 && tls.isPresent()) {
         try (Socket peer = certify(socket, tls.get(), new byte[] {(byte) first})) {
           peer.getOutputStream().write(status);
