@@ -115,7 +115,7 @@ public final class LogNode {
     admission.survey();
     pledges.takeOverFromLastRun();
     StatusServer.serve(
-        settings.statusServer(settings.self()), peers.tls(), this::status, this::answer);
+        settings.statusServer(settings.self()), peers.tls(), this::status, new Answers());
     for (int peer : settings.others()) {
       Watches.repeated(
           "address-" + peer, AddressChanges.POLL_MILLIS, () -> addressChanges.announceTo(peer));
@@ -196,14 +196,22 @@ public final class LogNode {
         .forEach(record -> record.ensureValid());
   }
 
-  private byte[] answer(PeerRequest request) throws IOException {
-    return switch (request) {
-      case BatchRequest batches -> new Donors(peers, folder).answer(batches);
-      case AddressChange change -> {
-        addressChanges.consider(change);
-        yield new byte[0];
-      }
-    };
+  private final class Answers implements StatusServer.Requests {
+    @Override
+    public byte[] answer(PeerRequest request) throws IOException {
+      return switch (request) {
+        case BatchRequest batches -> new Donors(peers, folder).answer(batches);
+        case AddressChange change -> {
+          addressChanges.consider(change);
+          yield new byte[0];
+        }
+      };
+    }
+
+    @Override
+    public long setAsideCount() throws IOException {
+      return folder.salvage().setAsideCount();
+    }
   }
 
   /** Empty if this node has caught up, so that the log can do without any one other. */
@@ -366,14 +374,7 @@ public final class LogNode {
   }
 
   private List<LogNodeHealth> healthOfPeers() {
-    return settings.others().stream()
-        .map(
-            node ->
-                peers
-                    .askQuickly(node, ASK_MILLIS)
-                    .map(NodeStatus::health)
-                    .orElse(LogNodeHealth.ABSENT))
-        .toList();
+    return peers.healthOfOthers(ASK_MILLIS);
   }
 
   private List<Optional<Holdings>> holdings() {

@@ -1,9 +1,11 @@
 package baton.lognode;
 
+import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
+import baton.server.net.LocalUsers;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -59,17 +61,30 @@ record Peers(
   Optional<NodeStatus> ask(Address node, int timeoutMillis) {
     return tls.isPresent()
         ? StatusServer.askCertified(LogNodePorts.status(node), tls.get(), timeoutMillis)
-        : StatusServer.ask(LogNodePorts.status(node), timeoutMillis);
+        : askPlainly(LogNodePorts.status(node), timeoutMillis, timeoutMillis);
   }
 
   /** Without a handshake, for answers on which only time depends. */
   Optional<NodeStatus> askQuickly(int node, int timeoutMillis) {
-    return StatusServer.ask(statusServer(node), timeoutMillis);
+    return askPlainly(statusServer(node), timeoutMillis, timeoutMillis);
   }
 
   /** Likewise, but a node whose host takes the connection is only slow, and is waited for. */
   Optional<NodeStatus> askIfReachable(int node, int connectMillis) {
-    return StatusServer.ask(statusServer(node), connectMillis, PATIENT_MILLIS);
+    return askPlainly(statusServer(node), connectMillis, PATIENT_MILLIS);
+  }
+
+  /** Any user of a host can take the loopback port of a node that is down. */
+  private Optional<NodeStatus> askPlainly(Address port, int connectMillis, int readMillis) {
+    return tls.isEmpty() && port.isLoopback() && !LocalUsers.trustsListenerAt(port)
+        ? Optional.empty()
+        : StatusServer.ask(port, connectMillis, readMillis);
+  }
+
+  List<LogNodeHealth> healthOfOthers(int timeoutMillis) {
+    return settings.others().stream()
+        .map(node -> ask(node, timeoutMillis).map(NodeStatus::health).orElse(LogNodeHealth.ABSENT))
+        .toList();
   }
 
   List<Optional<NodeStatus>> askAll(int timeoutMillis) throws IOException {

@@ -204,6 +204,33 @@ class SecureLogTest {
 
   /** Whoever could change it would have another stream's records put into the damaged file. */
   @Test
+  void aStrangersReportOfAQuickDiskIsNotBelieved() throws Exception {
+    makeKeyStore();
+    Optional<PeerTls> tls =
+        Optional.of(
+            CommandLine.populateCommand(new PeerFiles(), peerFlags().toArray(String[]::new))
+                .load());
+    LogNodeHealth quick = new LogNodeHealth(true, 1);
+    NodeStatus status =
+        new NodeStatus(
+            "", RaftPosition.NONE, Election.NONE, true, true, true, quick, Holdings.NONE);
+    Address first = Address.loopback(LogNodes.freePorts(3 * LogNodePorts.COUNT));
+    List<Address> nodes =
+        List.of(
+            first, first.plusPorts(LogNodePorts.COUNT), first.plusPorts(2 * LogNodePorts.COUNT));
+    Peers peers =
+        new Peers(new LogNodeSettings(nodes, 0, null, new Properties()), tls, () -> status);
+    StatusServer.serve(peers.statusServer(1), tls, () -> status);
+    StatusServer.serve(peers.statusServer(2), Optional.empty(), () -> status);
+
+    List<LogNodeHealth> heard;
+    do { // A first handshake can outlast the server's patience.
+      heard = peers.healthOfOthers(10_000);
+      assertThat(heard.getLast()).isEqualTo(LogNodeHealth.ABSENT);
+    } while (!heard.getFirst().equals(quick));
+  }
+
+  @Test
   void aRequestForRecordsTravelsOnlyOverTls() throws Exception {
     makeKeyStore();
     Optional<PeerTls> tls =

@@ -177,7 +177,7 @@ public final class Topic {
             : cause.getMessage();
     String advice =
         cause.getClass() == InvalidConfigurationException.class
-            ? " Baton needs Kafka 3.6 or later."
+            ? " Baton needs Kafka 3.6 or later, and a log node without --peer-cert admits only its own user and root."
             : "";
     return new FatalException("Cannot use " + settings + ": " + reason + "." + advice);
   }

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.OptionalInt;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +31,41 @@ public final class LocalUsers {
    * It is true of all on a system that cannot tell.
    */
   public static boolean trusts(SocketAddress client, SocketAddress server) {
+    return trusts(client, server, OptionalInt.empty());
+  }
+
+  /** The same, with one more user who may be trusted. */
+  static boolean trusts(SocketAddress client, SocketAddress server, OptionalInt other) {
     return SELF.isEmpty()
         || (client instanceof InetSocketAddress from
             && server instanceof InetSocketAddress to
-            && OWNERS.userOf(from, to).stream().anyMatch(LocalUsers::isTrusted));
+            && OWNERS.userOf(from, to).stream()
+                .anyMatch(user -> isTrusted(user) || other.equals(OptionalInt.of(user))));
+  }
+
+  /**
+   * The user who listens at those loopback addresses, of which some may be vacant. Empty if there
+   * are two, since a stranger may have taken the port of a node that is down.
+   */
+  public static OptionalInt soleListenerAt(List<Address> addresses) {
+    if (SELF.isEmpty() || !addresses.stream().allMatch(Address::isLoopback)) {
+      return OptionalInt.empty();
+    }
+    int[] users =
+        addresses.stream().flatMapToInt(at -> listenerAt(at).stream()).distinct().toArray();
+    return users.length == 1 ? OptionalInt.of(users[0]) : OptionalInt.empty();
+  }
+
+  /** Whether this user or root listens there. It is true of all on a system that cannot tell. */
+  public static boolean trustsListenerAt(Address loopback) {
+    return SELF.isEmpty() || listenerAt(loopback).stream().anyMatch(LocalUsers::isTrusted);
+  }
+
+  private static OptionalInt listenerAt(Address loopback) {
+    InetSocketAddress at = loopback.resolve();
+    return at.isUnresolved()
+        ? OptionalInt.empty()
+        : OWNERS.userOf(at, new InetSocketAddress(at.getAddress(), 0));
   }
 
   /** Whether it is known to be another user's, and has not just been closed. */

@@ -201,7 +201,7 @@ public final class PeerTransport {
     if (identity.tls().isPresent()
         || !(caller.parent().localAddress() instanceof InetSocketAddress own
             && own.getAddress().isLoopbackAddress())
-        || LocalUsers.trusts(caller.remoteAddress(), caller.localAddress())) {
+        || LocalUsers.trusts(caller.remoteAddress(), caller.localAddress(), identity.logUser())) {
       return true;
     }
     if (LocalUsers.isOfAnotherUser(caller.remoteAddress(), caller.localAddress())) {

@@ -21,6 +21,7 @@ import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
 import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
+import baton.server.net.LocalUsers;
 import baton.server.net.PeerIdentity;
 import baton.server.net.PeerTls;
 import baton.server.worker.MappedCrashMarkers;
@@ -132,7 +133,10 @@ public final class WorkerCommand implements Callable<Integer> {
               doomed -> awaitReplaceable(doomed, kafka, log));
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
-      PeerIdentity identity = new PeerIdentity(address, Topic.await(kafka), tls);
+      String clusterKey = Topic.await(kafka);
+      // The log has answered, so its real user is among those who listen.
+      PeerIdentity identity =
+          new PeerIdentity(address, clusterKey, tls, LocalUsers.soleListenerAt(logNodes));
       LogClock logClock = LogClock.read(kafka);
       times.ended("waiting for the log");
       Thread.ofPlatform().name("connect").daemon().start(log::warmUp);
