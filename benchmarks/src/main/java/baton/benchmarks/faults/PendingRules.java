@@ -5,6 +5,7 @@ import baton.benchmarks.faults.Checker.Violation;
 import baton.steps.PendingEffect;
 import baton.testkit.Testkit;
 import baton.testkit.json.Json;
+import baton.testkit.state.IndexText;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -87,7 +88,9 @@ final class PendingRules {
     lastTime = Instant.ofEpochMilli(timeMillis);
     if (!hasSettled && position >= settledPosition) {
       hasSettled = true;
-      oracle.state().keySet().forEach(entity -> noteWhatIsDue(entity, timeMillis));
+      oracle.state().keySet().stream()
+          .filter(name -> !IndexText.isName(name))
+          .forEach(entity -> noteWhatIsDue(entity, timeMillis));
     }
   }
 

@@ -33,6 +33,7 @@ class PendingRulesTest {
         public record Ask(Job of, int number) implements Effect<Integer> {
           public void onAnswer(Integer answer) { of.hear(answer); }
         }
+        static final Index<Integer> LISTED = Index.named("listed");
         int heard;
         Job(String key) { super(key); wakeAt(Request.time().plusMillis(10)); }
         void hear(int answer) { heard += answer; }
@@ -42,6 +43,7 @@ class PendingRulesTest {
           send(new Ask(this, 2));
         }
         @Workflow public static void start(String key) { new Job(key); }
+        @Workflow public static void list(String key) { LISTED.add(key, 1); }
         @Workflow public static int heard(Job job) { return job.heard; }
       }
       """;
@@ -90,6 +92,15 @@ class PendingRulesTest {
   @Test
   void acceptsTheSoundHistory() throws IOException {
     assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void judgesTimersBesideAnIndex() throws IOException {
+    call("listing", "list", "j", 2, 1_000, null);
+    assertThat(violations()).isEmpty();
+
+    call("other", "start", "k", 3, 1_000, null);
+    assertBroken(Promise.TIMERS, "Job/k was due");
   }
 
   @Test

@@ -16,9 +16,16 @@ import java.util.stream.Collectors;
  * entity has such a name, since a class's has no blank.
  */
 public final class IndexText {
+  private static final String PREFIX = "index ";
+
   private final Map<String, HiddenIndex> unvisited = new HashMap<>();
 
   private IndexText() {}
+
+  /** Whether that name in a testkit's state is an index's, and not an entity's. */
+  public static boolean isName(String name) {
+    return name.startsWith(PREFIX);
+  }
 
   /**
    * The groups and their keys are encoded. Groups that read alike, as 1 and "1" do, share a name.
@@ -28,7 +35,7 @@ public final class IndexText {
     new TreeMap<>(groups)
         .forEach(
             (path, entries) ->
-                state.merge("index " + IndexKeys.textOf(path), textOf(entries), String::concat));
+                state.merge(PREFIX + IndexKeys.textOf(path), textOf(entries), String::concat));
     return state;
   }
 
