@@ -119,6 +119,7 @@ def main() -> int:
     parser.add_argument("module", nargs="?", help="run only this module's classes that use no tag")
     parser.add_argument("-D", dest="properties", action="append", default=[], metavar="NAME=VALUE", help="a property for the tests")
     parser.add_argument("--needs-programs", action="store_true", help="fail if a test is skipped because a program is not installed")
+    parser.add_argument("--may-lack", action="append", default=[], metavar="PROGRAM", help="an exception to --needs-programs")
     flags = parser.parse_args()
     modules = [module for module in all_modules() if flags.module in (None, module.name)]
     jobs = [job for module in modules for job in jobs_of(module, quick_only=flags.module is not None)]
@@ -144,7 +145,8 @@ def main() -> int:
     if failed:
         print("Failed:", *(result.job.name for result in results if result.failed))
     print(f"{sum(result.passed for result in results)} passed, {failed} failed, {sum(result.skipped for result in results)} skipped")
-    lacks_programs = any(need.endswith("is not installed") for result in results for need in result.unmet_needs)
+    lacks_programs = any(need.endswith("is not installed") and not any(program in need for program in flags.may_lack)
+                         for result in results for need in result.unmet_needs)
     return int(failed > 0 or (flags.needs_programs and lacks_programs))
 
 

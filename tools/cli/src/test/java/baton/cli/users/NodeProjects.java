@@ -15,7 +15,7 @@ final class NodeProjects {
   /** Skips the test where there is no npm, or Node.js is too old for the client. */
   static Terminal copyTo(Path folder) throws IOException {
     assumeTrue(Browsers.onPath("npm").isPresent(), "npm is not installed");
-    assumeTrue(hasRecentNode(), "Node.js is older than 20.19");
+    assumeTrue(hasRecentNode(), "a recent Node.js is not installed");
     Terminal terminal = new Terminal(folder);
     require(terminal, "export npm_config_prefer_offline=true npm_config_audit=false NO_COLOR=1");
     require(
