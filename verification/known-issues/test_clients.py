@@ -3,7 +3,7 @@ import json
 import subprocess
 import time
 
-from marks import downloads, not_in_ci, promise
+from marks import downloads, known_issue, not_in_ci, promise
 from rig import Site, app, entry, settings, write
 from toolchains import CLASS_PATH, KOTLIN, jdk, kotlin, typescript_client
 
@@ -41,6 +41,17 @@ def test_a_map_with_records_as_keys_has_the_type_that_openapi_declares(control):
       public record Seat(String row, int number) {}
       @Workflow public static Map<%s, Long> report(boolean isEmpty) { return isEmpty ? Map.of() : Map.of(%s, 4500L); }
     """ % (("String", '"A7"') if control else ("Seat", 'new Seat("A", 7)')))).up()
+    compare_reports_with_openapi(site)
+
+
+@known_issue("null-key")
+def test_a_map_with_a_null_key_has_the_type_that_openapi_declares(control):
+    compare_reports_with_openapi(Site(app("""
+      @Workflow public static Map<String, Long> report(boolean isEmpty) { return isEmpty ? Map.of() : Collections.singletonMap(%s, 1L); }
+    """ % ('"A7"' if control else "null"))).up())
+
+
+def compare_reports_with_openapi(site):
     document = site.get("/v1/openapi.json")
     reply = document["paths"]["/v1/call/Shop/report"]["post"]["responses"]["200"]["content"]["application/json"]
     declared = types_of(reply["schema"]["allOf"][1]["properties"]["result"], document)
@@ -128,3 +139,30 @@ def test_an_unsigned_number_of_kotlin_keeps_its_value(control):
       object Shop {{ @JvmStatic @Workflow fun buy() = Receipt({cents}u) }}""")).up()
     receipt = site.call("Shop/buy")
     promise(receipt == {"cents": cents}, f"{cents} cents came as {receipt}")
+
+
+@known_issue("map-views")
+def test_a_retry_from_another_jvm_may_have_both_views_of_a_map(control):
+    sources = app("@Workflow public static int book(Set<String> seats, Collection<Integer> prices) { return seats.size(); }")
+    site = Site(sources).up()
+    jdk("javac", "-parameters", "-proc:none", "-cp", CLASS_PATH, "-d", "out", sources + "/shop/Shop.java", write("Main.java", """
+      import baton.client.*;
+      import java.util.*;
+      public class Main {
+        public static void main(String[] words) {
+          var prices = Map.of("a", 1, "b", 2, "c", 3, "d", 4, "e", 5);
+          try (BatonClient client = BatonClient.connect(words[0])) {
+            client.call(Call.of(shop.Shop::book, prices.keySet(), %s).withId("booking"));
+            System.out.print(prices.keySet());
+          } catch (Rejected rejected) {
+            System.out.print("rejected: " + rejected.getMessage());
+          }
+        }
+      }""" % ("List.of(1)" if control else "prices.values()")))
+
+    def call():
+        return jdk("java", "-cp", "out:" + CLASS_PATH, "Main", site.url)
+    first = call()
+    assert "rejected" not in first, first
+    other = next(outcome for outcome in (call() for _ in range(50)) if outcome != first)  # Each JVM draws an order.
+    promise("rejected" not in other, other)

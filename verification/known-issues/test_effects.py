@@ -1,8 +1,9 @@
 """How often a provider is called."""
+import shutil
 import time
 
 from harness.network import connections, dropping
-from marks import not_in_ci, promise
+from marks import known_issue, not_in_ci, promise
 from rig import Site, app, jar, receiver, response, settings, wait
 
 MAILER = """
@@ -109,3 +110,43 @@ def test_a_complete_status_counts_every_effect_after_a_failover(control):
     if not control:
         site.workers[1].kill()
     promise(not wait(lambda: complete_count() not in (None, 30), 10), "a status that has all reports lacks some effects")
+
+
+@known_issue("check-5")
+def test_retry_after_outlasts_a_stop_of_all_workers(control):
+    deliveries = []
+    url = receiver(lambda event: deliveries.append(event) or response(429, "", "Retry-After: 3600"))
+    site = Site(app(MAILER), "--effect", "Mail=" + url).up()
+    site.call("Shop/mail", "m", 1)
+    assert wait(lambda: "429" in str(site.pending_errors()))
+    deliveries.clear()
+    if not control:
+        site.workers[0].kill()
+        site.up()
+    promise(not wait(lambda: deliveries, 10 if control else 120), "told to wait an hour, it came again after the restart")
+
+
+@known_issue("timed-out-effect")
+def test_a_call_that_has_timed_out_is_still_in_flight(control):
+    at_work = []
+    url = receiver(lambda event: at_work.append(event) or time.sleep(600))
+    site = Site(app(MAILER), "--effect", "Mail=" + url, "--effect-in-flight", "Mail=1", "--effect-timeout", 300 if control else 1).up()
+    site.call("Shop/mail", "m", 2)
+    assert wait(lambda: at_work)
+    promise(not wait(lambda: len(at_work) > 1, 10 if control else 120), "the provider works on two calls, and the limit is one")
+
+
+@known_issue("disk-image")
+def test_an_image_of_a_disk_sends_no_effects(control):
+    senders = []
+    site = Site(app(MAILER), "--effect", "Mail=" + receiver(lambda event: senders.append(event["data"]["of"]) or response(200))).up()
+    worker, = site.workers
+    site.call("Shop/mail", "real", 1)
+    assert wait(lambda: senders)
+    worker.kill()
+    # An image has the same files at the same paths, and the service's flags with them.
+    shutil.copytree(shutil.move(worker.data, "original"), worker.data)
+    if control:
+        del worker.flags[:2]
+    site.up().call("Shop/mail", "test", 1)
+    promise(not wait(lambda: "test" in senders, 10 if control else 120), "the image sent a test's mail to the real provider")

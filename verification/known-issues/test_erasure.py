@@ -1,12 +1,16 @@
 """What must leave the nodes' files, by a purge or by itself."""
 import re
 import secrets
+import subprocess
 import time
 from datetime import datetime
+from pathlib import Path
 
-from marks import NEEDS_KAFKA, not_in_ci, promise
-from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait
+from harness.host import run
+from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait, write
 from stored import stored
+from toolchains import jdk
 
 PEOPLE = """
   @Workflow public static void enrol(String key, String card, int words, long millis) { new Person(key, card, words, millis); }
@@ -60,10 +64,20 @@ def trickle(site):
 
 @not_in_ci("a purge has deadlines")
 def test_a_purge_erases_a_key_that_has_left_an_index(control):
-    site = Site(app("""
+    erase_from_an_index(control, app("""
       static final Index<Integer> BY_EMAIL = Index.named("byEmail");
       @Workflow public static void join(String email) { BY_EMAIL.add(email, 1); }
-      @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }""")).up()
+      @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }"""))
+
+
+@known_issue("guards-13")
+@not_in_ci("a purge has deadlines")
+def test_it_does_so_under_the_same_code_as_0_3_0_compiled_it(control):
+    erase_from_an_index(control, str(Path(__file__).with_name("index-0.3.0.jar")))
+
+
+def erase_from_an_index(control, application):
+    site = Site(application).up()
     # The first split of a node falls between these two.
     neighbour, erased = "maria.gonzalez@example.co", "maria.gonzalez@example.com"
     for email in [*(f"a{i:03}@example.com" for i in range(10 if control else 111)), neighbour, erased,
@@ -89,8 +103,7 @@ def test_a_purge_erases_the_key_of_a_deleted_entity_that_woke(control):
     promise(not stored(site.folder, key), "the key is in the files after two purges")
 
 
-@not_in_ci(NEEDS_KAFKA)
-def test_a_purge_erases_or_names_the_topic_from_before_a_restore(control):
+def purge_after_a_restore(control):
     site = Site(app(PEOPLE), workers=1).up()
     site.call("Shop/enrol", "ann", new_card(), 0, 0)
     assert wait(lambda: stored(site.folder, CARD))
@@ -100,6 +113,12 @@ def test_a_purge_erases_or_names_the_topic_from_before_a_restore(control):
     site.call("Shop/erase", ["ann"])
     succeeded, output = attempt("purge", "--url", site.url)
     assert succeeded or "topic" in output, output
+    return site, output
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_a_purge_erases_or_names_the_topic_from_before_a_restore(control):
+    site, output = purge_after_a_restore(control)
     promise("topic" in output or not left_on_log_nodes(site, CARD), f"the erased value is in the files after: {output}")
 
 
@@ -205,3 +224,77 @@ def test_a_purge_after_a_deploy_erases_an_expired_reply(control):
     assert control or site.deploy(app(PEOPLE + "@Workflow public static void ping() {}"))
     purge(site)
     promise(not left_on_log_nodes(site, CARD), "the reply is in the files after the purge")
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_a_purge_names_the_log_node_that_has_set_files_aside(control):
+    site = Site(app(PEOPLE), workers=1).up()
+    keepers = [] if control else [site.logs[1]]
+    for log in keepers:
+        write(f"{log.data}/damaged-baton-0-00000000000000000000.log-1", new_card())
+    output = baton("purge", "--url", site.url)
+    promise([log for log in site.logs if log.address + " has damaged-" in output] == keepers and "did not say" not in output, output)
+    assert all(any(log.data.glob("damaged-*")) for log in keepers), "it may be the last copy"
+
+
+@known_issue("old-topic")
+@not_in_ci(NEEDS_KAFKA)
+def test_no_log_node_keeps_an_erased_value_from_before_a_restore(control):
+    site, _ = purge_after_a_restore(control)
+    promise(not left_on_log_nodes(site, CARD), "the erased value is in the older topic")
+
+
+@known_issue("desk-2")
+@not_in_ci("the purge must end before the kernel gives up a closed connection")
+def test_a_purge_outlasts_the_late_appends_of_a_restarted_worker(control):
+    site, card = Site(app(PEOPLE), workers=1).up(), new_card()
+    worker, = site.workers
+    for number in range(20):
+        site.call("Shop/enrol", f"p{number}", "", 0, 0)
+    time.sleep(3)  # No snapshot may be ahead of the next append.
+    ports = {line.split()[3].rpartition(":")[2] for line in subprocess.getoutput("ss -Htnp").splitlines() if f"pid={worker.pid()}," in line}
+    # Only the present connections are cut, so the next process reaches the log.
+    cut = "tcp sport { %s } tcp dport { %s } drop;" % (",".join(ports), ",".join(str(log.ports()[0]) for log in site.logs))
+    run("nft", "table inet cut { chain arriving { type filter hook input priority 0; %s }; }" % ("" if control else cut))
+    site.reply("Shop/enrol", "ann", card, 0, 0, id="ann", seconds=1)
+    worker.kill()
+    worker.start()
+    site.call("Shop/enrol", "ann", card, 0, 0, id="ann")
+    site.call("Shop/erase", ["ann"])
+    purge(site)
+    assert not left_on_log_nodes(site, card)
+    run("nft", "delete table inet cut")
+    promise(not wait(lambda: stored(site.folder, card), 70, 1), "the erased value came back to the log's files after the purge")
+
+
+@known_issue("upper-case-id")
+@not_in_ci("the call must come before its ID expires")
+def test_the_reply_to_an_upper_case_uuid_expires(control):
+    site = Site(app(PEOPLE), *settings(keepRepliesSeconds=20)).up()
+    millis = int(time.time() * 1000)
+    earlier, later = dated_id(millis - 1) if control else dated_id(millis - 1).upper(), dated_id(millis)
+    site.call("Shop/card", 1, id=earlier)
+    assert wait(lambda: site.call("Shop/card", 2) and site.exchange("/v1/requests/" + later)[0] == 410, pause_seconds=1)
+    status = site.exchange("/v1/requests/" + earlier)[0]
+    assert status in (200, 410)
+    promise(status == 410, "the reply is kept, though a later ID has expired")
+
+
+@known_issue("library-transient")
+def test_an_export_leaves_out_a_librarys_transient_field(control):
+    jdk("javac", "-d", "library", write("Login.java", """
+      package lib;
+      public class Login implements java.io.Serializable { public String user; public transient String password; %s }
+    """ % ("" if control else "private void writeObject(java.io.ObjectOutputStream out) throws Exception { out.defaultWriteObject(); }")))
+    site = Site(app("""
+      static class Session extends Entity {
+        final lib.Login login = new lib.Login();
+        Session(String key) { super(key); login.user = "ann"; login.password = "tulip"; }
+      }
+      @Workflow public static void open() { new Session("s"); }
+    """) + ":library").up()
+    site.call("Shop/open")
+    site.get("/v1/admin/entities/Session")  # Returns after a snapshot.
+    exported = baton("export", "--log", site.log)
+    assert "ann" in exported, exported
+    promise("tulip" not in exported, exported)

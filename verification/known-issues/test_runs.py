@@ -2,7 +2,7 @@
 import signal
 import time
 
-from marks import downloads, not_in_ci, promise
+from marks import downloads, known_issue, not_in_ci, promise
 from rig import Site, app, attempt, background, receiver, response, send, wait
 from toolchains import KOTLIN, kotlin
 
@@ -125,15 +125,27 @@ def test_an_answer_can_be_added_to_a_boxed_local(control):
     promise(compiled, output)
 
 
-@not_in_ci("it is a race")
-def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
+def waits_for_runs_that_are_not_kept(control):
     site = Site(order("""
       protected String run() { sleep("work", Duration.ofSeconds(2)); return "paid"; }
       protected Duration keepFor() { return Duration.ofSeconds(%d); }""" % (60 if control else 0), "implements Deletable")).up()
     for key in "abcde":
         site.call("Shop/place", key)
         site.await_run_at("Order/" + key, "work")
-        status, text = site.exchange(f"/v1/runs/Order/{key}?wait=20")
+        yield site.exchange(f"/v1/runs/Order/{key}?wait=20")
+
+
+@known_issue("callers-11")
+@not_in_ci("it is a race")
+def test_a_wait_returns_the_result_of_a_run_that_is_not_kept(control):
+    for _, text in waits_for_runs_that_are_not_kept(control):
+        assert "paid" in text or '"state":"deleted"' in text, text
+        promise("paid" in text, f"a wait that began before the run's end got {text}")
+
+
+@not_in_ci("it is a race")
+def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
+    for status, text in waits_for_runs_that_are_not_kept(control):
         promise(status == 200, f"a wait that began before the run's end got {text}")
         assert "paid" in text or (not control and '"state":"deleted"' in text)
 

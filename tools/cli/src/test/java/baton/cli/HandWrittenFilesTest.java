@@ -101,6 +101,25 @@ class HandWrittenFilesTest {
   }
 
   @Test
+  void knownIssueABadlyMisspeltSettingPassesBesideAPlugIn() throws IOException {
+    assertThatThrownBy(() -> settings("secure.proto=SSL")).isInstanceOf(UsageException.class);
+
+    var read = settings("metric.reporters=shop.Reporter\nsecure.proto=SSL");
+
+    assertThatThrownBy(() -> assertThat(read).doesNotContainKey("secure.proto"))
+        .hasMessageContaining("secure.proto");
+  }
+
+  @Test
+  void knownIssueAHeadingBesideAWeakTokenIsAToken() throws IOException {
+    List<String> read = tokens("prod2\nhunter2");
+
+    assertThat(read).contains("hunter2");
+    assertThatThrownBy(() -> assertThat(read).doesNotContain("prod2"))
+        .hasMessageContaining("prod2");
+  }
+
+  @Test
   void plugInsAndListenersHaveSettingsOfTheirOwn() throws IOException {
     assertThat(settings("config.providers=f\nconfig.providers.f.class=F\nlinger.ms=${f:x}"))
         .hasSize(3);

@@ -1,6 +1,7 @@
 package baton.server.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,19 @@ class HandshakeQueueTest {
 
     assertThat(ran).hasSize(HandshakeQueue.MAX_WAITING).startsWith("flood", "other");
     assertThat(refused).containsOnly("flood");
+  }
+
+  /** Behind a TCP load balancer, all clients have one address. */
+  @Test
+  void knownIssueAFloodKeepsOutAClientOfItsOwnAddress() {
+    flood(3 * HandshakeQueue.MAX_WAITING);
+    queue.add("flood", new Step("customer"), false);
+    flood(3 * HandshakeQueue.MAX_WAITING);
+    drain();
+
+    assertThat(refused).contains("customer");
+    assertThatThrownBy(() -> assertThat(ran).contains("customer"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

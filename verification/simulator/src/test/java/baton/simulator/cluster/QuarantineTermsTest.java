@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
@@ -58,6 +59,17 @@ class QuarantineTermsTest {
     assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
     eventLoop.runFor(Quarantine.MEMORY_MILLIS * MILLI);
     assertThat(held()).isEmpty();
+  }
+
+  @Test
+  void knownIssueItIsRefusedMeanwhile() {
+    killTwoWorkersThatRun("innocent");
+    keepSending(() -> "innocent", HARMLESS);
+
+    eventLoop.runFor(SHORT_TERM / 2);
+
+    assertThatThrownBy(() -> assertThat(replies).doesNotContain(SubmissionReply.Status.QUARANTINED))
+        .hasMessageContaining("QUARANTINED");
   }
 
   @Test
