@@ -41,7 +41,7 @@ class AdminClientTest {
     connection.timeoutSeconds = 4;
     try {
       assertThat(new AdminClient(connection).postHoweverLong("/deploy", new byte[0]))
-          .contains("done");
+          .isEqualTo("{\"message\":\"done\"}");
       assertThat(deploys).hasSize(1);
     } finally {
       worker.stop(0);

@@ -161,11 +161,23 @@ class RecordIdentityTest {
     assertAnswers(deploys, "jam");
   }
 
+  /** What is stored does not tell two equal records from two copies of one. */
+  @Test
+  void oneThatEqualsAnotherEntitysNeedsConsentAndThenGivesJavasAnswer() {
+    String source = unshared("", "").replace(", key().hashCode()", "");
+    Deploys deploys = stored(source);
+
+    assertNeedsConsent(deploys, source.formatted(CHANGE, CLASS));
+    assertThat(deploys.deploy(source.formatted(CHANGE, CLASS), "Line.objectIdentity")).isEmpty();
+    assertAnswers(deploys, "jam");
+  }
+
   private static void assertNeedsConsent(Deploys deploys, String source) {
     assertThat(deploys.deploy(source))
         .first()
         .asString()
-        .contains("Cart/", "--drop Line.objectIdentity");
+        .containsPattern("Cart/[ab]\\b")
+        .contains("--drop Line.objectIdentity");
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.util.Arrays;
@@ -42,8 +43,21 @@ final class DiskAudit {
           spare.keySet().equals(owned.keySet()), "the standbys have other keys than the owners");
       owned.forEach(
           (key, value) ->
-              require(Arrays.equals(value, spare.get(key)), "a standby differs on " + key));
+              require(
+                  isCopy(cluster, key, value, spare.get(key))
+                      || isCopy(cluster, key, spare.get(key), value),
+                  "a standby differs on " + key));
     }
+  }
+
+  /** A copy has the same bytes, but a record that a base has read may lack its internal call. */
+  static boolean isCopy(SimulatedCluster cluster, StateKey key, byte[] original, byte[] copy) {
+    return Arrays.equals(original, copy)
+        || (cluster.machines.stream()
+                .anyMatch(machine -> machine.disk.scannedKeys.contains(key.encode()))
+            && Arrays.equals(
+                RequestRecord.withoutInternalCall(new Change(key.encode(), original)).value(),
+                copy));
   }
 
   static Map<StateKey, byte[]> owned(SimulatedCluster cluster, LogOracle oracle) {
@@ -81,10 +95,7 @@ final class DiskAudit {
               Partitions.COUNT,
               change -> {
                 if (role.apply(assignment).get(change.partition())) {
-                  // Only the disks that were restored from a base have lost those calls.
-                  contents.put(
-                      StateKey.decode(change.key()),
-                      RequestRecord.withoutInternalCall(change).value());
+                  contents.put(StateKey.decode(change.key()), change.value());
                 }
               });
     }

@@ -190,7 +190,7 @@ public final class FaultSimulation {
     recover();
     oracle.checkReads();
     new ReplayAudit(seed, eventLoop, oracle.fingerprintKey())
-        .check(oracle.stretches(), releases, DiskAudit.owned(cluster, oracle));
+        .check(oracle.stretches(), releases, cluster, DiskAudit.owned(cluster, oracle));
     cluster.machines.forEach(SimulatedMachine::stop);
     require(
         eventLoop.counters.getOrDefault("replays_over_budget", 0L) == 0,

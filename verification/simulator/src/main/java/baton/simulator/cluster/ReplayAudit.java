@@ -3,16 +3,13 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.LogOracle.require;
 
 import baton.engine.batch.BatchPart;
-import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.scheduling.Ordering.CutPoint;
 import baton.engine.replay.ReplayCoordinator;
-import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +37,11 @@ final class ReplayAudit {
     this.fingerprintKey = fingerprintKey;
   }
 
-  void check(List<Stretch> history, List<Program> releases, Map<StateKey, byte[]> disks) {
+  void check(
+      List<Stretch> history,
+      List<Program> releases,
+      SimulatedCluster cluster,
+      Map<StateKey, byte[]> disks) {
     Map<StateKey, byte[]> stored = new HashMap<>();
     EventLoop own = new EventLoop(0, null); // Its counts must not pass for those of the cluster.
     SimulatedReplay replay =
@@ -69,13 +70,8 @@ final class ReplayAudit {
     stored.forEach(
         (key, value) ->
             require(
-                Arrays.equals(asCompacted(key, value), disks.get(key)),
+                DiskAudit.isCopy(cluster, key, value, disks.get(key)),
                 "a serial replay differs on " + key));
-  }
-
-  /** The form in which {@link DiskAudit} reads the disks. */
-  private static byte[] asCompacted(StateKey key, byte[] value) {
-    return RequestRecord.withoutInternalCall(new Change(key.encode(), value)).value();
   }
 
   /**

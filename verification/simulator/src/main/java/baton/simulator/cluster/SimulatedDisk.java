@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** A disk that can go back to any earlier moment, even one in the middle of a write. */
@@ -40,6 +42,9 @@ final class SimulatedDisk implements Disk {
 
   /** A copy of the disk, by its cluster. */
   final Map<Long, Copy> setAside = new TreeMap<>();
+
+  /** What has been read for a base or a fill, even if the disk has since been emptied. */
+  final Set<byte[]> scannedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
   /** Of the jobs that write. */
   final JobStall stall = new JobStall();
@@ -110,6 +115,7 @@ final class SimulatedDisk implements Disk {
         for (int i = 0; i < KEYS_IN_A_SCAN_STEP && !left.isEmpty(); i++) {
           Map.Entry<byte[], byte[]> next = left.remove();
           if (isVisited(next.getValue(), contents.get(next.getKey()))) {
+            scannedKeys.add(next.getKey());
             visitor.accept(new Change(next.getKey(), contents.get(next.getKey())));
           }
         }

@@ -116,8 +116,7 @@ class BasesTest {
             .with("minBytesBetweenBases", 4_096)
             .with("trimMillis", 100)
             .with("maxUncutBytes", 64 << 10)
-            .with("baseBytesPerSecond", 64 << 10)
-            .with("coldStartMillis", 0);
+            .with("baseBytesPerSecond", 64 << 10);
     SimulatedCluster cluster =
         new SimulatedCluster(
             eventLoop, settings, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
@@ -137,6 +136,8 @@ class BasesTest {
     assertThat(last.base().number()).isPositive();
 
     SimulatedMachine empty = cluster.addMachine();
+    // It starts alone on an empty disk, and would first wait for a witness.
+    empty.settings = () -> settings.with("coldStartMillis", 0);
     for (SimulatedMachine each : List.of(machine, empty)) {
       each.start();
       assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();

@@ -60,6 +60,12 @@ abstract class ClusterFixture {
     assertThat(clients.openCount())
         .as("every question that was sent")
         .isEqualTo(clients.unsentCount() + clients.justRepeatedCount());
+    if (clients.justRepeatedCount() > 0) {
+      assertThat(eventLoop.runUntil(() -> clients.justRepeatedCount() == 0, 3 * SECOND)).isTrue();
+      assertThat(clients.openCount())
+          .as("a repeat is answered at once")
+          .isEqualTo(clients.unsentCount());
+    }
     if (clients.openCount() > 0) {
       assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 2 * SECOND + micros / 2))
           .isTrue();

@@ -24,9 +24,7 @@ class DroppedTailTest {
   private final EventLoop eventLoop = new EventLoop(1, null);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          eventLoop,
-          Settings.DEFAULT.with("coldStartMillis", 0),
-          new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+          eventLoop, Settings.DEFAULT, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
   private final Log log = cluster.log.connect(() -> false, () -> {});
   private final SimulatedMachine first = cluster.addMachine();
 
@@ -65,6 +63,8 @@ class DroppedTailTest {
     long number = logState().snapshot().orElseThrow().number();
     first.stop();
     SimulatedMachine second = cluster.addMachine();
+    // It starts alone on an empty disk, and would first wait for a witness.
+    second.settings = () -> Settings.DEFAULT.with("coldStartMillis", 0);
     second.start();
 
     readAndReplaceLastWith(new LeaderProbe());

@@ -14,7 +14,9 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -41,6 +43,9 @@ class GapRecoveryTest {
     }
     start();
     Runnable takeTheBatchesOut = cluster.log.copy();
+    Map<SimulatedDisk, byte[]> notes = new HashMap<>();
+    cluster.machines.forEach(
+        machine -> notes.put(machine.disk, machine.disk.acknowledgment().orElse(null)));
     cluster.log.takeDown(Streams.CATALOG, 2 * SECOND); // So that no snapshot follows.
     List<SubmissionReply> first = List.of(call(0), call(1), call(2), call(3));
     cluster.machines.forEach(SimulatedMachine::stop);
@@ -48,7 +53,7 @@ class GapRecoveryTest {
     assertThat(ran).hasSize(4);
     takeTheBatchesOut.run();
     // In the history that is staged below, the first call was never acknowledged.
-    cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
+    notes.forEach(SimulatedDisk::writeAcknowledgment);
     Batch last = ran.getLast().batch();
     Batch next =
         last.movedTo(

@@ -24,7 +24,7 @@ class LeadersLimitTest {
   @BeforeEach
   void startTheLargeOne() {
     small.heapBytes = 512 << 20;
-    small.settings = () -> Settings.DEFAULT.with("coldStartMillis", 0);
+    small.settings = () -> Settings.DEFAULT;
     large.start();
     awaitMembers(1);
   }
@@ -44,6 +44,8 @@ class LeadersLimitTest {
   void itMayLeadAndStopsOnceSuchALeaderTakesOver() {
     large.stop();
     small.start();
+    eventLoop.runFor(
+        1_000L * Settings.DEFAULT.membership().coldStartMillis()); // Its wait for a witness.
     awaitMembers(1);
     large.start();
     awaitMembers(2);

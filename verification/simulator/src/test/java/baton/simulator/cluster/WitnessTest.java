@@ -50,6 +50,13 @@ class WitnessTest {
 
   @BeforeEach
   void runPastACopyOfTheLog() {
+    // With its disk, it must never need that wait cut short.
+    witness.settings =
+        () ->
+            witness.disk.keyCount() == 0
+                ? cluster.settings
+                : cluster.settings.with(
+                    "coldStartMillis", Settings.DEFAULT.membership().coldStartMillis());
     serve(witness, 2);
     putTheLogBack = cluster.log.copy();
     serve(witness, 3);
