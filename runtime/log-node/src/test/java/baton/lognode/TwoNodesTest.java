@@ -122,7 +122,8 @@ class TwoNodesTest {
     nodes.awaitServing(gone);
     nodes.awaitInSync(0, 1, 2);
     nodes.awaitOutput("Log node " + parts.getLast() + " has its pledge back");
-    Thread.sleep(2_000); // The third has its receipts too.
+    Thread.sleep(2_000);
+    awaitReceipt(gone, parts.getLast());
     nodes.kill(parts.getFirst()); // The third node makes a majority again.
     writers.assertNothingLost();
     assertThat(nodes.output()).doesNotContain("lacks the committed records");
@@ -239,6 +240,12 @@ class TwoNodesTest {
       boolean isHeard =
           given.isGivenTo(holder) && pledgeOf(holder).receiptFor(giver).serial() == given.serial();
       steadyPolls = isHeard ? steadyPolls + 1 : 0;
+    }
+  }
+
+  private void awaitReceipt(int holder, int node) throws InterruptedException {
+    while (pledgeOf(holder).receiptFor(node).serial() != pledgeOf(node).serial()) {
+      Thread.sleep(50);
     }
   }
 

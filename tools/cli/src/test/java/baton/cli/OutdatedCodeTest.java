@@ -32,7 +32,7 @@ class OutdatedCodeTest {
     String cluster = " --dir " + folder.resolve("cluster");
     int port = FreePorts.run(1_000);
     String up = "cluster up %s --workers 2 --worker-memory 700 --port " + port + cluster;
-    String call = "call Library/main.loans --timeout 3" + cluster;
+    String call = "call Library/main.loans" + cluster;
     try {
       assertThat(run(up.formatted(edited) + " --log-only")).isEmpty();
       // Later positions have aborts, whose replies hold a trace that only `baton dev` replays.
@@ -40,7 +40,8 @@ class OutdatedCodeTest {
           .doesNotContain("baton:");
 
       assertThat(run(up.formatted(edited))).contains("take no calls", "the same class files");
-      assertThat(run(call)).contains("baton deploy APP");
+      // The call tries until its time is up, and must have heard one refusal by then.
+      assertThat(run(call + " --timeout 15")).contains("baton deploy APP");
       assertThat(run("inspect Member/ada" + cluster)).isEmpty();
       assertThat(run("deploy " + edited + cluster)).contains("the same class files");
       String anyway = "deploy " + edited + " --edited --dry-run" + cluster;

@@ -28,7 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(30)
 class Http2Test extends ServerFixture {
-  private static final Duration BRIEF = Duration.ofMillis(300);
+  /** A prompt request must arrive within it too, even on a busy machine. */
+  private static final Duration BRIEF = Duration.ofSeconds(2);
+
   private static final Duration LONG = Duration.ofMinutes(5);
   private static final String SAY = "/v1/call/Echo/say";
 
