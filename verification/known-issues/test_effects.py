@@ -4,7 +4,7 @@ import time
 
 from harness.network import connections, dropping
 from marks import known_issue, not_in_ci, promise
-from rig import Site, app, jar, receiver, response, settings, wait
+from rig import Site, app, baton, jar, receiver, response, settings, wait
 
 MAILER = """
   public record Mail(Mailer of, int number) implements Effect<Void> { public void onAnswer(Void nothing) { of.count(); } }
@@ -150,3 +150,21 @@ def test_an_image_of_a_disk_sends_no_effects(control):
         del worker.flags[:2]
     site.up().call("Shop/mail", "test", 1)
     promise(not wait(lambda: "test" in senders, 10 if control else 120), "the image sent a test's mail to the real provider")
+
+
+@known_issue("restored-effect")
+def test_an_effect_that_is_sent_anew_after_a_restore_keeps_its_id(control):
+    ids = []
+    site = Site(app(MAILER), "--effect", "Mail=" + receiver(lambda event: ids.append(event["id"]) or response(500))).up()
+    worker, = site.workers
+    baton("backup", "--log", site.log, "-o", "backup")
+    site.call("Shop/mail", "m", 1, id="mail")
+    first, *_ = wait(lambda: ids)
+    worker.kill()
+    if not control:
+        worker.wipe()
+        baton("restore", "backup", "--log", site.log)
+    site.up().call("Shop/mail", "m", 1, id="mail")
+    ids.clear()
+    assert wait(lambda: ids)
+    promise(ids[0] == first, "the retry of one request sent its effect under a second ID")

@@ -62,22 +62,30 @@ def trickle(site):
     background(calls)
 
 
-@not_in_ci("a purge has deadlines")
-def test_a_purge_erases_a_key_that_has_left_an_index(control):
-    erase_from_an_index(control, app("""
-      static final Index<Integer> BY_EMAIL = Index.named("byEmail");
-      @Workflow public static void join(String email) { BY_EMAIL.add(email, 1); }
-      @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }"""))
+INDEX = """
+  static final Index<Integer> BY_EMAIL = Index.named("byEmail");
+  @Workflow public static void join(String email) { BY_EMAIL.add(email, 1); }
+  @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }"""
 
 
 @known_issue("guards-13")
 @not_in_ci("a purge has deadlines")
-def test_it_does_so_under_the_same_code_as_0_3_0_compiled_it(control):
-    erase_from_an_index(control, str(Path(__file__).with_name("index-0.3.0.jar")))
+def test_a_purge_erases_a_key_that_left_an_index_under_0_3_0(control):
+    """The backup is of 0.3.0's `baton dev`, after the calls of the next test. The control takes the remedy."""
+    site, erased = Site(app(INDEX), "--edited"), "maria.gonzalez@example.com"
+    baton("restore", Path(__file__).with_name("index-0.3.0"), "--log", site.log)
+    site.up()
+    assert wait(lambda: stored(site.folder, erased))
+    for number in range(20 if control else 0):
+        site.call("Shop/erase", f"z{number:03}@example.com")
+    purge(site)
+    purge(site)
+    promise(not stored(site.folder, erased), "the address is in the files after two purges")
 
 
-def erase_from_an_index(control, application):
-    site = Site(application).up()
+@not_in_ci("a purge has deadlines")
+def test_a_purge_erases_a_key_that_has_left_an_index(control):
+    site = Site(app(INDEX)).up()
     # The first split of a node falls between these two.
     neighbour, erased = "maria.gonzalez@example.co", "maria.gonzalez@example.com"
     for email in [*(f"a{i:03}@example.com" for i in range(10 if control else 111)), neighbour, erased,
@@ -295,6 +303,7 @@ def test_an_export_leaves_out_a_librarys_transient_field(control):
     """) + ":library").up()
     site.call("Shop/open")
     site.get("/v1/admin/entities/Session")  # Returns after a snapshot.
-    exported = baton("export", "--log", site.log)
+    baton("export", "--log", site.log, "-o", "export")
+    exported = subprocess.getoutput("find export -type f -exec zcat -f {} +")
     assert "ann" in exported, exported
     promise("tulip" not in exported, exported)
