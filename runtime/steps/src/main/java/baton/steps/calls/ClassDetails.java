@@ -23,18 +23,19 @@ import java.util.function.Supplier;
  */
 public final class ClassDetails {
   /** The more specific come first. */
-  private static final List<Class<?>> INTERFACES =
-      List.of(
-          List.class,
-          SortedSet.class,
-          Set.class,
-          Deque.class,
-          Queue.class,
-          Collection.class,
-          SortedMap.class,
-          Map.class,
-          Charset.class,
-          Map.Entry.class);
+  // An array, since a list would allocate an iterator for each part of a result.
+  private static final Class<?>[] INTERFACES = {
+    List.class,
+    SortedSet.class,
+    Set.class,
+    Deque.class,
+    Queue.class,
+    Collection.class,
+    SortedMap.class,
+    Map.class,
+    Charset.class,
+    Map.Entry.class
+  };
 
   private final Supplier<String> pointer;
   private final BiConsumer<String, String> details;
