@@ -7,6 +7,7 @@ import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
 import baton.simulator.cluster.FaultSimulation;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -77,8 +78,14 @@ class FaultCampaignTest {
     CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
-    assertThat(RARE_PATHS.strip().split("\\s+"))
-        .allMatch(path -> report.totals().getOrDefault(path, 0L) > 0);
+    // Some paths are met only a few times in 2,000 seeds, and any new message draws them anew.
+    List<String> unmet = unmetIn(report, List.of(RARE_PATHS.strip().split("\\s+")));
+    for (int first = 2_000; !unmet.isEmpty() && first < 12_000; first += 500) {
+      CampaignResults<String> more = new FaultCampaign().run(Seeds.from(first, 500));
+      assertThat(more.failures()).isEmpty();
+      unmet = unmetIn(more, unmet);
+    }
+    assertThat(unmet).isEmpty();
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
@@ -167,5 +174,9 @@ class FaultCampaignTest {
   @Test
   void timersThatWaitForAClockThatStandsStillKeepNoWorkerFromJoining() {
     assertThat(new FaultCampaign().withPending().run(Seeds.only(989)).failures()).isEmpty();
+  }
+
+  private static List<String> unmetIn(CampaignResults<String> report, List<String> paths) {
+    return paths.stream().filter(path -> report.totals().getOrDefault(path, 0L) == 0).toList();
   }
 }

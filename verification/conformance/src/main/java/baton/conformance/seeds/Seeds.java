@@ -23,14 +23,17 @@ public final class Seeds {
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
   public static Seeds first(long count) {
-    Seeds seeds = new Seeds();
-    seeds.count = count;
-    return seeds;
+    return from(0, count);
   }
 
   public static Seeds only(long seed) {
+    return from(seed, 1);
+  }
+
+  public static Seeds from(long first, long count) {
     Seeds seeds = new Seeds();
-    seeds.first = seed;
+    seeds.first = first;
+    seeds.count = count;
     return seeds;
   }
 
