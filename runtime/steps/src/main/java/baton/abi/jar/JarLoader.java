@@ -19,10 +19,10 @@ public final class JarLoader extends ResourceLoader {
   /** A few megabytes of jar can unpack to gigabytes, so more than this needs a heap to match. */
   private static final int ALWAYS_UNPACKED_BYTES = 32 << 20;
 
-  private static final int HEAP_PER_BYTE_TO_LOAD = 4;
+  static final int HEAP_PER_BYTE_TO_LOAD = 4;
 
   /** A review loads both versions several times, beside the one that is running. */
-  private static final int HEAP_PER_BYTE_TO_DEPLOY = 16;
+  static final int HEAP_PER_BYTE_TO_DEPLOY = 16;
 
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 

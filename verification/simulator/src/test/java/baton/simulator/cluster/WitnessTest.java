@@ -50,7 +50,7 @@ class WitnessTest {
 
   @BeforeEach
   void runPastACopyOfTheLog() {
-    // With its disk, it must never need that wait cut short.
+    // As a member with its disk, it must never need that wait cut short.
     witness.settings =
         () ->
             witness.disk.keyCount() == 0
@@ -510,6 +510,7 @@ class WitnessTest {
 
     markTheLogAsRestored();
     serve(cluster.addMachine(), 1);
+    witness.settings = () -> cluster.settings; // It is no member any more, so it would wait too.
     serve(witness, 1);
   }
 
@@ -834,6 +835,7 @@ class WitnessTest {
     long held = latest().number();
     SimulatedMachine other = cluster.addMachine();
     serve(other, 40);
+    witness.settings = () -> cluster.settings; // It is no member any more, so it would wait too.
     serve(witness, 1);
 
     cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
