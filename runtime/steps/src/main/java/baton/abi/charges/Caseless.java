@@ -10,11 +10,11 @@ import java.util.Comparator;
  * takes hundreds of times as long as comparing them.
  */
 public final class Caseless {
-  /** The fixed price of a comparison covers one that ends within its first block. */
+  /** The fixed price of a comparison covers fewer equal characters than this. */
   private static final int BLOCK_CHARACTERS = 32;
 
   private static final int TICKS_PER_EQUAL_BLOCK = 8;
-  private static final int TICKS_PER_CONVERTED_BLOCK = 256;
+  private static final int TICKS_PER_CONVERTED_CHARACTER = 8;
 
   private static final Comparator<String> METERED_ORDER =
       (first, second) -> {
@@ -40,18 +40,18 @@ public final class Caseless {
     if (!(first instanceof String one && second instanceof String other)) {
       return;
     }
-    int end = Math.min(one.length(), other.length()) - BLOCK_CHARACTERS;
-    for (int at = 0; at < end; ) {
-      boolean splitsAPair = Character.isHighSurrogate(one.charAt(at + BLOCK_CHARACTERS - 1));
-      int length = BLOCK_CHARACTERS + (splitsAPair ? 1 : 0);
-      if (one.regionMatches(at, other, at, length)) {
-        meter.spendTicks(TICKS_PER_EQUAL_BLOCK);
-      } else if (one.regionMatches(true, at, other, at, length)) {
-        meter.spendTicks(TICKS_PER_CONVERTED_BLOCK);
-      } else {
-        return;
+    int end = Math.min(one.length(), other.length());
+    int at = 0;
+    for (; at < end; at++) {
+      if (one.charAt(at) != other.charAt(at)) {
+        int from = at > 0 && Character.isLowSurrogate(one.charAt(at)) ? at - 1 : at;
+        int length = at + 1 - from;
+        if (!one.regionMatches(true, from, other, from, length)) {
+          break;
+        }
+        meter.spendTicks((long) TICKS_PER_CONVERTED_CHARACTER * length);
       }
-      at += length;
     }
+    meter.spendTicks((long) TICKS_PER_EQUAL_BLOCK * (at / BLOCK_CHARACTERS));
   }
 }

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -39,8 +38,8 @@ class CaselessPricesTest {
                 case "own" -> { var table = new Table(); table.add(a); table.add(b); table.sort(order); }
                 case "equalArrays" -> Arrays.equals(new String[] {a}, new String[] {b}, order);
                 case "copyOnWrite" -> new java.util.concurrent.CopyOnWriteArrayList<>(List.of(a, b)).sort(order);
-                case "short" -> {
-                  String c = a.substring(0, 32), d = b.substring(0, 32);
+                case "short", "shortAndUnequal" -> {
+                  String c = a.substring(0, 32), d = way.equals("short") ? b.substring(0, 32) : b.substring(0, 31) + "!";
                   for (int i = 0; i < a.length(); i += 32) order.compare(c, d);
                 }
                 case "array" -> Arrays.sort(new String[] {a, b}, order);
@@ -87,6 +86,8 @@ class CaselessPricesTest {
         "own",
         "copyOnWrite",
         "equalArrays",
+        "short",
+        "shortAndUnequal",
         "array",
         "search",
         "max",
@@ -95,7 +96,7 @@ class CaselessPricesTest {
         "compareToIgnoreCase",
         "equalsIgnoreCase"
       })
-  void aLoopOverLongTextsRunsOutOfTurns(String way) {
+  void aLoopOfComparisonsRunsOutOfTurns(String way) {
     assertThat(compare(way, 0x416, 2)).isEqualTo("0");
     assertThat(compare(way, 0x416, 100)).contains("loop turns");
   }
@@ -115,16 +116,6 @@ class CaselessPricesTest {
   @ValueSource(booleans = {true, false})
   void aListOfOnesOwnGetsTheOrderItself(boolean isDirect) {
     assertThat(limitedWorker().run("keepsItsOrder", "[" + isDirect + "]")).isEqualTo("true");
-  }
-
-  /** In docs/known-issues.md. */
-  @Test
-  void knownIssueShortTextsAreTooCheap() {
-    String outcome = compare("short", 0x416, 100);
-
-    assertThat(compare("short", 0x416, 2)).isEqualTo("0");
-    assertThatThrownBy(() -> assertThat(outcome).contains("loop turns"))
-        .isInstanceOf(AssertionError.class);
   }
 
   private static String compare(String way, int letter, int times) {
