@@ -182,7 +182,6 @@ def test_a_small_field_that_is_added_to_millions_of_objects_fills_no_heap(contro
     promise(reply, "it neither committed nor aborted")
 
 
-@known_issue("meters-3")
 @not_in_ci(FILLS_HEAPS)
 def test_a_call_that_keeps_copies_on_a_small_heap_aborts_for_good(control):
     site = Site(app("""
@@ -202,6 +201,27 @@ def test_a_call_that_keeps_copies_on_a_small_heap_aborts_for_good(control):
     reply = site.reply("Shop/keep", 2 if control else 90_000, seconds=20)
     assert not deaths(site)
     promise(reply, "it neither committed nor aborted")
+
+
+@not_in_ci(FILLS_HEAPS)
+def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(control):
+    source = """
+      static final class Product { %s }
+      static final class Shelf extends Entity {
+        final Product[] products;
+        Shelf(int count) { super("s" + count); products = new Product[count]; Arrays.setAll(products, i -> new Product()); }
+      }
+      @Workflow public static void open(int count) { new Shelf(count); }
+      @Workflow public static int count(int count) { return Entity.get(Shelf.class, "s" + count).products.length; }
+    """
+    site = Site(app(source % ""), *NO_EVICTIONS, workers=2, heap_megabytes=400).up()
+    counts = [size + n for size in ((300, 800) if control else (30_000, 80_000, 150_000)) for n in range(3)]
+    for count in counts:
+        site.call("Shop/open", count)
+    assert site.deploy(app(source % "".join(f"long[] sold{n} = new long[24];" for n in range(6))))
+    for count in counts:
+        promise(site.reply("Shop/count", count, seconds=40), f"the call for {count} products neither committed nor aborted")
+    promise_enough_memory(site)
 
 
 @not_in_ci(NEEDS_KAFKA)
@@ -279,7 +299,6 @@ def test_small_workers_outlive_the_replay_of_a_large_workers_request(control):
     assert control or site.lines("replaying"), "a snapshot always came before the kill"
 
 
-@known_issue("heaps-6")
 @not_in_ci(FILLS_HEAPS)
 def test_a_large_workers_request_may_change_many_entities_of_small_ones(control):
     site = Site(app(CELLS), *NO_EVICTIONS, workers=3, heap_megabytes=1024 if control else 150)

@@ -91,6 +91,7 @@ public final class Overlay {
   public List<Change> cut() {
     OverlayLayer closed = layersNewestFirst[0];
     closed.index();
+    closed.cutBytes = openBytes;
     OverlayLayer[] layers = new OverlayLayer[layersNewestFirst.length + 1];
     layers[0] = new OverlayLayer(closed.size());
     System.arraycopy(layersNewestFirst, 0, layers, 1, layersNewestFirst.length);
@@ -98,6 +99,13 @@ public final class Overlay {
     cutBytesOldestFirst.add(openBytes);
     openBytes = 0;
     return closed;
+  }
+
+  /** An upper bound on the size of a cut. */
+  public static long bytesOf(List<Change> cut) {
+    return cut instanceof OverlayLayer layer
+        ? layer.cutBytes
+        : cut.stream().mapToLong(Change::sizeBytes).sum();
   }
 
   /** Picks some changes of a cut, with their cache misses overlapped. Any thread may call it. */

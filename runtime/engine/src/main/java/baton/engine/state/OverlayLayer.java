@@ -45,6 +45,9 @@ final class OverlayLayer extends AbstractList<Change> implements RandomAccess {
   @SuppressWarnings("unused")
   private long prefetched;
 
+  /** What had been put into it when it was cut. */
+  long cutBytes;
+
   OverlayLayer(int expectedCount) {
     addresses = new LongArrayList(expectedCount);
     slots = new long[Integer.highestOneBit(Math.max(4, expectedCount)) * 4];

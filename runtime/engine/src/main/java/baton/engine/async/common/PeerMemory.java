@@ -27,8 +27,8 @@ public record PeerMemory(
     return smallerHeapBytes / 32;
   }
 
-  /** How much one request may change at one owner, which holds that twice until a snapshot. */
+  /** How much one request may change at one owner, which holds that until a snapshot. */
   public long maxWrittenBytes() {
-    return smallerHeapBytes / 8 * 3;
+    return smallerHeapBytes / 16 * 9;
   }
 }

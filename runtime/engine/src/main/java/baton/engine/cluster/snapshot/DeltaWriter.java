@@ -13,6 +13,8 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.storage.PackedDelta;
+import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.StreamedDelta;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
@@ -22,11 +24,13 @@ import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import baton.engine.cluster.wire.WireFrame;
 import baton.engine.state.Change;
+import baton.engine.state.Overlay;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Writes this worker's part of each snapshot: the changes since the last one (a delta). It appends
@@ -45,6 +49,9 @@ public final class DeltaWriter {
    * manifests, but a few workers with huge deltas should not wait long for each other.
    */
   private static final int LONGEST_TURN_MILLIS = 30;
+
+  /** A delta of over one part in so many of the heap is not also held in its compressed form. */
+  private static final int HEAP_PARTS_FOR_STREAMING = 4;
 
   /** A delta that waits for its turn at the log. */
   private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
@@ -118,6 +125,10 @@ public final class DeltaWriter {
       storedNumber = number - 1;
     }
     cutNumber = number;
+    if (Overlay.bytesOf(changes) > platform.heapBytes() / HEAP_PARTS_FOR_STREAMING) {
+      stream(number, new StreamedDelta(changes, disk.hashSeed(), standbys));
+      return;
+    }
     GainedCopies copies = gained;
     jobs.insist(_ -> pack(number, changes, copies), packed -> send(number, packed));
   }
@@ -134,7 +145,8 @@ public final class DeltaWriter {
 
   public void tick() {
     if (turn != null && (isHurried || clock.realMillis() >= turn.dueMillis())) {
-      append(turn.number(), turn.chunks());
+      List<Chunk> chunks = turn.chunks();
+      append(turn.number(), stream -> Chunk.appendAll(log, stream, chunks));
       turn = null;
     }
   }
@@ -159,6 +171,12 @@ public final class DeltaWriter {
     }
   }
 
+  /** Its standbys get no copy, and read it from the log. */
+  private void stream(long number, StreamedDelta delta) {
+    localStore.hold(new HeldDelta(generation, number, owned, List.of(), null, delta));
+    append(number, stream -> delta.appendTo(log, stream));
+  }
+
   private void send(long number, Packed packed) {
     packed
         .copiesByAddress()
@@ -166,7 +184,12 @@ public final class DeltaWriter {
     List<Chunk> chunks = packed.chunks();
     localStore.hold(
         new HeldDelta(
-            generation, number, owned, chunks.stream().map(Chunk::bytes).toList(), packed.delta()));
+            generation,
+            number,
+            owned,
+            chunks.stream().map(Chunk::bytes).toList(),
+            packed.delta(),
+            null));
     long bytes = bytesOf(chunks);
     telemetry.count("delta_bytes", bytes);
     turn = new Turn(clock.realMillis() + waitMillis(bytes), number, chunks);
@@ -185,10 +208,10 @@ public final class DeltaWriter {
     return allMillis * channel.self() / workerCount - Settings.TICK_MILLIS;
   }
 
-  private void append(long number, List<Chunk> chunks) {
+  private void append(long number, IntFunction<List<SnapshotPart>> toStream) {
     int choice = channel.self();
     jobs.insist(
-        failures -> Chunk.appendAll(log, Streams.state(choice + failures), chunks),
+        failures -> toStream.apply(Streams.state(choice + failures)),
         parts -> {
           unsent = new Report(Task.DELTA, number, parts, disk.lastingBytes(owned));
           diskProgressed();

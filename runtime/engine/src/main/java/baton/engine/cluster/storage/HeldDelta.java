@@ -10,17 +10,25 @@ import java.util.List;
  *
  * @param chunks the bytes of each {@link Chunk}
  * @param own null unless this worker packed them
+ * @param streamed if not null, it takes the place of the chunks
  */
 public record HeldDelta(
-    long generation, long number, BitSet partitions, List<byte[]> chunks, PackedDelta own) {
+    long generation,
+    long number,
+    BitSet partitions,
+    List<byte[]> chunks,
+    PackedDelta own,
+    StreamedDelta streamed) {
   /** One that another worker has sent. */
   public HeldDelta(long generation, long number, BitSet partitions, List<byte[]> chunks) {
-    this(generation, number, partitions, chunks, null);
+    this(generation, number, partitions, chunks, null, null);
   }
 
   /** Blocks while it writes the changes to those of its partitions. */
   void writeTo(Disk disk, BitSet wanted) {
-    if (own != null && wanted.equals(partitions)) {
+    if (streamed != null) {
+      streamed.writeTo(disk, wanted);
+    } else if (own != null && wanted.equals(partitions)) {
       own.writeTo(disk);
     } else {
       Chunk.writeAll(chunks, wanted, disk);

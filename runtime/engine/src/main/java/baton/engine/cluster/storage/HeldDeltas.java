@@ -55,6 +55,7 @@ final class HeldDeltas {
 
   /** Keeps only the compressed form, so that an ended generation's overlay can be collected. */
   void dropUncompressed() {
+    deltas.removeIf(it -> it.streamed() != null);
     deltas.replaceAll(
         it -> new HeldDelta(it.generation(), it.number(), it.partitions(), it.chunks()));
   }

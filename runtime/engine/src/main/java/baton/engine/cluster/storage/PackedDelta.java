@@ -52,6 +52,10 @@ public final class PackedDelta {
     }
   }
 
+  List<Chunk> chunks() {
+    return shares.values().stream().flatMap(share -> share.chunks.stream()).toList();
+  }
+
   public List<Chunk> chunksOf(int standby) {
     return shares.get(standby) instanceof Share share ? share.chunks : List.of();
   }
