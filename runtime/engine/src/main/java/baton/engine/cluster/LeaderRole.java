@@ -43,6 +43,7 @@ final class LeaderRole {
   private final MemberChannel channel;
   private final ControlLogWriter controlLog;
   private final Ordering ordering;
+  private final LargestWorkerWait largestWorkerWait;
   private final SnapshotCoordinator snapshotCoordinator;
   private final QuarantineCoordinator quarantine;
   private final Reconfigurator reconfigurator;
@@ -97,6 +98,7 @@ final class LeaderRole {
             quarantine::latest,
             initialState.snapshot(),
             initialState.logState().unfinishedBase());
+    largestWorkerWait = new LargestWorkerWait(ordering, settings.membership().expectedWorkers());
     reconfigurator =
         new Reconfigurator(
             services.self(),
@@ -195,6 +197,7 @@ final class LeaderRole {
     } else if (going) {
       snapshotCoordinator.tick();
       quarantine.tick(clock.now() - goingSince);
+      largestWorkerWait.tick(channel.roster(), clock.now() - goingSince, reconfigurator::renew);
       reconfigurator.tick(
           snapshotCoordinator.latest(), ordering.progress().ranPosition() - firstPosition);
       reconfigurator
@@ -226,7 +229,9 @@ final class LeaderRole {
       return;
     }
     Roster plan = reconfigurator.readyPlan().get();
-    if (drain() && handover.isDue(settings.membership().heartbeatMillis())) {
+    if (largestWorkerWait.prepareFor(plan)
+        && drain()
+        && handover.isDue(settings.membership().heartbeatMillis())) {
       handOver(plan);
     }
   }

@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -140,6 +139,19 @@ class LargeWorkerTest {
   }
 
   @Test
+  void writesOfHalfAnOwnersHeapAreCommittedAndStored() {
+    small.forEach(machine -> machine.heapBytes = 6 << 20);
+    form();
+    SubmissionReply first = call("a");
+    assertThat(first).isNotNull();
+    eventLoop.runFor(5 * SECOND);
+
+    small.forEach(this::restart);
+
+    assertThat(call("a").body()).isEqualTo(first.body());
+  }
+
+  @Test
   void aCallThatEmptiesItsEntitiesFitsAnyOwner() {
     small.forEach(machine -> machine.heapBytes = 4 << 20);
     form();
@@ -168,16 +180,51 @@ class LargeWorkerTest {
   }
 
   @Test
-  void knownIssueALargeWorkerThatHasGoneForGoodIsAwaitedForEver() {
+  void aLargeWorkerThatIsRemovedIsNotAwaited() {
+    formExpecting(2);
+    letTheLargeOneLeave();
+
+    assertThat(call("a").status()).isEqualTo(SubmissionReply.Status.ABORTED);
+  }
+
+  @Test
+  void oneThatMayOnlyBeRestartingIs() {
+    formExpecting(1);
+    letTheLargeOneLeave();
+
+    assertThat(call("a")).isNull();
+  }
+
+  @Test
+  void oneThatIsExpectedIsAwaitedForAsLongAsItTakes() {
     form();
+    letTheLargeOneLeave();
+    eventLoop.runFor(620 * SECOND);
+
+    assertThat(call("a")).isNull();
+  }
+
+  @Test
+  void anyOtherThatHasCrashedIsAwaitedForTenMinutes() {
+    formExpecting(2);
+    large.stop();
+
+    eventLoop.runFor(580 * SECOND);
+    assertThat(call("a")).isNull();
+    eventLoop.runFor(40 * SECOND);
+    assertThat(call("a").status()).isEqualTo(SubmissionReply.Status.ABORTED);
+  }
+
+  private void formExpecting(int workerCount) {
+    cluster.settings = cluster.settings.with("expectedWorkers", workerCount);
+    form();
+  }
+
+  private void letTheLargeOneLeave() {
     large.process().orElseThrow().post(worker -> worker.leave(() -> {}));
     eventLoop.runFor(20 * SECOND);
     large.stop();
     eventLoop.runFor(60 * SECOND);
-    SubmissionReply reply = call("a");
-
-    assertThatThrownBy(() -> assertThat(reply).as("the abort").isNotNull())
-        .hasMessageContaining("the abort");
   }
 
   private SubmissionReply killAfterALargeCall(long smallHeapBytes) {

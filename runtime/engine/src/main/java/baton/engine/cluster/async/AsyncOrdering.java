@@ -262,8 +262,16 @@ final class AsyncOrdering implements Ordering {
     }
   }
 
-  private boolean lacksLargestWorker() {
-    return budgets.get(largestWorker).isClearlyBelow(largestKnownWorker.budgetBytes());
+  @Override
+  public boolean lacksLargestWorker() {
+    return choice != null
+        && budgets.get(largestWorker).isClearlyBelow(largestKnownWorker.budgetBytes());
+  }
+
+  @Override
+  public void forgetLargestWorker(Runnable committed) {
+    largestKnownWorker = LargestWorker.NONE;
+    controlLog.record(List.of(largestKnownWorker), committed);
   }
 
   @Override

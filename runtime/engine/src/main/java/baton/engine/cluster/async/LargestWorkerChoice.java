@@ -10,8 +10,8 @@ final class LargestWorkerChoice {
   private LargestWorkerChoice() {}
 
   /**
-   * The logged one stands for as long as it is away and no member is as large. Only an operator can
-   * lower it, by starting that worker with less memory.
+   * The logged one stands for as long as it is away and no member is as large, unless the leader
+   * has given up waiting for it.
    */
   static LargestWorker after(LargestWorker logged, SortedMap<String, MemoryBudget> byName) {
     String name =

@@ -151,9 +151,19 @@ public final class Reconfigurator {
   public void raiseVersion() {
     if (roster.newestVersion() > roster.version()
         && roster.obstacleToRise(settings.expectedWorkers()).isEmpty()
-        && leavers.isEmpty()
-        && readyPlan().isEmpty()) {
-      plan = roster.withVersion(roster.newestVersion());
+        && leavers.isEmpty()) {
+      planAtOnce(roster.withVersion(roster.newestVersion()));
+    }
+  }
+
+  /** Sees to it that a new generation begins, even if nothing changes. */
+  public void renew() {
+    planAtOnce(roster);
+  }
+
+  private void planAtOnce(Roster next) {
+    if (readyPlan().isEmpty()) {
+      plan = next;
       gains.clear();
       cold.clear();
     }

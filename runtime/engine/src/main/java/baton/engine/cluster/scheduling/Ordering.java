@@ -41,6 +41,12 @@ public interface Ordering {
   /** The last that has been recorded. */
   LargestWorker largestKnownWorker();
 
+  /** Whether no member is as large as that one. */
+  boolean lacksLargestWorker();
+
+  /** Records that no worker is awaited, and calls back if and when that is committed. */
+  void forgetLargestWorker(Runnable committed);
+
   /** It covers every manifest that has been recorded. */
   Timeline timeline();
 
