@@ -105,6 +105,7 @@ public final class BatchHost {
   private final SerialFetches serialFetches;
   private final RemoteReads remoteReads;
   private final Cohorts cohorts;
+  private final Disputes disputes;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -166,6 +167,7 @@ public final class BatchHost {
     DryRun dryRun =
         new DryRun(context, self, marker, executor, residents, run.standIns(), counters);
     cohorts = new Cohorts(tuning, residents, fetcher, serialFetches, dryRun);
+    disputes = new Disputes(context);
     timeMillis = context.first().timeMillis();
   }
 
@@ -277,7 +279,12 @@ public final class BatchHost {
     eviction.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
     wakeAtNanos = Math.min(wakeAtNanos, advanceConvoys());
+    if (nowNanos >= disputes.dueNanos()) {
+      disputes.sweep(nowNanos).forEach(residents::wake);
+      cohorts.takeDisputed().forEach(this::reconsider);
+    }
     decideAll();
+    wakeAtNanos = Math.min(wakeAtNanos, disputes.dueNanos());
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
@@ -368,6 +375,9 @@ public final class BatchHost {
     if (parcel.pins == null) {
       parcel.openLuggage(context.types());
       parcel.pins = new ArrayList<>();
+      if (!isSlow) {
+        disputes.watch(parcel);
+      }
       parcel.join.luggage().forEach(run::offerSample);
       for (Need need : parcel.join.needs()) {
         ObjectPin pin =
@@ -417,7 +427,13 @@ public final class BatchHost {
     }
     if (parcel.missingCount > 0) {
       Demand demand = demandOf(parcel, weight);
-      if (betterHost != AsyncMessage.Refused.NOWHERE
+      if (parcel.isInDispute
+          && parcel.kept == null
+          && outbox.self() != context.topology().highestHostInUse()) {
+        counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
+        fetcher.unpack(parcel);
+        forward(parcel, context.topology().highestHostInUse());
+      } else if (betterHost != AsyncMessage.Refused.NOWHERE
           && demand.yieldsTo(outbox.self(), weight, betterHost, parcel.betterWeight)) {
         counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
         forward(parcel, betterHost);
@@ -484,10 +500,16 @@ public final class BatchHost {
       return Demand.INSIST;
     } else if (parcel.kept != null && remoteReads.hasAny(parcel)) {
       return Demand.INSIST; // It has its position.
+    } else if (parcel.isInDispute) {
+      return Demand.PULL;
     } else if (weight == 0 && parcel.join.moves() == 0) {
       return Demand.FOLLOW;
     }
-    return 2 * parcel.join.moves() < tuning.maxMoves() ? Demand.WEIGH : Demand.PULL;
+    return parcel.join.moves() < movesBeforePulling() ? Demand.WEIGH : Demand.PULL;
+  }
+
+  private int movesBeforePulling() {
+    return Math.ceilDiv(tuning.maxMoves(), 2);
   }
 
   private long leadOf(Parcel parcel) {
@@ -943,7 +965,7 @@ public final class BatchHost {
   private AsyncMessage.Join onward(Parcel parcel, long maxNeedCount) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
     remoteReads.undo(parcel);
-    return parcel.onward(maxNeedCount);
+    return parcel.onward(maxNeedCount, parcel.isInDispute ? movesBeforePulling() : 0);
   }
 
   private void leave(Parcel parcel) {
@@ -959,6 +981,7 @@ public final class BatchHost {
     if (parcel.pins != null) {
       policy.unpinAll(parcel);
       fetcher.left(parcel);
+      disputes.left(parcel);
       releaseBarred(parcel);
     }
   }

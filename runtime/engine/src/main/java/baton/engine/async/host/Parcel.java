@@ -115,6 +115,9 @@ public final class Parcel {
   private HostedSlot lastLacked;
   private long lastLackedRun;
 
+  /** See {@link Disputes}. */
+  boolean isInDispute;
+
   // See Cohorts.
   boolean needsCohort;
   boolean hasRunInCohort;
@@ -261,14 +264,14 @@ public final class Parcel {
   }
 
   /** Returns it as a message for another host, with up to that many of its known needs. */
-  AsyncMessage.Join onward(long maxNeedCount) {
+  AsyncMessage.Join onward(long maxNeedCount, int leastMoves) {
     List<Need> needs =
         pins.stream()
             .sorted(Comparator.comparing(pin -> pin != betterPin))
             .limit(maxNeedCount)
             .map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes))
             .toList();
-    return onward(join.moves() + 1, join.luggage(), needs);
+    return onward(Math.max(leastMoves, join.moves() + 1), join.luggage(), needs);
   }
 
   private AsyncMessage.Join onward(int moves, List<Loan> loans, List<Need> needs) {

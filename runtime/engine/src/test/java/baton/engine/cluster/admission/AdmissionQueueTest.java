@@ -1,7 +1,6 @@
 package baton.engine.cluster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Workflow;
 import baton.engine.batch.ClientRequest;
@@ -335,12 +334,9 @@ class AdmissionQueueTest {
     assertThat(admission.queuedCount()).isZero();
   }
 
-  /**
-   * Expected to fail: this is in docs/known-issues.md. It has sixteen seconds' worth, which it
-   * could not refuse, since it did not know its rate.
-   */
+  /** It has sixteen seconds' worth, which it could not refuse, since it did not know its rate. */
   @Test
-  void knownIssueAWorkerThatIsFarBehindAnswersNoPostUntilNearlyAllAreDone() {
+  void aWorkerThatIsFarBehindAnswersOnePostAfterAnother() {
     List<Long> answeredNanos = new ArrayList<>(List.of(nanos));
     for (int client = 0; client < 16; client++) {
       admission.admit(
@@ -359,9 +355,7 @@ class AdmissionQueueTest {
     }
 
     assertThat(answeredNanos).hasSize(17);
-    long longestNanos = silenceNanos;
-    assertThatThrownBy(() -> assertThat(longestNanos).isLessThan(5_000_000_000L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(silenceNanos).isLessThan(5_000_000_000L);
   }
 
   /** Each of the short posts has enough bytes to fill a batch. */
