@@ -45,6 +45,10 @@ The floor got its square and its condition on the mean after these runs, to keep
 Three options of the JVM were each tried once on real processes, with the floor alone: a lower priority for the compilers, only two compiler threads, and ten times the second compiler's thresholds.
 The backlog took 61, 65 and 62 s, and with the first two nobody was answered for about 10 s. The host's load average was 97 to 138, so that says little. The third began much sooner, and is worth a try on a quiet host.
 
+The new timing made one seed of `LongRequestsTest` exceed [its thin margin](bug-long-chains-split-between-hosts.md): 12,294 calls overtook five walks, where 12,000 are allowed.
+A request now also counts as a straggling chain if other holders have delayed a quarter of its pins. The worst of those 100 seeds then had 8,011.
+Counting any delay, or eight of them, did as well there, but cost a chain of 1,000 links 38 runs without effect.
+
 ## Cost
 
 After a long call or a frozen worker has held objects for a second, their queues gather on one host, until `Parting` spreads them again. A request that has pins costs an entry in a set.

@@ -77,6 +77,9 @@ public final class BatchHost {
   /** More overdue requests than this would wait too long for each other's round trips. */
   private static final int MAX_STRAGGLERS = 8;
 
+  /** A request is among busy objects if other holders have delayed one of its pins in so many. */
+  private static final int PINS_FOR_A_DELAY = 4;
+
   /** Wide requests may have this many pins, however small the cache is set. */
   private static final int ASSURED_PINS = 1 << 14;
 
@@ -893,12 +896,12 @@ public final class BatchHost {
 
   /**
    * A cohort waits for no object that another holder has, so a chain among busy objects gains about
-   * one link from each. That pays only if many share those cohorts.
+   * one link from each, even if its changing way hides that it is a chain. That pays only if many share those cohorts.
    */
   private boolean isStraggler(Parcel parcel) {
     return !parcel.isOverdue
         && parcel.hasRunInCohort
-        && parcel.trail != null
+        && (parcel.trail != null || PINS_FOR_A_DELAY * parcel.delayCount >= parcel.pins.size())
         && overdueCount + cohorts.requestCount() < MAX_STRAGGLERS;
   }
 

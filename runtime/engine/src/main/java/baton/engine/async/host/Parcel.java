@@ -115,6 +115,9 @@ public final class Parcel {
   private HostedSlot lastLacked;
   private long lastLackedRun;
 
+  /** How often it has had to wait for an object that another holder had. */
+  int delayCount;
+
   /** See {@link Disputes}. */
   boolean isInDispute;
 
