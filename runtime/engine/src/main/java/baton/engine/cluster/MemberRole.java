@@ -4,10 +4,13 @@ import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.pending.EffectBacklog;
 import baton.engine.cluster.pending.EffectPermits;
 import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.pending.PendingDispatcher;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineView;
 import baton.engine.cluster.scheduling.Ready;
@@ -21,7 +24,6 @@ import baton.engine.cluster.support.LeaderClock;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.waits.PauseStage;
@@ -171,7 +173,12 @@ final class MemberRole {
         100 * loadingMillis / settings.membership().stuckMillis());
   }
 
-  void tick(Links.Trouble trouble) {
+  void tick(FailoverHandler failover) {
+    // A leader of 0.3.0 admits nobody during a replay, and so not the worker that could finish it.
+    if (scheduler.isReplayOutgrown()
+        && channel.roster().member(BroadcastTree.LEADER).newestVersion() < ClusterVersion.V0_3_1) {
+      failover.takeOver(channel.roster().ledBy(channel.self()));
+    }
     if (awaitedCode != null && services.programCache().get(awaitedCode).isPresent()) {
       awaitedCode = null;
     }
@@ -190,7 +197,7 @@ final class MemberRole {
     if (!services.localStore().areOthersSuspended()) {
       baseWriter.tick(); // A base that the last generation left unfinished starts again at once.
     }
-    reports.blameLaggards(trouble);
+    reports.blameLaggards(failover);
   }
 
   void close() {

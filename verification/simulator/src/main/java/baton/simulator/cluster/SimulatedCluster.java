@@ -8,6 +8,7 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.membership.Founding;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
@@ -108,7 +109,12 @@ final class SimulatedCluster {
     Log connection = log.connect(() -> false, () -> {});
     while (true) {
       try {
-        Founding.attempt(connection, SimulatedReleases.codeOf(0), clusterId);
+        int version =
+            machines.stream()
+                .mapToInt(machine -> machine.newestVersion)
+                .min()
+                .orElse(ClusterVersion.NEWEST);
+        Founding.attempt(connection, SimulatedReleases.codeOf(0), clusterId, version);
         if (isRestored) {
           skipPositionsUpToNow(connection);
         }

@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.settings.Settings;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class SimulatedMachine {
   long diskLagMicros;
 
   long cpuProbeNanos = USUAL_CPU_PROBE_NANOS;
+  int newestVersion = ClusterVersion.NEWEST;
   long heapBytes = Long.MAX_VALUE;
   long cutFromLogUntil;
   long wallSkewMillis;

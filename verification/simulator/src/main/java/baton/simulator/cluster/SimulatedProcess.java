@@ -77,7 +77,11 @@ final class SimulatedProcess implements Platform {
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
     member =
         new ClusterMember(
-            machine.name(), machine.address(), machine.zone, eventLoop.random.nextLong());
+            machine.name(),
+            machine.address(),
+            machine.zone,
+            eventLoop.random.nextLong(),
+            machine.newestVersion);
     Log log =
         cluster.log.connect(() -> eventLoop.now() < machine.cutFromLogUntil, () -> timedOut = true);
     worker =

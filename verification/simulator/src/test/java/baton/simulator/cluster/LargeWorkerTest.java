@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.Settings;
 import baton.steps.Facts;
@@ -73,6 +75,18 @@ class LargeWorkerTest {
 
     restart(large);
     assertThat(call("a").body()).isEqualTo(first.body());
+  }
+
+  @Test
+  void aLeaderThatWouldNotAdmitItIsReplaced() {
+    small.getFirst().newestVersion = ClusterVersion.FIRST;
+    small.getLast().settings = () -> cluster.settings.with("budgetBytes", 2 << 20);
+    killAfterALargeCall(10 << 20);
+
+    assertThat(notices).contains(LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER);
+    assertThat(cluster.processes().getFirst().worker.status().members())
+        .extracting(ClusterMember::name)
+        .containsExactly(small.getLast().name(), small.getFirst().name());
   }
 
   @Test

@@ -896,7 +896,8 @@ public final class BatchHost {
 
   /**
    * A cohort waits for no object that another holder has, so a chain among busy objects gains about
-   * one link from each, even if its changing way hides that it is a chain. That pays only if many share those cohorts.
+   * one link from each, even if its changing way hides that it is a chain. That pays only if many
+   * share those cohorts.
    */
   private boolean isStraggler(Parcel parcel) {
     return !parcel.isOverdue

@@ -200,6 +200,11 @@ public final class AsyncScheduler implements Scheduler {
   }
 
   @Override
+  public boolean isReplayOutgrown() {
+    return replay != null && replay.isOutgrown();
+  }
+
+  @Override
   public SchedulerProgress progress() {
     if (actors == null) {
       return new SchedulerProgress(0, 0, 0, 0, replayStuckAt);

@@ -33,6 +33,7 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
   /** Null unless this worker is coordinating. */
   private ReplayCoordinator coordinator;
 
+  private boolean isOutgrown;
   private boolean isClosed;
 
   ReplayRole(SchedulerContext context, AsyncPackets packets, Program program, ReplayOwner owner) {
@@ -100,8 +101,13 @@ final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener
     packets.sendToLeader(AsyncControl.Replayed.of(at, /* hasEnded= */ false));
   }
 
+  boolean isOutgrown() {
+    return isOutgrown;
+  }
+
   @Override
   public void outgrown(CutPoint at) {
+    isOutgrown = true;
     context
         .telemetry()
         .notice(

@@ -6,8 +6,10 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.steps.bytes.Tag;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -69,6 +71,13 @@ public record Roster(
 
   public Roster withVersion(int laterVersion) {
     return new Roster(generation, assignments, code, laterVersion);
+  }
+
+  /** The same members and partitions, with that worker in the leader's place. */
+  public Roster ledBy(int worker) {
+    List<PartitionAssignment> swapped = new ArrayList<>(assignments);
+    Collections.swap(swapped, 0, worker);
+    return new Roster(generation, swapped, code, version);
   }
 
   private static int lowestVersionOf(List<PartitionAssignment> assignments) {

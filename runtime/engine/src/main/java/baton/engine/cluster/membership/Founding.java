@@ -8,6 +8,7 @@ import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
@@ -33,6 +34,11 @@ public final class Founding {
    * @param clusterId random, and secret
    */
   public static boolean attempt(Log log, byte[] code, long clusterId) {
+    return attempt(log, code, clusterId, ClusterVersion.NEWEST);
+  }
+
+  /** Likewise, at that {@link ClusterVersion}. */
+  public static boolean attempt(Log log, byte[] code, long clusterId, int version) {
     ControlLogState logState = readToTheEnd(log);
     if (logState.code().isEmpty()) {
       DeployedCode deployed =
@@ -43,7 +49,9 @@ public final class Founding {
       if (logState.code().isEmpty()) {
         // Every reader ignores this record if another claim has won.
         new ControlRecord.LeaderAppend(
-                claim, claim, List.of(new Restored(deployed), Snapshot.first(clusterId, claim)))
+                claim,
+                claim,
+                List.of(new Restored(deployed, version), Snapshot.first(clusterId, claim)))
             .appendTo(log);
         logState = readToTheEnd(log);
       }

@@ -41,6 +41,9 @@ public interface Scheduler {
   /** While not allowed, requests that could fill the heap are handed back to their clients. */
   void allowHeavyRequests(boolean allowed);
 
+  /** Whether this member coordinates the replay, and has met a request that it cannot hold. */
+  boolean isReplayOutgrown();
+
   SchedulerProgress progress();
 
   SchedulerMetrics metrics();
