@@ -10,4 +10,6 @@
 
 **Tests.** `SlowLoansTest.aFloodOfChainsThatCrossHotObjectsEndsInTime` had no answer in 120 s before. Two more of that class, and one of `AdmissionQueueTest`, were expected failures, and keep their loads and limits.
 
-**What is left.** Workers that get only a tenth of a core each still need over 30 s for that many calls.
+On eight shared cores, the longest waits of `cold` were then 21.6 s with seed 70815 and 20 s with 91002. The host was quieter than in the runs before the fix, so those are no comparison.
+
+**What is left.** Workers that got only a tenth of a core each still needed 52 and 68 s for that many calls, and once answered nobody for 11 s.

@@ -209,9 +209,9 @@ def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(contro
       static final class Product { %s }
       static final class Shelf extends Entity {
         final Product[] products;
-        Shelf(int count) { super("s" + count); products = new Product[count]; Arrays.setAll(products, i -> new Product()); }
+        Shelf(String key, int count) { super(key); products = new Product[count]; Arrays.setAll(products, i -> new Product()); }
       }
-      @Workflow public static void open(int count) { new Shelf(count); }
+      @Workflow public static void open(int count) { new Shelf("s" + count, count); }
       @Workflow public static int count(int count) { return Entity.get(Shelf.class, "s" + count).products.length; }
     """
     site = Site(app(source % ""), *NO_EVICTIONS, workers=2, heap_megabytes=400).up()
