@@ -14,4 +14,4 @@ No budget counted those.
 **Cost.** One comparison for each decoding and encoding.
 
 **What is left.** A call that takes an array out of an entity of half the heap still gets only 503s (`test_an_entity_that_new_fields_have_grown_to_half_the_heap_gets_a_final_reply`).
-Probably that is because its decoded entity counts as the rest of the worker's. Dropping such entities before the second collection, with `HostedSlot.dropDecoded`, left the calls of `meters-3` with no response at all, and was undone.
+Probably that is because its decoded entity counts as the rest of the worker's.

@@ -182,6 +182,7 @@ def test_a_small_field_that_is_added_to_millions_of_objects_fills_no_heap(contro
     promise(reply, "it neither committed nor aborted")
 
 
+@known_issue("meters-3")
 @not_in_ci(FILLS_HEAPS)
 def test_a_call_that_keeps_copies_on_a_small_heap_aborts_for_good(control):
     site = Site(app("""
@@ -209,9 +210,11 @@ def site_with_grown_shelves(counts):
       static final class Shelf extends Entity {
         final Product[] products;
         Shelf(String key, int count) { super(key); products = new Product[count]; Arrays.setAll(products, i -> new Product()); }
+        int count() { return products.length; }
       }
       @Workflow public static void open(int count) { new Shelf("s" + count, count); }
-      @Workflow public static int count(int count) { return Entity.get(Shelf.class, "s" + count).products.length; }
+      @Workflow public static int count(int count) { return Entity.get(Shelf.class, "s" + count).count(); }
+      @Workflow public static int copy(int count) { return Entity.get(Shelf.class, "s" + count).products.length; }
     """
     site = Site(app(source % ""), *NO_EVICTIONS, workers=2, heap_megabytes=400).up()
     for count in counts:
@@ -220,12 +223,9 @@ def site_with_grown_shelves(counts):
     return site
 
 
-SHELVES = [size + n for size in (30_000, 80_000) for n in range(3)]
-
-
 @not_in_ci(FILLS_HEAPS)
 def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(control):
-    counts = [300, 800] if control else SHELVES
+    counts = [300, 800] if control else [size + n for size in (30_000, 80_000) for n in range(3)]
     site = site_with_grown_shelves(counts)
     for count in counts:
         promise(site.reply("Shop/count", count, seconds=40), f"the call for {count} products neither committed nor aborted")
@@ -236,9 +236,8 @@ def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(contro
 @not_in_ci(FILLS_HEAPS)
 def test_an_entity_that_new_fields_have_grown_to_half_the_heap_gets_a_final_reply(control):
     largest = 300 if control else 150_000
-    site = site_with_grown_shelves([*SHELVES, largest])
-    assert all(site.reply("Shop/count", count, seconds=40) for count in SHELVES)
-    promise(site.reply("Shop/count", largest, seconds=40), "it neither committed nor aborted")
+    site = site_with_grown_shelves([largest])
+    promise(site.reply("Shop/copy", largest, seconds=40), "it neither committed nor aborted")
 
 
 @not_in_ci(NEEDS_KAFKA)

@@ -60,9 +60,6 @@ public final class HeapWatch {
   /** Until the visit has allocated this much, the heap has room even if it has kept it all. */
   private long harmlessBytes;
 
-  /** What the rest of the worker held when a visit was last stopped. */
-  private long othersBytes;
-
   public void beginVisit() {
     harmlessBytes = 0;
     threadId = NO_THREAD;
@@ -101,22 +98,12 @@ public final class HeapWatch {
       liveBytes = Jvm.liveBytes();
       harmlessBytes = allocatedBytes + Math.max(0, CRITICAL_BYTES - liveBytes);
     }
-    return liveBytes > fullBytes(allowedBytes);
-  }
-
-  /**
-   * On a crowded heap, a visit would be stopped at every try before it had its share, and so never
-   * finish or be found to be the cause. So the tries after the first go further.
-   */
-  private long fullBytes(long allowedBytes) {
-    long provingBytes = othersBytes + shareOf(allowedBytes) + HEAP_BYTES / 32;
-    return Math.clamp(provingBytes, FULL_BYTES, CRITICAL_BYTES);
+    return liveBytes > FULL_BYTES;
   }
 
   /** Whether a visit that found the heap full held over its share. Ask once nothing holds that. */
   public boolean wasTheCause(long allowedBytes) {
-    othersBytes = Jvm.liveBytes();
-    return liveBytes - othersBytes > shareOf(allowedBytes);
+    return liveBytes - Jvm.liveBytes() > shareOf(allowedBytes);
   }
 
   /** The prices of allocation are estimates, so a visit may hold twice its limit. */
