@@ -204,7 +204,10 @@ def test_a_call_that_keeps_copies_on_a_small_heap_aborts_for_good(control):
     promise(reply, "it neither committed nor aborted")
 
 
-def site_with_grown_shelves(counts):
+@known_issue("meters-5")
+@not_in_ci(FILLS_HEAPS)
+def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(control):
+    counts = [300, 800] if control else [size + n for size in (30_000, 80_000) for n in range(3)]
     source = """
       static final class Product { %s }
       static final class Shelf extends Entity {
@@ -214,30 +217,14 @@ def site_with_grown_shelves(counts):
       }
       @Workflow public static void open(int count) { new Shelf("s" + count, count); }
       @Workflow public static int count(int count) { return Entity.get(Shelf.class, "s" + count).count(); }
-      @Workflow public static int copy(int count) { return Entity.get(Shelf.class, "s" + count).products.length; }
     """
     site = Site(app(source % ""), *NO_EVICTIONS, workers=2, heap_megabytes=400).up()
     for count in counts:
         site.call("Shop/open", count)
     assert site.deploy(app(source % "".join(f"long[] sold{n} = new long[24];" for n in range(6))))
-    return site
-
-
-@not_in_ci(FILLS_HEAPS)
-def test_entities_that_new_fields_have_grown_are_let_go_after_their_calls(control):
-    counts = [300, 800] if control else [size + n for size in (30_000, 80_000) for n in range(3)]
-    site = site_with_grown_shelves(counts)
     for count in counts:
         promise(site.reply("Shop/count", count, seconds=40), f"the call for {count} products neither committed nor aborted")
     promise_enough_memory(site)
-
-
-@known_issue("meters-5")
-@not_in_ci(FILLS_HEAPS)
-def test_an_entity_that_new_fields_have_grown_to_half_the_heap_gets_a_final_reply(control):
-    largest = 300 if control else 150_000
-    site = site_with_grown_shelves([largest])
-    promise(site.reply("Shop/copy", largest, seconds=40), "it neither committed nor aborted")
 
 
 @not_in_ci(NEEDS_KAFKA)

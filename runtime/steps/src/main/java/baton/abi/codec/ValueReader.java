@@ -103,19 +103,14 @@ public final class ValueReader {
     depth = 0;
     frozenOwner = 0;
     frozenPath = 0;
-    forgetLargeValue();
-    if (!waiting.isEmpty()) {
-      waiting.clear();
-    }
-    return this;
-  }
-
-  /** Lets go of the objects that were just read, if they are many, since no cache counts them. */
-  public void forgetLargeValue() {
     if (seenCount > SEEN_CAPACITY) {
       seen = new Object[SEEN_CAPACITY];
     }
     seenCount = 0;
+    if (!waiting.isEmpty()) {
+      waiting.clear();
+    }
+    return this;
   }
 
   /** Gives a stub the state that is in the entity's stored form. */

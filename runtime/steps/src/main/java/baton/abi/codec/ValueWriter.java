@@ -105,14 +105,6 @@ public final class ValueWriter {
       bytes.release();
       seen.clear();
     }
-    forgetLargeValue();
-  }
-
-  /** Lets go of the objects that were just written, if they are many. The bytes stay. */
-  public void forgetLargeValue() {
-    if (heapBytes() > MAX_IDLE_BYTES) {
-      seen.clear();
-    }
   }
 
   /** Until the next {@link #begin}, constants are walked like other values, and not just named. */

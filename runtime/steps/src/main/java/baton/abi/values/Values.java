@@ -366,7 +366,6 @@ public final class Values {
         .begin(stateBytes.clear(), ObjectVisitor.PLAIN, Long.MAX_VALUE)
         .canonically()
         .writeState(entity);
-    stateWriter.forgetLargeValue();
     return ByteSlice.of(stateBytes);
   }
 
@@ -439,7 +438,6 @@ public final class Values {
     if (!context.isLegacy()) {
       stateReader.identifyLocks(stub, state);
     }
-    stateReader.forgetLargeValue();
     lastHeapBytes = stateReader.heapBytes();
     if (stub instanceof CompiledEntity entity
         && entity.batonSizeBound == CompiledEntity.UNKNOWN_SIZE) {
@@ -456,7 +454,6 @@ public final class Values {
     } catch (Unencodable _) {
       // Its size stays unknown, and so no request may use it.
     }
-    stateWriter.end();
   }
 
   /** See {@link ValueReader#checkGrowthWith}. */
