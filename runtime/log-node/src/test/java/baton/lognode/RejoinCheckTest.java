@@ -12,6 +12,7 @@ import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +128,30 @@ class RejoinCheckTest {
     assertThat(admitted).contains(0);
     assertThatThrownBy(() -> assertThat(admitted).contains(1, 2))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** In docs/known-issues.md. The first three hold the stream, and the first's copy is damaged. */
+  @Test
+  void knownIssueAmongFiveNodesAnOldDiskBesideALaggardPassesForASecondLaggard() {
+    RaftPosition committed = new RaftPosition(3, 90);
+    ControllerHistory history = new ControllerHistory(List.of(), committed);
+    NodeStatus current =
+        new NodeStatus(
+            "c",
+            committed,
+            Election.NONE,
+            false,
+            true,
+            false,
+            LogNodeHealth.ABSENT,
+            Holdings.NONE,
+            Optional.empty(),
+            new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), history));
+    List<NodeStatus> five = List.of(current, waiting(3, 70), waiting(3, 20), current, current);
+    assertThat(RejoinCheck.showsAnOldDisk(0, five.subList(0, 3))).isTrue();
+
+    boolean shows = RejoinCheck.showsAnOldDisk(0, five);
+    assertThatThrownBy(() -> assertThat(shows).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   @Test
