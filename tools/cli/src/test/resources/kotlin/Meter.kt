@@ -14,6 +14,8 @@ data class Reading(val total: ULong, val peak: Watts, val spare: UByte?, val hou
 @JvmRecord data class Billed(val cents: UInt) : Effect<Void>
 
 class Meter(key: String, val cents: UInt) : Entity(key), Sender {
+    @get:Workflow @get:JvmName("cap") @set:Workflow @set:JvmName("capAt") var cap = 0u
+
     init {
         send(Billed(cents))
     }

@@ -13,6 +13,8 @@ class MeterTest {
         for (kit in listOf(Testkit.plain(Meter::class.java), Testkit.compiled(Meter::class.java))) {
             assertEquals("3000000000", kit.run(Call.parse("""Meters.bill ["a", 3000000000]""")).json())
             assertEquals("""{"cents":3000000000}""", kit.pendingEffects("Meter/a").single().json())
+            kit.run(Call.parse("Meter/a.capAt [4000000000]"))
+            assertEquals("4000000000", kit.run(Call.parse("Meter/a.cap []")).json())
             assertEquals("[200,1]", kit.run(Call.parse("Meters.flip [[1, 200]]")).json())
             for (outside in listOf(-1, 1L shl 32)) {
                 assertTrue("from 0 to 4294967295" in kit.run(Call.parse("""Meters.bill ["b", $outside]""")).json())

@@ -64,7 +64,7 @@ public final class KotlinSignatures {
     };
   }
 
-  /** The type of the function's result, or of the property with that getter or field. */
+  /** The type of the function's result, or of the property with that accessor or field. */
   static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
     KmDeclarationContainer container =
         switch (metadataOf(type)) {
@@ -86,6 +86,7 @@ public final class KotlinSignatures {
                 .filter(
                     each ->
                         method.equals(JvmExtensionsKt.getGetterSignature(each))
+                            || method.equals(JvmExtensionsKt.getSetterSignature(each))
                             || field.equals(JvmExtensionsKt.getFieldSignature(each)))
                 .map(KmProperty::getReturnType))
         .findFirst()

@@ -55,6 +55,17 @@ public final class UnsignedMarks {
           places.add(i);
         }
       }
+    } else if (KotlinSignatures.resultOf(type, workflow.name, workflow.desc).orElse(null)
+        instanceof KotlinSignatures.Parameter property) {
+      Type[] erased = Type.getArgumentTypes(workflow.desc);
+      Type result = Type.getReturnType(workflow.desc);
+      if (isUnsigned(property.className(), result)) {
+        places.add(Unsigned.VALUE);
+      } else if (result.getSort() == Type.VOID
+          && erased.length == 1
+          && isUnsigned(property.className(), erased[0])) {
+        places.add(0);
+      }
     }
     return places;
   }
