@@ -2,6 +2,7 @@ package values;
 
 import baton.Workflow;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -210,5 +211,47 @@ public final class Fees {
   @Workflow
   public static long listed(PriceList given) {
     return given.prices.get("a").cents;
+  }
+
+  public static final class Rows {
+    final Map<String, Collection<String>> seats = new TreeMap<>();
+
+    public Rows(Map<String, Collection<String>> seats) {
+      seats.forEach(
+          (row, all) ->
+              this.seats.put(
+                  row, row.equals("set") ? Set.copyOf(all) : List.copyOf(all).reversed()));
+    }
+  }
+
+  @Workflow
+  public static int rows(Rows given) {
+    return given.seats.size();
+  }
+
+  public static final class Note {
+    private String text;
+
+    public void setText(String text) {
+      this.text = text == null ? "" : text;
+    }
+  }
+
+  @Workflow
+  public static boolean isUnset(Note given) {
+    return given.text == null;
+  }
+
+  public static final class Choices {
+    final Set<String> names;
+
+    public Choices(Set<String> names) {
+      this.names = new LinkedHashSet<>(List.copyOf(names).reversed());
+    }
+  }
+
+  @Workflow
+  public static String first(Choices given) {
+    return given.names.iterator().next();
   }
 }

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,6 +178,30 @@ class ClientValuesTest {
         new Fees.PriceList(List.of("b", "a", "c"), Map.of("a", price, "b", price), new int[] {1});
 
     assertThat(client.call(Call.of(Fees::listed, list))).isEqualTo(300);
+  }
+
+  @Test
+  void aNestedCollectionMayBecomeASetButNotChangeItsOrder() {
+    var sets = new Fees.Rows(Map.of("set", List.of("b", "a", "c")));
+    var reversed = new Fees.Rows(Map.of("set", List.of("a"), "list", List.of("a", "b")));
+
+    assertThat(client.call(Call.of(Fees::rows, sets))).isEqualTo(1);
+    assertThatThrownBy(() -> client.call(Call.of(Fees::rows, reversed)))
+        .hasMessageContaining("changes 'seats'");
+  }
+
+  @Test
+  void aFieldThatWasNeverSetArrivesSo() {
+    assertThat(client.call(Call.of(Fees::isUnset, new Fees.Note()))).isTrue();
+  }
+
+  /** The call should give "b" too, or be refused. */
+  @Test
+  void knownIssueASetThatItsConstructorReordersIsReorderedAgain() {
+    var choices = new Fees.Choices(new TreeSet<>(List.of("a", "b")));
+
+    assertThat(Fees.first(choices)).isEqualTo("b");
+    assertThat(client.call(Call.of(Fees::first, choices))).isEqualTo("a");
   }
 
   @Test

@@ -4,11 +4,9 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Makes the plain objects of an exact call: one whose JSON has the fields of objects that exist in
@@ -16,8 +14,7 @@ import java.util.Set;
  * run once already, and give another value the second time if they escape, scale or count.
  */
 public final class ExactObjects {
-  /** The fingerprints of a given value: as it is, and without its order if it is a collection. */
-  private record Given(Field field, long fingerprint, long asSet) {}
+  private record Given(Field field, Fingerprints.Fingerprint fingerprint) {}
 
   private record Made(Object object, List<Given> fields) {}
 
@@ -33,12 +30,10 @@ public final class ExactObjects {
     for (Map.Entry<String, Object> each : values.entrySet()) {
       Field field = type.fieldNamed(each.getKey());
       if (!Modifier.isTransient(field.getModifiers())) {
-        long whole = asGiven.of(each.getValue());
-        long asSet = each.getValue() instanceof Collection<?> all ? asGiven.ofSet(all) : whole;
-        fields.add(new Given(field, whole, asSet));
+        fields.add(new Given(field, asGiven.of(each.getValue())));
       }
     }
-    Object object = type.make(values);
+    Object object = type.make(values, true);
     if (object != null) {
       made.add(new Made(object, fields));
     }
@@ -54,9 +49,7 @@ public final class ExactObjects {
     Fingerprints asKept = new Fingerprints();
     for (Made each : made) {
       for (Given given : each.fields) {
-        Object kept = given.field.get(each.object);
-        // A set arrives as a list where only a collection is declared.
-        if (asKept.of(kept) != (kept instanceof Set ? given.asSet : given.fingerprint)) {
+        if (!asKept.of(given.field.get(each.object)).matches(given.fingerprint)) {
           throw new InvocationTargetException(
               new IllegalArgumentException(
                   "making a %s again from its fields changes '%s', so move that work to a method of its own"

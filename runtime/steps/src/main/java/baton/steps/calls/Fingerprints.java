@@ -7,6 +7,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,49 +23,79 @@ final class Fingerprints {
   /** No JSON nests deeper, so this cuts off only what a constructor has built by itself. */
   private static final int MAX_DEPTH = 3_000;
 
-  private final Map<Object, Long> known = new IdentityHashMap<>();
+  /** {@code hash} depends on the order of sequences, and {@code orderless} on no order. */
+  record Fingerprint(long hash, long orderless, boolean isSet, List<Fingerprint> parts) {
+    private static final Fingerprint NONE = new Fingerprint(0, 0, false, List.of());
+
+    /** A set matches a list of its elements, as which it arrives if a collection is declared. */
+    boolean matches(Fingerprint given) {
+      if (hash == given.hash) {
+        return true;
+      } else if (orderless != given.orderless || parts.size() != given.parts.size()) {
+        return false;
+      }
+      List<Fingerprint> own = isSet ? sortedParts() : parts;
+      List<Fingerprint> others = isSet ? given.sortedParts() : given.parts;
+      for (int i = 0; i < own.size(); i++) {
+        if (!own.get(i).matches(others.get(i))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private List<Fingerprint> sortedParts() {
+      return parts.stream()
+          .sorted(
+              Comparator.comparingLong(Fingerprint::orderless).thenComparingLong(Fingerprint::hash))
+          .toList();
+    }
+  }
+
+  private final Map<Object, Fingerprint> known = new IdentityHashMap<>();
   private int depth;
 
-  long of(Object value) throws IllegalAccessException {
+  Fingerprint of(Object value) throws IllegalAccessException {
     if (value == null || depth == MAX_DEPTH) {
-      return 0;
-    } else if (known.putIfAbsent(value, 0L) instanceof Long earlier) { // The zero ends a cycle.
-      return earlier;
+      return Fingerprint.NONE;
+    } else if (known.putIfAbsent(value, Fingerprint.NONE) instanceof Fingerprint earlier) {
+      return earlier; // This also ends a cycle.
     }
     depth++;
-    long fingerprint =
+    Fingerprint fingerprint =
         switch (value) {
-          case Set<?> set -> ofSet(set);
-          case Map<?, ?> map -> ofSet(map.entrySet().stream().map(Fingerprints::pairOf).toList());
+          case Set<?> set -> ofParts(set, true);
+          case Map<?, ?> map ->
+              ofParts(map.entrySet().stream().map(Fingerprints::pairOf).toList(), true);
           default ->
-              textOf(value) instanceof String text ? ofText(text) : ofSequence(partsOf(value));
+              textOf(value) instanceof String text ? ofText(text) : ofParts(partsOf(value), false);
         };
     depth--;
     known.put(value, fingerprint);
     return fingerprint;
   }
 
-  /** The same in any order. */
-  long ofSet(Collection<?> elements) throws IllegalAccessException {
-    long sum = elements.size();
-    for (Object element : elements) {
-      sum += of(element);
+  private Fingerprint ofParts(Collection<?> values, boolean isSet) throws IllegalAccessException {
+    List<Fingerprint> parts = new ArrayList<>();
+    SipHash sequence = new SipHash(0, 2);
+    long sum = values.size();
+    long orderlessSum = sum;
+    for (Object value : values) {
+      Fingerprint part = of(value);
+      parts.add(part);
+      sequence.absorb(part.hash);
+      sum += part.hash;
+      orderlessSum += part.orderless;
     }
-    return new SipHash(0, 1).finish(sum);
+    long hash = isSet ? new SipHash(0, 1).finish(sum) : sequence.finish(parts.size());
+    return new Fingerprint(hash, new SipHash(0, 1).finish(orderlessSum), isSet, parts);
   }
 
-  private long ofSequence(List<?> parts) throws IllegalAccessException {
-    SipHash hash = new SipHash(0, 2);
-    for (Object part : parts) {
-      hash.absorb(of(part));
-    }
-    return hash.finish(parts.size());
-  }
-
-  private static long ofText(String text) {
-    SipHash hash = new SipHash(0, 0);
-    text.chars().forEach(hash::absorb);
-    return hash.finish(text.length());
+  private static Fingerprint ofText(String text) {
+    SipHash characters = new SipHash(0, 0);
+    text.chars().forEach(characters::absorb);
+    long hash = characters.finish(text.length());
+    return new Fingerprint(hash, hash, false, List.of());
   }
 
   private static List<?> pairOf(Map.Entry<?, ?> entry) {

@@ -172,6 +172,15 @@ public final class PlainClass {
    * @throws InvocationTargetException with what the request must abort with
    */
   public Object make(SequencedMap<String, Object> given) throws ReflectiveOperationException {
+    return make(given, false);
+  }
+
+  /**
+   * In an exact call, a null that is in place is not set. The client may never have called that
+   * setter, which may refuse or replace a null.
+   */
+  Object make(SequencedMap<String, Object> given, boolean isExact)
+      throws ReflectiveOperationException {
     Maker maker = makerFor(given.keySet());
     List<String> left =
         given.keySet().stream().filter(name -> !maker.fields.contains(name)).toList();
@@ -183,6 +192,9 @@ public final class PlainClass {
     List<String> bridged = new ArrayList<>();
     for (String name : given.keySet()) {
       boolean isMade = maker.fields.contains(name) || bridges.isBuilt(name);
+      if (isExact && given.get(name) == null && fields.get(name).get(made) == null) {
+        continue;
+      }
       if (!isMade && bridges.canSet(name) && !setters.containsKey(name)) {
         bridged.add(name);
       }
