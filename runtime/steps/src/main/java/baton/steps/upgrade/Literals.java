@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * The instance fields, and the variables at each wait, to which one version only ever gives one
@@ -28,9 +29,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
    *     tests there, and otherwise empty
    */
   public record Literal(String value, boolean isFolded, String laterCode) {
-    /**
-     * Whether it stands for one of Kotlin's small numbers that is noted only for its later code.
-     */
+    /** Whether it stands for a Kotlin variable that is noted only for its later code. */
     boolean isComputed() {
       return value.isEmpty() && !laterCode.isEmpty();
     }
@@ -50,15 +49,29 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
 
   /** A folded test leaves no trace, but one that comes out differently changes the later code. */
   List<String> testedOtherwiseBy(Literals next, Class<?> wait, Class<?> successor) {
+    Map<String, Field> stored = StoredClasses.fieldsOf(wait);
     return variablesWhere(
-        (was, now) ->
-            !now.laterCode.isEmpty()
-                && !now.isComputed()
-                && (was == null
-                    || !(was.value.equals(now.value) || was.laterCode.equals(now.laterCode))),
-        next,
-        wait,
-        successor);
+            (was, now) ->
+                !now.laterCode.isEmpty()
+                    && !now.isComputed()
+                    && (was == null
+                        || !(was.value.equals(now.value) || was.laterCode.equals(now.laterCode))),
+            next,
+            wait,
+            successor)
+        .stream()
+        .filter(
+            name ->
+                (stored.get(name) instanceof Field field && field.getType() == char.class)
+                    || !keepsItsSign(of(wait).get(name), next.of(successor).get(name)))
+        .toList();
+  }
+
+  /** Such edits are common, while a literal is rarely tested against another, unless that is 0. */
+  private static boolean keepsItsSign(Literal was, Literal now) {
+    return was != null
+        && Stream.of("[1-9][0-9]*", "-[0-9]+")
+            .anyMatch(sign -> was.value.matches(sign) && now.value.matches(sign));
   }
 
   /**

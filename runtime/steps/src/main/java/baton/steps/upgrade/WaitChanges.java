@@ -217,8 +217,8 @@ public final class WaitChanges {
   }
 
   /**
-   * Those that come from Kotlin's small numbers. They count only against the running version, or no
-   * later edit of that method would pass.
+   * Those that come from Kotlin's small numbers and nulls. They count only against the running
+   * version, or no later edit of that method would pass.
    */
   List<String> obstaclesToNumbers(Class<?> wait, Literals old, Literals next) {
     if (!old.isKnown()

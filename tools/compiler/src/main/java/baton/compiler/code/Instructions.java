@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -18,6 +21,10 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Small ways to read and change a method's instructions. */
 public final class Instructions {
+  /** What the opcodes from {@code ICONST_M1} on push. */
+  private static final List<Object> SMALL =
+      List.of(-1, 0, 1, 2, 3, 4, 5, 0L, 1L, 0f, 1f, 2f, 0d, 1d);
+
   private Instructions() {}
 
   /** A copy of the list of a method's instructions of one kind, so the method may be changed. */
@@ -41,6 +48,17 @@ public final class Instructions {
         .filter(
             jump -> jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE)
         .toList();
+  }
+
+  /** The constant that the instruction pushes, unless that is null. */
+  public static Optional<Object> literalOf(AbstractInsnNode instruction) {
+    int small = instruction.getOpcode() - Opcodes.ICONST_M1;
+    return Optional.ofNullable(
+        switch (instruction) {
+          case LdcInsnNode constant -> constant.cst;
+          case IntInsnNode number when number.getOpcode() != Opcodes.NEWARRAY -> number.operand;
+          default -> small >= 0 && small < SMALL.size() ? SMALL.get(small) : null;
+        });
   }
 
   public static boolean isReturn(AbstractInsnNode instruction) {

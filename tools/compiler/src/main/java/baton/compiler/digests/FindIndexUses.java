@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
@@ -28,10 +29,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.signature.SignatureReader;
 import org.objectweb.asm.signature.SignatureVisitor;
@@ -283,7 +286,37 @@ public final class FindIndexUses {
       }
     }
     // Whatever a helper makes of some texts, it makes the same of them in the next version.
-    return names.isEmpty() && !given.isEmpty() ? Set.of(String.join("*", given)) : names;
+    Set<String> constants = constantsGivenTo(call);
+    if (names.isEmpty() && !given.isEmpty()) {
+      helper.node().instructions.forEach(each -> constantOf(each).ifPresent(constants::add));
+      return Set.of(marked(String.join("*", given), constants));
+    }
+    return names.stream()
+        .map(name -> name.contains("*") ? marked(name, constants) : name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Any constant that a name does not show may be in its unknown part, so it tells two apart. */
+  private static String marked(String name, Set<String> constants) {
+    List<String> hidden = constants.stream().filter(each -> !name.contains(each)).toList();
+    return hidden.isEmpty() ? name : name + " " + hidden;
+  }
+
+  private Set<String> constantsGivenTo(MethodInsnNode call) {
+    Set<String> constants = new TreeSet<>();
+    for (int depth = 0; depth < Instructions.operandCount(call); depth++) {
+      origins.ofOperand(call, depth).forEach(each -> constantOf(each).ifPresent(constants::add));
+    }
+    return constants;
+  }
+
+  private static Optional<String> constantOf(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case FieldInsnNode read when read.getOpcode() == GETSTATIC -> Optional.of(read.name);
+      case InvokeDynamicInsnNode joined when joined.name.equals("makeConcatWithConstants") ->
+          Optional.of(((String) joined.bsmArgs[0]).replace('\1', '*'));
+      default -> Instructions.literalOf(instruction).map(Object::toString);
+    };
   }
 
   /** What an operand may be, with {@code *} for each part that is not known. */

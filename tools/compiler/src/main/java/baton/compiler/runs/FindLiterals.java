@@ -22,17 +22,11 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.LocalVariableNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Finds the {@link Literals} of an application. */
 public final class FindLiterals {
-  /** What the opcodes from {@code ICONST_M1} on push. */
-  private static final List<Object> SMALL =
-      List.of(-1, 0, 1, 2, 3, 4, 5, 0L, 1L, 0f, 1f, 2f, 0d, 1d);
-
   private FindLiterals() {}
 
   /** Those of the waits, and those of the instance fields. No method may have been pruned yet. */
@@ -63,7 +57,17 @@ public final class FindLiterals {
   static Optional<Literal> of(
       LocalVariableNode variable, AbstractInsnNode site, MethodFlow flow, boolean isKotlin) {
     Optional<Literal> constant = constantIn(variable, isKotlin);
-    if (!isKotlin || Type.getType(variable.desc).getSort() > Type.INT) {
+    int sort = Type.getType(variable.desc).getSort();
+    if (isKotlin && sort >= Type.ARRAY && constant.isEmpty()) {
+      // kotlinc folds the tests for null of a variable that can hold nothing else.
+      List<Integer> opcodes =
+          storesReaching(site, variable, flow)
+              .map(store -> store.getPrevious().getOpcode())
+              .distinct()
+              .toList();
+      boolean isNull = opcodes.equals(List.of(Opcodes.ACONST_NULL));
+      return Optional.of(new Literal(isNull ? "null" : "", false, digestAfter(site, flow)));
+    } else if (!isKotlin || sort > Type.INT) {
       return constant;
     }
     // kotlinc folds a test wherever one small literal alone reaches it, even in a var.
@@ -129,14 +133,7 @@ public final class FindLiterals {
   }
 
   private static Optional<String> storedBy(AbstractInsnNode store) {
-    int small = store.getPrevious().getOpcode() - Opcodes.ICONST_M1;
-    Object value =
-        switch (store.getPrevious()) {
-          case LdcInsnNode constant -> constant.cst;
-          case IntInsnNode number when number.getOpcode() != Opcodes.NEWARRAY -> number.operand;
-          default -> small >= 0 && small < SMALL.size() ? SMALL.get(small) : null;
-        };
-    return Optional.ofNullable(value)
+    return Instructions.literalOf(store.getPrevious())
         .filter(_ -> store.getOpcode() != Opcodes.IINC)
         .map(Object::toString);
   }

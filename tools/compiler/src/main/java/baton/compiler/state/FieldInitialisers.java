@@ -81,7 +81,9 @@ public final class FieldInitialisers {
     Map<ConstructorCode, BitSet> slices = new LinkedHashMap<>();
     for (ConstructorCode constructor : initialising) {
       BitSet slice =
-          new FirstAssignment(constructor, field, text).slice(kotlin != null).orElse(null);
+          new FirstAssignment(constructor, field, text)
+              .slice(kotlin != null, mayBeLeftToAMethod(field))
+              .orElse(null);
       if (slice == null) {
         return;
       } else if (parameterNamed(field.name) instanceof KmValueParameter parameter
@@ -105,6 +107,13 @@ public final class FieldInitialisers {
       ConstructorCode first = initialising.getFirst();
       copyOut(first, slices.get(first), Instructions.freeSlot(first.method.node()), field, mark);
     }
+  }
+
+  /** Any other property has an initialiser, which kotlinc leaves out if it is zero or null. */
+  private boolean mayBeLeftToAMethod(FieldNode field) {
+    return kotlin == null
+        || kotlin.getProperties().stream()
+            .anyMatch(each -> each.getName().equals(field.name) && Attributes.isLateinit(each));
   }
 
   /** Of Kotlin's primary constructor. Null if there is none. */

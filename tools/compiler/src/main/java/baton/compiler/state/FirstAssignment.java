@@ -1,11 +1,16 @@
 package baton.compiler.state;
 
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.DCONST_0;
+import static org.objectweb.asm.Opcodes.FCONST_0;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IDIV;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.IREM;
+import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.LDIV;
 import static org.objectweb.asm.Opcodes.LREM;
@@ -34,6 +39,9 @@ import org.objectweb.asm.tree.VarInsnNode;
  * and never leaves a field empty.
  */
 final class FirstAssignment {
+  private static final List<Integer> ZEROS =
+      List.of(ACONST_NULL, ICONST_0, LCONST_0, FCONST_0, DCONST_0);
+
   private final ConstructorCode code;
   private final MethodFlow flow;
   private final Statements statements;
@@ -55,9 +63,10 @@ final class FirstAssignment {
    * {@linkplain ConstructorCode#standsAlone stand alone}.
    *
    * @param mayUseParameters whether an initialiser can read parameters, as Kotlin's can
+   * @param mayUseMethods whether a method that the constructor calls can give the first value
    */
-  Optional<BitSet> slice(boolean mayUseParameters) {
-    if (!isAlwaysMade()) {
+  Optional<BitSet> slice(boolean mayUseParameters, boolean mayUseMethods) {
+    if (mayUseMethods && !isAlwaysMade()) {
       indexes().filter(this::callsAnAssigningMethod).forEach(assignments::set);
     }
     BitSet outer = sliceOf(statements, flow::targets);
@@ -67,7 +76,9 @@ final class FirstAssignment {
           .filter(each -> !each.isEmpty() && code.standsAlone(each, field) && !mayBeCutShort(each));
     }
     Optional<BitSet> common = commonStatement().map(statements::withUsersOfItsObjects);
-    if (common.isPresent() || !code.readsDeclaredParameter(outer)) {
+    if (common.isPresent()
+        || !code.readsDeclaredParameter(outer)
+        || firstAssignments(flow::successors).stream().allMatch(this::callsForAFixedValue)) {
       return Optional.of(common.orElse(outer));
     }
     Statements inner = statements.withoutExceptions();
@@ -96,9 +107,35 @@ final class FirstAssignment {
   }
 
   private boolean callsAnAssigningMethod(int index) {
-    return code.writerCalledAt(index, field)
-        .filter(callee -> new FirstAssignment(callee, field, text).isAlwaysMade())
+    return inMethodCalledAt(index)
+        .filter(callee -> callee.isAlwaysMade() && !callee.onlyEmpties())
         .isPresent();
+  }
+
+  /** Whether the method makes the value by itself, whatever its arguments are. */
+  private boolean callsForAFixedValue(int index) {
+    return inMethodCalledAt(index).filter(FirstAssignment::isFixed).isPresent();
+  }
+
+  private Optional<FirstAssignment> inMethodCalledAt(int index) {
+    return code.writerCalledAt(index, field)
+        .map(callee -> new FirstAssignment(callee, field, text));
+  }
+
+  private boolean isFixed() {
+    return slice(false, false)
+        .filter(
+            slice ->
+                code.standsAlone(slice, field)
+                    && slice.stream().noneMatch(index -> code.accesses(index, GETFIELD, field)))
+        .isPresent();
+  }
+
+  /** Whether it only assigns zero or null, which stored objects have in any case. */
+  private boolean onlyEmpties() {
+    return assignments.stream()
+        .mapToObj(index -> statements.at(index).getPrevious())
+        .allMatch(value -> ZEROS.contains(value.getOpcode()));
   }
 
   private BitSet sliceOf(Statements division, IntFunction<List<Integer>> edges) {

@@ -22,7 +22,7 @@ class ConstructorAssignmentsTest {
         String show() { return "" + quota«¦.f»; }
         class Quota {
           int n;
-          «¦Object f; void reset() { f = 2; } void set(Object to) { f = to; } void fill() { if (f == null) f = 2; }»
+          «¦Object f; void reset() { f = 2; } void set(Object to) { f = to; } void clear() { f = null; } void init(String s) { n = parse(s); f = new ArrayList<>(); } void fill() { if (f == null) f = 2; }»
           Quota(String s) { «¦BODY» }
           public String toString() { return "" + usual; }
           static int parse(String s) { return Integer.parseInt(s); }
@@ -73,7 +73,8 @@ class ConstructorAssignmentsTest {
         "try { int k = 1; if (s.isEmpty()) k = 2; f = k; } catch (RuntimeException e) {}",
         "try { n = parse(s); } catch (RuntimeException e) { f = 3; }",
         "set(s);",
-        "fill();"
+        "fill();",
+        "clear();"
       })
   void aFieldThatIsOptionalOrMadeOfAParameterStaysEmpty(String body) {
     assertThat(deploy(body)).isEmpty();
@@ -89,6 +90,7 @@ class ConstructorAssignmentsTest {
         "try { int[] k = {1}; f = k; n = parse(s); k[0]++; } catch (RuntimeException e) {}",
         "reset();",
         "set(2);",
+        "init(s);",
         "f = usual;"
       })
   void anyOtherIsRefused(String body) {

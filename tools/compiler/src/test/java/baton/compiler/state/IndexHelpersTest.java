@@ -23,6 +23,48 @@ class IndexHelpersTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "numbered(\"totals\", «1¦2»)",
+        "by(Kind.«OLD¦NEW»)",
+        "by(«Long¦String».class)",
+        "trimmed(\"«totals¦sums»\")",
+        "formatted(\"totals\")",
+        "«OLD¦NEW».in(\"eu\")"
+      })
+  void anyOtherConstantMakesAnotherName(String index) {
+    String source =
+        """
+        public class Main {
+          enum Kind { OLD, NEW }
+          record Table(String name) { <V> Index<V> in(String region) { return Index.named(name + region); } }
+          static final Table OLD = new Table("old"), NEW = new Table("new");
+          static <V> Index<V> numbered(String name, int version) { return Index.named(name + version); }
+          static <V> Index<V> by(Kind kind) { return Index.named("by-" + kind); }
+          static <V> Index<V> by(Class<?> type) { return Index.named("by-" + type.getSimpleName()); }
+          static <V> Index<V> trimmed(String name) { return Index.named("app-" + name.trim()); }
+          static <V> Index<V> formatted(String name) { return Index.named("%s-v«1¦2»".formatted(name)); }
+          @Workflow public static void put() {
+            Index<TYPE> index = INDEX;
+            index.put(1, TYPE.valueOf(5));
+            TYPE found = index.find(1).get();
+          }
+        }
+        """
+            .replace("INDEX", index);
+    String old = source.replaceAll(EditMatrix.EDIT, "$1");
+    Deploys deploys = new Deploys(old.replace("TYPE", "Long"));
+    assertThat(deploys.write("put", "[]")).isEqualTo("null");
+
+    assertThat(deploys.deploy(old.replace("TYPE", "String")))
+        .singleElement()
+        .asString()
+        .contains("were Long and are now String");
+    assertThat(deploys.deploy(source.replaceAll(EditMatrix.EDIT, "$2").replace("TYPE", "String")))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "Index.named(name.trim())",
         "Index.named(shop + '-' + name)",
         "Index.<V>named(name).of(shop)",

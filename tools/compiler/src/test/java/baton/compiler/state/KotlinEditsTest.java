@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An {@link EditMatrix} of the things that Kotlin stores against the edits to them. In each cell
@@ -138,15 +140,52 @@ class KotlinEditsTest {
     assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "val x = «3¦5»; WAIT; listOf(x, x > 4)",
+        "val x: String? = «null¦\"s\"»; WAIT; listOf(x, x ?: 0)",
+        "val x: Any = «Part(1)¦Ok(1)»; WAIT; listOf(x, x is Ok<*>, parts())"
+      })
+  void knownIssueAFoldedTestMayComeOutDifferently(String statements, @TempDir Path folder)
+      throws IOException {
+    assertWronglyAccepted(
+        RUN.replace("STATEMENTS", statements.replace("WAIT", "await(\"go\") { isSignalled }")),
+        folder);
+  }
+
+  @Test
+  void knownIssueTheOnlyEntryOfAMapOfAnyMayNotChangeItsClass(@TempDir Path folder)
+      throws IOException {
+    String statements =
+        "val x = mutableMapOf<Int, Any>(); x += 1 to «note()¦4»; await(\"go\") { isSignalled }; x";
+    assertThat(obstaclesTo(RUN.replace("STATEMENTS", statements), folder))
+        .singleElement()
+        .asString()
+        .contains("does not fit what is stored");
+  }
+
+  @Test
+  void knownIssueAValueThatAMethodGivesThroughASetterIsSkipped(@TempDir Path folder)
+      throws IOException {
+    assertWronglyAccepted(
+        "class T : Thing { «¦lateinit var s: String;» init { reset() }; fun reset() { «¦s = \"s\"» }; override fun show() = «0¦s» }; fun make(): Thing = T()",
+        folder);
+  }
+
   private static void assertWronglyAccepted(String source, Path folder) throws IOException {
+    List<String> obstacles = obstaclesTo(source, folder);
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private static List<String> obstaclesTo(String source, Path folder) throws IOException {
     List<Cell> cells = List.of(new Cell("", "", source));
     Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
     assertThat(deploys.write("open", "[]")).isEqualTo("null");
     byte[] next = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
 
-    List<String> obstacles = deploys.deploy(() -> next);
-
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+    return deploys.deploy(() -> next);
   }
 
   private static void check(Cell cell, String name, KotlinBuild old, KotlinBuild next)
