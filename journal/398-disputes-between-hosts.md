@@ -1,5 +1,7 @@
 # Disputes between hosts, and a floor under the window
 
+**This fix is not in the product.** With it, `baton simulate faults --races --eager --seed 119` left 79 questions unanswered. The cause is not known, so df901eca and 41363129 were undone.
+
 ```sh
 mvn -pl verification/conformance -am test -Dtest=SlowLoansTest
 ```

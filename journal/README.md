@@ -23,18 +23,37 @@ The decisions:
 - [Two waits that the witnesses do not end](351-two-waits-that-the-witnesses-do-not-end.md)
 - [Whoever waits for a peer watches it](351-whoever-waits-watches.md)
 - [A guard for the heap](375-a-guard-for-the-heap.md)
+- [Deploys that cannot be told apart](380-deploys-that-cannot-be-told-apart.md)
+- [A review runs generated calls across the switch](385-generated-calls-across-a-deploy.md)
+- [`==` on equal strings in libraries stays true](386-identity-of-strings-in-libraries.md)
+- [Tentative pledges](390-tentative-pledges.md)
+- [What old log disks give away](391-what-old-log-disks-give-away.md)
+- [What only a missing witness knows](392-what-only-a-missing-witness-knows.md)
+- [Disputes between hosts, and a floor under the window](398-disputes-between-hosts.md)
+- [An attempt at a secret hash for placement](399-a-keyed-placement.md)
+- [Digests of large, busy entities](405-digests-of-large-busy-entities.md)
+- [Rules that held by circumstance](406-rules-that-held-by-circumstance.md)
+- [What only clocks can order](407-what-only-clocks-can-order.md)
+- [413. No default key can outlast a restore](413-effects-after-a-restore.md)
+- [416. Tests that had been weakened, or could fail by chance](416-tests-that-had-been-weakened.md)
 
 The bugs of 0.3.0, and those that their fixes caused:
 
+- [N40: an entity that could not be encoded stopped every worker](bug-N40-entity-that-cannot-be-encoded.md)
+- [N43: workers that restarted with smaller heaps died in the replay](bug-N43-replay-on-smaller-heaps.md)
+- [Kotlin's unsigned numbers went out negative](bug-apps-1-unsigned-numbers.md)
 - [Builders added a fee twice, and results lost parts or their classes](bug-apps-2-builders-and-parts-with-no-form.md)
 - [A stale `subList` ended the feed for good](bug-apps-5-stale-view-ended-the-feed.md)
 - [The hash of a `LongAdder` stopped the cluster](bug-apps-8-hash-of-an-adder.md)
 - [A Kotlin `sequence` that reads entities was refused](bug-apps-9-sequence-was-refused.md)
+- [A repeated deploy cancelled the new code's runs](bug-audit-1-repeated-drop-wait.md)
 - [Damage to a backup showed only at its restore](bug-backup-damage-showed-at-the-restore.md)
+- [A cache of a `long` did not work in a frozen object](bug-cache-of-a-long.md)
 - [A committed effect was never delivered](bug-callers-1-effects-that-no-sweep-found.md)
 - [A wait for a run that is not kept ended with a 404](bug-callers-11-wait-for-a-deleted-run.md)
 - [The Java client changed more kinds of result](bug-callers-2-more-results-that-the-client-changed.md)
 - [A change of generation forgot `Retry-After`](bug-check-5-retry-after-was-forgotten.md)
+- [A log node that crashed beside a silent one waited for it](bug-check-6-crash-beside-a-silent-log-node.md)
 - [Ordinary map keys made valid JSON fail, and stopped every worker](bug-clients-1-table-of-names.md)
 - [A worker that had missed a deploy denied a run](bug-clients-10-stale-worker-said-unknown.md)
 - [A committed answer was called refused, and an empty optional was no answer](bug-clients-11-answers-by-hand.md)
@@ -52,6 +71,18 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [core-4: a key with the time or a counter collapses a hot object](bug-core-4-keys-that-change-between-tries.md)
 - [core-5: a kill made a good call abort for good](bug-core-5-a-kill-makes-a-good-call-abort.md)
 - [The daily purge emptied state that was set aside](bug-daily-purge-emptied-a-last-copy.md)
+- [Gaps in the review of constants, indexes and sizes](bug-deploy-constants-indexes-and-sizes.md)
+- [A dry run missed acknowledged writes](bug-deploy-dry-run-missed-writes.md)
+- [A review's generated calls had no budget](bug-deploy-generated-calls-had-no-budget.md)
+- [An accepted deploy looked for keys in other places](bug-deploy-misplaced-keys.md)
+- [A deploy added a comparator, and did not say that it could not be undone](bug-deploy-new-comparator-had-no-warning.md)
+- [A search that fell behind stopped the cluster](bug-deploy-slow-search-stopped-the-cluster.md)
+- [A stored range blocked every deploy that used no index](bug-deploy-stored-range-of-an-index.md)
+- [A purge missed a dropped value after a rollback](bug-desk-1-dropped-field-after-a-rollback.md)
+- [A worker that was cut off wrote erased data back](bug-desk-2-late-appends-after-a-purge.md)
+- [A store that could not be opened was emptied unasked, or never](bug-disks-1-2-a-store-that-cannot-be-opened.md)
+- [Workers went on with one replica](bug-disks-3-one-replica.md)
+- [One log node's certificate stopped every worker that started](bug-disks-4-one-failed-handshake.md)
 - [What the first fixes of the client and the commands broke](bug-edges-1-what-the-first-fixes-broke.md)
 - [A value class was read as another type](bug-edits-1-value-class-is-read-as-another.md)
 - [A default was ignored, and null landed in a type that has none](bug-edits-2-kotlin-default-is-ignored.md)
@@ -61,12 +92,15 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A new property lost its initialiser](bug-edits-6-kotlin-initialiser-is-skipped.md)
 - [Stored lambdas changed places](bug-edits-7-kotlin-lambdas-change-places.md)
 - [Retries alone kept a cluster waiting for snapshots](bug-empty-batches-waited-for-snapshots.md)
+- [Unchanged arguments were refused](bug-exact-1-2-unchanged-arguments-were-refused.md)
+- [A property's accessors still took unsigned numbers for signed](bug-exact-4-unsigned-properties.md)
 - [One host's clock set the cluster's time](bug-fleet-1-one-hosts-clock-sets-the-time.md)
 - [Six workers expelled the other twenty-four](bug-fleet-2-one-row-expelled-the-majority.md)
 - [A path that dropped large packets stopped the cluster](bug-fleet-3-link-that-drops-large-packets.md)
 - [A cut that nobody noticed blocked every planned change](bug-fleet-4-unseen-cut-blocks-every-change.md)
 - [Frames for unreachable standbys filled a heap](bug-fleet-5-unsent-frames-filled-a-heap.md)
 - [A deposed leader went on granting calls](bug-fleet-6-deposed-leader-granted-permits.md)
+- [A flood on slow workers waited for over half a minute](bug-floods-waited-over-half-a-minute.md)
 - [Requests that wait for a frozen worker kept out all others](bug-frozen-worker-fills-the-window.md)
 - [guards-1: after a crash in a rolling upgrade of the JDK, neither JDK could replay](bug-guards-1-two-jdks-in-one-generation.md)
 - [A resumed job ran a line twice](bug-guards-10-resumed-job-ran-a-line-twice.md)
@@ -80,8 +114,12 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [`baton each` skipped entities or changed keys, and exited with 0](bug-guards-5-each-did-part-of-its-job.md)
 - [`cluster start` ignored a new token](bug-guards-6-start-ignored-a-new-token.md)
 - [A deploy did not name the code that it replaced](bug-guards-8-9-user-5-deploys-name-their-code.md)
+- [A large worker that had gone was awaited for ever](bug-heaps-1-retired-large-worker.md)
 - [heaps-2 and heaps-4: a large request was weighed by the sizes before it](bug-heaps-2-sizes-after-a-large-request.md)
 - [heaps-3: the replay of a request that added much killed the small workers](bug-heaps-3-replay-of-a-growing-request.md)
+- [A leader of 0.3.0 kept out the worker that a replay waited for](bug-heaps-5-old-leader-kept-a-large-worker-out.md)
+- [Small owners held a large call's changes twice](bug-heaps-6-owners-held-a-delta-twice.md)
+- [The review refused ordinary edits, and missed two wrong values](bug-initials-ordinary-edits.md)
 - [An index changed its type behind a helper, and a cast could not be removed](bug-known-index-helpers-and-unchecked-casts.md)
 - [`==` was false of one record, which an earlier version had stored as copies](bug-language-2-user-4-records-lose-their-identity.md)
 - [A deploy emptied the inherited fields of anonymous classes](bug-language-4-inherited-fields-of-anonymous-classes.md)
@@ -89,7 +127,10 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [Editing a comparison was refused, for a constant that nobody touched](bug-language-6-user-9-comparison-renames-constants.md)
 - [The values of an index that came back had no methods](bug-language-7-index-values-lost-their-methods.md)
 - [Members waited too long for a roster that was lost](bug-lasting-1-long-wait-for-a-lost-roster.md)
+- [A worker that was told to stop waited 30 s, and made the next wait too](bug-leave-waited-for-witnesses.md)
 - [A stored value and one kill stopped every worker](bug-ledger-1-digest-showed-what-the-jdk-shares.md)
+- [A stream that had gone back passed once other records had filled it](bug-log-a-filled-hole.md)
+- [One-way cuts between log nodes stalled streams](bug-log-one-way-cuts.md)
 - [A laggard led beside two empty disks](bug-lognode-1-11-laggard-beside-two-empty-disks.md)
 - [A replaced log node crashed as it joined an old cluster](bug-lognode-10-new-node-crashed.md)
 - [Four log nodes had no way back from two lost disks](bug-lognode-12-four-nodes-had-no-way-back.md)
@@ -106,6 +147,9 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A message that overtook the roster ended the generation](bug-members-1-a-message-overtakes-the-roster.md)
 - [A list of one's own got another comparator](bug-meters-1-own-list-got-another-comparator.md)
 - [A new field sent every read to a slow host](bug-meters-2-new-field-slowed-every-read.md)
+- [A call that keeps copies gets a 503 at every try](bug-meters-3-kept-copies-got-no-abort.md)
+- [Caseless comparisons of short texts were too cheap](bug-meters-4-short-caseless-comparisons.md)
+- [Readers and writers keep entities that new fields have grown](bug-meters-5-codecs-kept-grown-entities.md)
 - [operator-1: a copy of a cluster's folder sent real effects](bug-operator-1-copy-of-a-folder-sent-effects.md)
 - [A purge gave up at one late trim, and kept silent about another topic](bug-operator-10-purge-gave-up.md)
 - [`baton status` succeeded while a worker was missing](bug-operator-2-status-without-a-worker.md)
@@ -129,12 +173,15 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A command waited for ever, or gave up at once, on a broken connection](bug-outside-7-commands-and-broken-connections.md)
 - [A delivered `Effect<Void>` was repeated for ever](bug-outside-8-delivered-effect-was-repeated.md)
 - [outside-9: a backup that had succeeded blamed a second writer](bug-outside-9-lost-reply-to-the-listing.md)
+- [Five log nodes miss an old disk beside damage and a laggard](bug-pledges-1-five-nodes-miss-an-old-disk.md)
+- [A purge said nothing of a log node's damaged-* files](bug-purge-overlooked-damaged-files.md)
 - [record-1: an entity within its limit stopped every worker for good](bug-record-1-entity-larger-than-a-file.md)
 - [After any deploy, a call aborted, or a read that writes succeeded](bug-record-2-3-a-rehash-showed.md)
 - [An inner object of a `Deletable` could not be stored](bug-redeploy-1-inner-object-of-a-deletable.md)
 - [A new field missed the changes inside its `List.of`](bug-redeploy-2-changes-inside-a-list.md)
 - [The first assignment of a `try` was skipped](bug-redeploy-3-first-assignment-of-a-try.md)
 - [A deploy that removed a wait could not be repeated](bug-redeploy-4-repeated-drop-wait.md)
+- [An entity with an inner object could not become `Deletable`](bug-redeploy-6-inner-objects-and-deletable.md)
 - [A Kotlin variable that could not be null was refused](bug-redeploy-7-smart-casts.md)
 - [A waiting Kotlin run took the other branch](bug-redeploy-8-half-folded-flag.md)
 - [The first deploy after an upgrade was refused](bug-redeploy-9-first-deploy-refused.md)
@@ -142,6 +189,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A placeholder inside a header was sent as it stood](bug-reports-2-placeholder-in-a-header.md)
 - [A second flag for one class dropped the first](bug-reports-7-repeated-flag.md)
 - [Refusals that missed their cause, and a request that was dropped](bug-reports-8-refusals-of-job-files.md)
+- [A restore failed if a backup deleted a file under it](bug-restore-under-a-backup.md)
 - [A restored log is taken for broken if its first leader dies early](bug-restored-log-is-taken-for-broken.md)
 - [restores-1: a job called an entity twice if its key was shared](bug-restores-1-job-called-a-shared-key-twice.md)
 - [restores-2: `baton each` refused every worker of 0.3.0](bug-restores-2-each-refused-older-workers.md)
@@ -157,6 +205,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A stored object changed as its property moved to the superclass](bug-reviews-8-property-moves-to-a-superclass.md)
 - [After two log nodes moved, the log never served](bug-runbook-1-two-moved-log-nodes.md)
 - [The upgrade's deploy did nothing, and succeeded](bug-runbook-2-upgrade-deployed-nothing.md)
+- [Edits of numbers, elements and effects misled waiting runs](bug-runs-kotlin-numbers-and-elements.md)
 - [scheduler-2: under a second of work took 9 to 18 s to replay](bug-scheduler-2-a-slow-replay-of-large-entities.md)
 - [Kotlin's variables changed their types unnoticed](bug-second-1-2-reviews-9-10-kotlin-variables.md)
 - [A new field was null, or got the lambda of another constructor](bug-second-3-initialisers-were-misread.md)
@@ -185,7 +234,12 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [The feed gave a 410 for a mark that it kept](bug-sweeps-7-feed-gave-410-for-a-kept-mark.md)
 - [The deploys of `baton dev` had one position](bug-tabs-1-devs-deploys-had-one-position.md)
 - [A read ended the console's doubt](bug-tabs-2-a-read-ended-the-consoles-doubt.md)
+- [Reports of an earlier generation passed for complete](bug-tabs-4-reports-of-an-earlier-generation.md)
 - [A new field stayed zero, and a null passed the review](bug-third-2-two-gaps-in-the-review.md)
+- [Only a worker can check how it makes an argument](bug-third-3-the-worker-checks-arguments.md)
+- [A smart cast was refused, and a tested null passed](bug-third-5-nulls-and-smart-casts.md)
+- [An initialiser that could not be read was taken for none](bug-third-6-7-unread-initialisers.md)
+- [A log node believed whoever held a peer's third port](bug-third-port-believed-strangers.md)
 - [tools-1: a backup printed a position that it did not hold](bug-tools-1-backup-printed-an-open-position.md)
 - [A purge began its new files too early](bug-tools-3-purge-began-its-files-too-early.md)
 - [Undoing one deploy undid two](bug-tools-7-two-deploys-had-one-position.md)
@@ -199,6 +253,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [Retries with a set beside a list were judged wrongly](bug-wire-1-retries-with-sets-and-lists.md)
 - [The Java client checked another maker than a worker calls](bug-wire-2-the-client-chose-another-maker.md)
 - [A result with a lock or a formatter was unreadable](bug-wire-4-result-with-a-lock.md)
+- [A worker under sudo never joined](bug-wire-6-worker-under-sudo.md)
 - [A log node at an IPv6 literal did not start](bug-wire-7-log-node-at-an-ipv6-literal.md)
 
 ## Bugs

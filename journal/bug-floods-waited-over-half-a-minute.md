@@ -1,5 +1,7 @@
 # A flood on slow workers waited for over half a minute
 
+**This fix is not in the product.** With it, `baton simulate faults --races --eager --seed 119` left 79 questions unanswered. The cause is not known, so df901eca and 41363129 were undone.
+
 **Found by** the recording check, in the plans `cold` and `default`, as a break of P13.
 
 **How it showed.** Of 28,800 calls that were sent at once to cold workers, some waited 37 to 75 s.

@@ -45,6 +45,8 @@ class ConsoleOutageTest {
             terminal,
             "kill -9 $(baton cluster status --dir cluster | awk '$1 ~ /^log-[12]$/ {print $3}')");
 
+        // An idle worker only reads, which still works if the last node leads the control stream.
+        browser.executeScript("fetch('v1/call/Till/open', {method: 'POST', body: '[]'})");
         Browsers.await(this::metrics, "baton_ready 0.0");
         Browsers.await(() -> textOf("effect-backlogs"), "until every worker serves");
         Browsers.await(() -> textOf("log-nodes"), "unknown");

@@ -77,9 +77,6 @@ public final class BatchHost {
   /** More overdue requests than this would wait too long for each other's round trips. */
   private static final int MAX_STRAGGLERS = 8;
 
-  /** A request is among busy objects if other holders have delayed one of its pins in so many. */
-  private static final int PINS_FOR_A_DELAY = 4;
-
   /** Wide requests may have this many pins, however small the cache is set. */
   private static final int ASSURED_PINS = 1 << 14;
 
@@ -108,7 +105,6 @@ public final class BatchHost {
   private final SerialFetches serialFetches;
   private final RemoteReads remoteReads;
   private final Cohorts cohorts;
-  private final Disputes disputes;
 
   /** On a slow host, those that it has not taken on yet. They have no luggage and no pins. */
   private final ArrayDeque<Parcel> backlog = new ArrayDeque<>();
@@ -170,7 +166,6 @@ public final class BatchHost {
     DryRun dryRun =
         new DryRun(context, self, marker, executor, residents, run.standIns(), counters);
     cohorts = new Cohorts(tuning, residents, fetcher, serialFetches, dryRun);
-    disputes = new Disputes(context);
     timeMillis = context.first().timeMillis();
   }
 
@@ -282,12 +277,7 @@ public final class BatchHost {
     eviction.evictIfCrowded();
     long wakeAtNanos = Math.min(policy.sweep(nowNanos), endLeases());
     wakeAtNanos = Math.min(wakeAtNanos, advanceConvoys());
-    if (nowNanos >= disputes.dueNanos()) {
-      disputes.sweep(nowNanos).forEach(residents::wake);
-      cohorts.takeDisputed().forEach(this::reconsider);
-    }
     decideAll();
-    wakeAtNanos = Math.min(wakeAtNanos, disputes.dueNanos());
     unsaved.saveSomeOfTheLastEpoch(epoch);
     if (markedEpoch < epoch && hasClosedEarlierEpochs() && unsaved.hasSavedTheLastEpoch()) {
       markedEpoch = epoch;
@@ -378,9 +368,6 @@ public final class BatchHost {
     if (parcel.pins == null) {
       parcel.openLuggage(context.types());
       parcel.pins = new ArrayList<>();
-      if (!isSlow) {
-        disputes.watch(parcel);
-      }
       parcel.join.luggage().forEach(run::offerSample);
       for (Need need : parcel.join.needs()) {
         ObjectPin pin =
@@ -430,13 +417,7 @@ public final class BatchHost {
     }
     if (parcel.missingCount > 0) {
       Demand demand = demandOf(parcel, weight);
-      if (parcel.isInDispute
-          && parcel.kept == null
-          && outbox.self() != context.topology().highestHostInUse()) {
-        counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
-        fetcher.unpack(parcel);
-        forward(parcel, context.topology().highestHostInUse());
-      } else if (betterHost != AsyncMessage.Refused.NOWHERE
+      if (betterHost != AsyncMessage.Refused.NOWHERE
           && demand.yieldsTo(outbox.self(), weight, betterHost, parcel.betterWeight)) {
         counters.increment(AsyncCounter.REDIRECTED_REQUESTS);
         forward(parcel, betterHost);
@@ -503,16 +484,10 @@ public final class BatchHost {
       return Demand.INSIST;
     } else if (parcel.kept != null && remoteReads.hasAny(parcel)) {
       return Demand.INSIST; // It has its position.
-    } else if (parcel.isInDispute) {
-      return Demand.PULL;
     } else if (weight == 0 && parcel.join.moves() == 0) {
       return Demand.FOLLOW;
     }
-    return parcel.join.moves() < movesBeforePulling() ? Demand.WEIGH : Demand.PULL;
-  }
-
-  private int movesBeforePulling() {
-    return Math.ceilDiv(tuning.maxMoves(), 2);
+    return 2 * parcel.join.moves() < tuning.maxMoves() ? Demand.WEIGH : Demand.PULL;
   }
 
   private long leadOf(Parcel parcel) {
@@ -896,13 +871,12 @@ public final class BatchHost {
 
   /**
    * A cohort waits for no object that another holder has, so a chain among busy objects gains about
-   * one link from each, even if its changing way hides that it is a chain. That pays only if many
-   * share those cohorts.
+   * one link from each. That pays only if many share those cohorts.
    */
   private boolean isStraggler(Parcel parcel) {
     return !parcel.isOverdue
         && parcel.hasRunInCohort
-        && (parcel.trail != null || PINS_FOR_A_DELAY * parcel.delayCount >= parcel.pins.size())
+        && parcel.trail != null
         && overdueCount + cohorts.requestCount() < MAX_STRAGGLERS;
   }
 
@@ -969,7 +943,7 @@ public final class BatchHost {
   private AsyncMessage.Join onward(Parcel parcel, long maxNeedCount) {
     require(parcel.kept == null, "a request that has a position stays", parcel);
     remoteReads.undo(parcel);
-    return parcel.onward(maxNeedCount, parcel.isInDispute ? movesBeforePulling() : 0);
+    return parcel.onward(maxNeedCount);
   }
 
   private void leave(Parcel parcel) {
@@ -985,7 +959,6 @@ public final class BatchHost {
     if (parcel.pins != null) {
       policy.unpinAll(parcel);
       fetcher.left(parcel);
-      disputes.left(parcel);
       releaseBarred(parcel);
     }
   }

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.Predicate;
 
 /**
  * The floor under a host's throughput. A strike is no help to a request whose keys change between
@@ -79,14 +78,6 @@ final class Cohorts {
 
   void add(Parcel parcel) {
     waiting.add(parcel);
-  }
-
-  /** Takes out those in dispute that wait for a cohort and lack an object. It fetches no such. */
-  List<Parcel> takeDisputed() {
-    Predicate<Parcel> isDisputed = parcel -> parcel.isInDispute && parcel.missingCount > 0;
-    List<Parcel> taken = waiting.stream().filter(isDisputed).toList();
-    waiting.removeIf(isDisputed);
-    return taken;
   }
 
   boolean isEmpty() {

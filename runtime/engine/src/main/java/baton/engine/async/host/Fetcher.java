@@ -200,7 +200,6 @@ final class Fetcher {
         && !slot.residence.isDelayed) {
       slot.residence.isDelayed = true;
       for (ObjectPin pin : slot.residence.pins) {
-        pin.parcel.delayCount++;
         if (!pin.parcel.join.luggage().isEmpty()) {
           residents.wake(pin.parcel);
         }

@@ -115,12 +115,6 @@ public final class Parcel {
   private HostedSlot lastLacked;
   private long lastLackedRun;
 
-  /** How often it has had to wait for an object that another holder had. */
-  int delayCount;
-
-  /** See {@link Disputes}. */
-  boolean isInDispute;
-
   // See Cohorts.
   boolean needsCohort;
   boolean hasRunInCohort;
@@ -267,14 +261,14 @@ public final class Parcel {
   }
 
   /** Returns it as a message for another host, with up to that many of its known needs. */
-  AsyncMessage.Join onward(long maxNeedCount, int leastMoves) {
+  AsyncMessage.Join onward(long maxNeedCount) {
     List<Need> needs =
         pins.stream()
             .sorted(Comparator.comparing(pin -> pin != betterPin))
             .limit(maxNeedCount)
             .map(pin -> new Need(pin.slot.type, pin.slot.key, pin.writes))
             .toList();
-    return onward(Math.max(leastMoves, join.moves() + 1), join.luggage(), needs);
+    return onward(join.moves() + 1, join.luggage(), needs);
   }
 
   private AsyncMessage.Join onward(int moves, List<Loan> loans, List<Need> needs) {

@@ -29,29 +29,17 @@ final class AdmissionWindow {
   /** The legs of a huge cluster are slow, so it gets the target once more for so many shards. */
   private static final int SHARDS_FOR_A_FURTHER_TARGET = 256;
 
-  /** The window keeps its floor for as long as the quicker requests run within this time. */
-  private static final long PATIENCE_NANOS = 1_000_000_000;
-
-  /** The floor is never more than about what runs in this many seconds. */
-  private static final int SECONDS_IN_THE_FLOOR = 8;
-
-  /** Nor more than this for all origins together, since their requests may all be for one host. */
-  private static final int MAX_FLOORS_OF_A_CLUSTER = 4_096;
-
   private final long targetNanos;
-  private final int maxFloor;
 
   // Sums over the requests that have run lately.
   private double count;
   private double underWaySum;
   private double nanosSum;
-  private double rateSum;
 
   private long period;
 
   AdmissionWindow(int shardCount) {
     targetNanos = TARGET_NANOS * (1 + shardCount / SHARDS_FOR_A_FURTHER_TARGET);
-    maxFloor = Math.min(MAX_FLOORS_OF_A_CLUSTER / shardCount, BATCHING_LIMIT);
   }
 
   /** A request that was admitted then, with that many under way, has run. */
@@ -62,35 +50,15 @@ final class AdmissionWindow {
       count *= kept;
       underWaySum *= kept;
       nanosSum *= kept;
-      rateSum *= kept;
     }
     count++;
     underWaySum += underWayCount;
     nanosSum += nowNanos - admittedNanos;
-    rateSum += (double) underWayCount / Math.max(targetNanos, nowNanos - admittedNanos);
   }
 
   int limit() {
     double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
     double wanted = Math.max(timely, Math.min(BATCHING_LIMIT, 2 * timely));
-    double proven = Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
-    return (int) Math.max(proven, floor());
-  }
-
-  /**
-   * Where round trips are slow, as on cold workers, they alone exceed the target, and long chains
-   * fill the window. To narrow it then makes no request quicker, and only lets fewer share each
-   * trip. A queue delays the quick requests too, so this goes by the mean of the rates, in which
-   * those count most.
-   */
-  private double floor() {
-    if (nanosSum <= targetNanos * count) {
-      return 0;
-    }
-    double patient = PATIENCE_NANOS * rateSum / count;
-    // Clients give up on single calls that take much longer, so beyond the patience it falls fast.
-    patient *= Math.min(1, PATIENCE_NANOS * rateSum / Math.max(1, underWaySum));
-    double bounded = MIN_LIMIT + SECONDS_IN_THE_FLOOR * RECENT_COUNTS_IN_A_SECOND * count;
-    return Math.min(maxFloor, Math.min(patient, bounded));
+    return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
   }
 }

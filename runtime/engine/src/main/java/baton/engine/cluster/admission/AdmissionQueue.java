@@ -12,7 +12,6 @@ import baton.engine.waits.WaitStage;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,9 +88,6 @@ public final class AdmissionQueue {
 
   /** Whether every queue was last found to begin with a call that counts towards that. */
   private boolean areAllLarge;
-
-  /** Whether the last batch was offered to one post out of its turn. */
-  private boolean favoursAPost;
 
   private AdmissionSettings settings;
   private Quotas quotas;
@@ -315,10 +311,6 @@ public final class AdmissionQueue {
    * was cut in two would wait behind all others a second time.
    */
   public List<ClientRequest> take(int wantedCount, int maxCount) {
-    favoursAPost = !favoursAPost && isStale();
-    if (favoursAPost) {
-      putShortestStalePostFirst();
-    }
     if (singleCount > 0
         && queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
             > wantedCount) {
@@ -444,18 +436,6 @@ public final class AdmissionQueue {
         .toList()
         .reversed()
         .forEach(client -> queues.putFirst(client, queues.get(client)));
-  }
-
-  /**
-   * A post is answered as a whole, so with equal turns none would end until nearly all do. Only
-   * every other batch begins with such a post, and so it starves no other.
-   */
-  private void putShortestStalePostFirst() {
-    queues.entrySet().stream()
-        .filter(entry -> !isInternal(entry.getKey()))
-        .filter(entry -> waitMillis(entry.getValue()) > settings.maxQueueMillis())
-        .min(Comparator.comparingInt(entry -> entry.getValue().size()))
-        .ifPresent(entry -> queues.putFirst(entry.getKey(), entry.getValue()));
   }
 
   private boolean isStale() {

@@ -46,16 +46,6 @@ class AdmissionWindowTest {
     assertThat(window.limit()).isEqualTo(MIN_LIMIT + 30);
   }
 
-  @Test
-  void longChainsDoNotNarrowItWhileQuickRequestsPassThem() {
-    for (int i = 0; i < 3_000; i++) {
-      nowNanos += 1_000_000;
-      window.ran(nowNanos - (i % 4 == 0 ? 100 : 3) * TARGET_NANOS, BATCHING_LIMIT, nowNanos);
-    }
-
-    assertThat(window.limit()).isEqualTo(4_096 / 16);
-  }
-
   private void runForThreeSeconds(int underWayCount, long eachNanos) {
     for (int i = 0; i < 30_000; i++) {
       nowNanos += 100_000;
