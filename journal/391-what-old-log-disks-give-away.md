@@ -19,7 +19,7 @@ One bad disk cannot raise it, since A counts itself as having the position.
 **What is left.** B's copy is younger than A's last note, about 0.7 s, or C's controller kept up while its broker lagged. The disks are then those of a log whose leader died under load, with B just behind. That log has one bad disk, and must serve.
 A note that is synced before each acknowledgment would tell them apart. The workers [now keep one](350-workers-witness-every-reply.md) and refuse this log, so we did not put a second sync on every append.
 
-Among five log nodes [the sign is missing](bug-pledges-1-five-nodes-miss-an-old-disk.md), however old the copy is.
+Among five log nodes that sign is missing. [A second one](bug-pledges-1-five-nodes-miss-an-old-disk.md) shows a copy that is over 2 s old among any number, and also if only C's broker lagged.
 
 ## A fork that is old
 

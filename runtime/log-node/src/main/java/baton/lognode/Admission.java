@@ -2,6 +2,7 @@ package baton.lognode;
 
 import baton.command.UsageException;
 import baton.lognode.folder.CommittedOffsets;
+import baton.lognode.folder.InSyncHistory;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Mender;
 import baton.lognode.folder.MetadataFileChecks;
@@ -62,6 +63,9 @@ final class Admission {
 
   /** The other nodes that were heard, if one was not. That one then counts as an empty disk. */
   private List<Integer> vouchers = List.of();
+
+  /** As of the last run. It is read only if damage hides records that no other node has. */
+  private Optional<InSyncHistory> inSyncHistory = Optional.empty();
 
   Admission(LogNodeSettings settings, KafkaFolder folder, Peers peers, Pledges pledges) {
     this.pledges = pledges;
@@ -234,6 +238,7 @@ final class Admission {
       }
       Thread.sleep(POLL_MILLIS);
       askAgain();
+      insistOnHiddenRecordsIn(streamsWithOldPartners()); // A missing node may have come.
     }
     if (!behind.isEmpty()) {
       LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
@@ -345,6 +350,7 @@ final class Admission {
       }
       return answers.stream().noneMatch(node -> node.holdings().isMending())
           && isOwnFolder(answers, isTimeToRemind)
+          && !(next.isAboutToRun() && RejoinCheck.awaitsAVerdict(settings.self(), answers))
           && (!next.isOfThisLog() || compareReplicas(answers));
     } catch (Donors.Unreachable failure) {
       LOG.warn("{}", failure.getMessage());
@@ -401,8 +407,7 @@ final class Admission {
       survey();
       return false;
     }
-    if (!isVouchedFor() && insistOnHiddenRecordsBesideAnOldDisk()) {
-      survey();
+    if (insistOnHiddenRecordsBesideAnOldDisk()) {
       return false;
     }
     behind = check().behind(settings.self());
@@ -410,25 +415,60 @@ final class Admission {
   }
 
   /**
-   * A disk that has gone back may have had the records that another's damage hides. The sign of
-   * that is gone once the controllers run, so the damaged node first writes it into its cuts. True
-   * if this node has done so.
+   * A disk that has gone back may have had the records that another's damage hides. The signs of
+   * that do not last, so the damaged node writes its verdict into its cuts. True if this node has
+   * just done so.
    */
   private boolean insistOnHiddenRecordsBesideAnOldDisk() throws IOException {
+    Set<StreamId> hidden = check().streamsInDoubt(settings.self());
+    if (!hidden.isEmpty() && inSyncHistory.isEmpty()) {
+      inSyncHistory = Optional.of(InSyncHistory.read(folder, settings.graceTicks()));
+    }
+    if (insistOnHiddenRecordsIn(
+        showsAnOldDisk(settings.self()) ? hidden : streamsWithOldPartners())) {
+      return true;
+    }
+    // A node of 0.3.0 writes no verdict.
     List<NodeStatus> judged = new ArrayList<>(nodes);
     for (int node = 0; node < nodes.size(); node++) {
-      if (RejoinCheck.showsAnOldDisk(node, nodes)) {
+      if (showsAnOldDisk(node)) {
         judged.set(node, nodes.get(node).with(check().withHiddenRecordsCommitted(node)));
       }
     }
-    Map<StreamId, Replica> raised =
-        new HashMap<>(judged.get(settings.self()).holdings().replicas());
-    raised.entrySet().removeAll(nodes.get(settings.self()).holdings().replicas().entrySet());
-    for (Map.Entry<StreamId, Replica> own : raised.entrySet()) {
-      folder.raiseCut(own.getKey(), own.getValue().cut().committedOffset());
-    }
     nodes = judged;
-    return !raised.isEmpty();
+    return false;
+  }
+
+  private boolean showsAnOldDisk(int node) {
+    return !isVouchedFor() && RejoinCheck.showsAnOldDisk(node, nodes);
+  }
+
+  private Set<StreamId> streamsWithOldPartners() {
+    int self = settings.self();
+    return inSyncHistory.stream()
+        .flatMap(
+            history ->
+                check().streamsInDoubt(self).stream()
+                    .filter(stream -> history.haveAllPartnersGoneBack(self, stream, nodes)))
+        .collect(Collectors.toSet());
+  }
+
+  /** False if there are no such streams. */
+  private boolean insistOnHiddenRecordsIn(Set<StreamId> streams) throws IOException {
+    if (streams.isEmpty()) {
+      return false;
+    }
+    int self = settings.self();
+    Holdings committed = check().withHiddenRecordsCommitted(self);
+    Map<StreamId, Replica> raised = new HashMap<>(replicas);
+    for (StreamId stream : streams) {
+      folder.raiseCut(stream, committed.of(stream).cut().committedOffset());
+      raised.put(stream, committed.of(stream));
+    }
+    replicas = raised;
+    nodes = new ArrayList<>(nodes);
+    nodes.set(self, nodes.get(self).with(holdings()));
+    return true;
   }
 
   /** Kafka may know this node as the one complete replica of a stream, and would wait for it. */

@@ -74,6 +74,16 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     return !overrides.containsKey(KAFKAS_BALANCING);
   }
 
+  /**
+   * How many of the controller's idle records may be appended while a dead node is still in sync.
+   * That takes two sessions, since a new controller begins each anew.
+   */
+  int graceTicks() {
+    KafkaConfig config = KafkaConfig.fromProps(forKafka(), false);
+    int tickMillis = Math.max(1, config.getInt("metadata.max.idle.interval.ms"));
+    return 2 * Math.ceilDiv(config.getInt("broker.session.timeout.ms"), tickMillis);
+  }
+
   /** Whether the overrides may keep somebody from Kafka who can reach the status server. */
   boolean mayRestrictAccess() {
     KafkaConfig config = KafkaConfig.fromProps(forKafka(), false);

@@ -153,6 +153,21 @@ public record RejoinCheck(int self, RaftPosition mark) {
     return !nodes.get(node).running() && 2 * holderCount <= nodes.size();
   }
 
+  /**
+   * Whether a starting node that is further has yet to judge the records that its damage hides.
+   * Only its log can show that this disk is old, so it goes first, as it does in {@link #admits}.
+   */
+  static boolean awaitsAVerdict(int self, List<NodeStatus> answers) {
+    List<NodeStatus> nodes = withListedVotes(new IdentityCheck(answers).believed());
+    ReplicaCheck copies = new ReplicaCheck(nodes.stream().map(NodeStatus::holdings).toList());
+    return IntStream.range(0, nodes.size())
+        .filter(node -> nodes.get(node).voting() && !nodes.get(node).running())
+        .filter(node -> !nodes.get(self).position().reaches(nodes.get(node).position()))
+        .boxed()
+        .flatMap(node -> copies.streamsInDoubt(node).stream())
+        .anyMatch(nodes.get(self).holdings().replicas()::containsKey);
+  }
+
   /** No controller has ever been elected, so there is nothing to lose. */
   public boolean isFirstStart() {
     return mark.equals(RaftPosition.NONE);

@@ -95,6 +95,15 @@ record ReplicaCheck(List<Holdings> nodes) {
             : copy.cut().heldEpoch() > best.epoch());
   }
 
+  /** Where that node's damage hides records that no other has, and no note calls committed. */
+  Set<StreamId> streamsInDoubt(int node) {
+    Holdings holdings = nodes.get(node);
+    Holdings committed = withHiddenRecordsCommitted(node);
+    return holdings.replicas().keySet().stream()
+        .filter(stream -> !committed.of(stream).equals(holdings.of(stream)))
+        .collect(Collectors.toSet());
+  }
+
   /**
    * That node's holdings, where the first record that only its damage hides counts as committed.
    * Nobody then leads that stream until a disk comes that has more.

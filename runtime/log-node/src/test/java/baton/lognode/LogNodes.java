@@ -46,7 +46,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Three real log nodes, each a process, and the ways to harm them. */
+/** Three or more real log nodes, each a process, and the ways to harm them. */
 final class LogNodes implements AutoCloseable {
   private static final int BLOCK_PORTS = 16;
   private static final List<ServerSocket> CLAIMS = new ArrayList<>();
@@ -54,7 +54,7 @@ final class LogNodes implements AutoCloseable {
   private final Path folder;
   private final List<Address> addresses;
   private final Address spare;
-  private final Process[] processes = new Process[3];
+  private final Process[] processes;
 
   /** More flags for each node that starts from now on. */
   final List<String> flags = new ArrayList<>();
@@ -66,11 +66,18 @@ final class LogNodes implements AutoCloseable {
   final List<String> wrapper = new ArrayList<>();
 
   LogNodes(Path folder) {
+    this(folder, 3);
+  }
+
+  LogNodes(Path folder, int count) {
     this.folder = folder;
-    int first = freePorts(3 * LogNodePorts.COUNT + 4);
-    spare = Address.loopback(first + 3 * LogNodePorts.COUNT);
+    processes = new Process[count];
+    int nodePorts = count * LogNodePorts.COUNT;
+    boolean isOneBlock = nodePorts + 1 + count < BLOCK_PORTS;
+    int first = freePorts(isOneBlock ? nodePorts + 1 + count : nodePorts);
+    spare = Address.loopback(isOneBlock ? first + nodePorts : freePorts(1 + count));
     addresses =
-        IntStream.range(0, 3)
+        IntStream.range(0, count)
             .mapToObj(node -> Address.loopback(first + node * LogNodePorts.COUNT))
             .collect(Collectors.toCollection(ArrayList::new));
   }
@@ -173,7 +180,7 @@ final class LogNodes implements AutoCloseable {
     flags.removeAll(more);
   }
 
-  /** What the three nodes have written since they last started. */
+  /** What the nodes have written since they last started. */
   String output() throws IOException {
     StringBuilder all = new StringBuilder();
     for (int node = 0; node < processes.length; node++) {
@@ -418,7 +425,7 @@ final class LogNodes implements AutoCloseable {
 
   @Override
   public void close() {
-    kill(IntStream.range(0, 3).filter(node -> processes[node] != null).toArray());
+    kill(IntStream.range(0, processes.length).filter(node -> processes[node] != null).toArray());
   }
 
   static void create(Admin admin, NewTopic topic) throws InterruptedException {

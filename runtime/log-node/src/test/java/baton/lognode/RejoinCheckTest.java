@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Cut;
+import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.QuorumView;
 import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StreamId;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -130,28 +134,25 @@ class RejoinCheckTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** In docs/known-issues.md. The first three hold the stream, and the first's copy is damaged. */
   @Test
-  void knownIssueAmongFiveNodesAnOldDiskBesideALaggardPassesForASecondLaggard() {
-    RaftPosition committed = new RaftPosition(3, 90);
-    ControllerHistory history = new ControllerHistory(List.of(), committed);
-    NodeStatus current =
-        new NodeStatus(
-            "c",
-            committed,
-            Election.NONE,
-            false,
-            true,
-            false,
-            LogNodeHealth.ABSENT,
-            Holdings.NONE,
-            Optional.empty(),
-            new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), history));
-    List<NodeStatus> five = List.of(current, waiting(3, 70), waiting(3, 20), current, current);
-    assertThat(RejoinCheck.showsAnOldDisk(0, five.subList(0, 3))).isTrue();
+  void aDiskThatIsBehindStartsOnlyAfterTheNodeWhoseDamageHidesRecords() {
+    Replica plain = new Replica(0, 0, 3, 60);
+    Holdings hiding = holding(plain.with(new Cut(60, 3, 61)));
+    NodeStatus behind = waiting(3, 70).with(holding(plain));
+    Predicate<NodeStatus> isAwaited =
+        first -> RejoinCheck.awaitsAVerdict(1, List.of(first, behind, behind));
 
-    boolean shows = RejoinCheck.showsAnOldDisk(0, five);
-    assertThatThrownBy(() -> assertThat(shows).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(isAwaited)
+        .accepts(waiting(3, 90).with(hiding))
+        .rejects(
+            running(3, 90).with(hiding),
+            waiting(3, 70).with(hiding),
+            waiting(3, 90).with(holding(plain)),
+            waiting(3, 90).with(holding(plain.with(new Cut(61, 3, 61)))));
+  }
+
+  private static Holdings holding(Replica copy) {
+    return new Holdings(Map.of(new StreamId("topic", 0), copy), Set.of());
   }
 
   @Test
