@@ -8,7 +8,7 @@
 
 **Fix.** A fingerprint keeps its parts, so a set matches a list of its elements at any depth. Ignoring every order would be simpler, but would let a reversed list pass. An exact call does not set a null that is in place, which is what leaving the field out does.
 
-A constructor that reorders a linked set or map still passes unnoticed (`exact-3`).
+A later test found [more such refusals](bug-forms-4-unset-fields-were-refused.md), one of them caused by this fix. `exact-3` has [its own page](bug-exact-3-linked-sets-were-reordered.md).
 
 **Tests.** `ClientValuesTest.aNestedCollectionMayBecomeASetButNotChangeItsOrder` and `aFieldThatWasNeverSetArrivesSo`.
 

@@ -40,7 +40,7 @@ final class ExactArguments {
    */
   static void requireRemadeAlike(Record value, JsonNode json, JavaType type) {
     try {
-      Remaking.makeRecord(value.getClass(), ResultReader.fieldsOfArgument(json, type));
+      Remaking.checkArgument(value.getClass(), ResultReader.fieldsOfArgument(json, type));
     } catch (Remaking.Changed e) {
       throw refusal(value, type, e.getMessage() + ", so move that work to a method of its own");
     } catch (ReflectiveOperationException | JsonProcessingException | IllegalArgumentException e) {

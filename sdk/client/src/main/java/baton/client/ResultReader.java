@@ -367,7 +367,7 @@ final class ResultReader {
     require(!type.isThrowable(), "a reply leaves out an exception's message and cause");
     Map<Field, Object> values = valuesOfFields(json, type, place);
     if (type.isRecordType()) {
-      return Remaking.makeRecord(type.getRawClass(), values);
+      return Remaking.makeResult(type.getRawClass(), values);
     }
     Object object = Instantiator.of(type.getRawClass());
     for (Map.Entry<Field, Object> entry : values.entrySet()) {

@@ -33,6 +33,7 @@ import values.ClientSamples.Caption;
 import values.ClientSamples.Comment;
 import values.ClientSamples.Money;
 import values.Fees;
+import values.Forms;
 
 /** The Java client gives exactly the other side's value, or says that it cannot. */
 @ParameterizedClass
@@ -195,13 +196,97 @@ class ClientValuesTest {
     assertThat(client.call(Call.of(Fees::isUnset, new Fees.Note()))).isTrue();
   }
 
-  /** The call should give "b" too, or be refused. */
   @Test
-  void knownIssueASetThatItsConstructorReordersIsReorderedAgain() {
-    var choices = new Fees.Choices(new TreeSet<>(List.of("a", "b")));
+  void aZeroThatWasNeverSetArrivesSo() {
+    assertThat(client.call(Call.of(Forms::patch, new Forms.Patch()))).isEqualTo("0 null false");
+  }
 
-    assertThat(Fees.first(choices)).isEqualTo("b");
-    assertThat(client.call(Call.of(Fees::first, choices))).isEqualTo("a");
+  @Test
+  void aSetterThatNotesItsCallIsCalledForANullToo() {
+    var patch = new Forms.Patch();
+    patch.setSize(5);
+    patch.setNote(null);
+
+    assertThat(client.call(Call.of(Forms::patch, patch))).isEqualTo("5 null true");
+  }
+
+  @Test
+  void aBuilderGetsOnlyWhatItDoesNotHaveAlready() {
+    var query = new Forms.Query.Builder().sort(null).build();
+
+    assertThat(client.call(Call.of(Forms::query, query))).isEqualTo("null null");
+  }
+
+  /** The call should give "a". */
+  @Test
+  void knownIssueANullThatOnlyAShorterConstructorLeavesIsRefused() {
+    assertThatThrownBy(() -> client.call(Call.of(Forms::title, new Forms.Post("a"))))
+        .hasMessageContaining("changes 'tags'");
+  }
+
+  @Test
+  void aLinkedSetOrMapIsNotReorderedAgain() {
+    var choices = new Fees.Choices(new TreeSet<>(List.of("a", "b")));
+    var headers = new Forms.Headers(Map.of("latest", "1", "b", "2"));
+
+    assertThatThrownBy(() -> client.call(Call.of(Fees::first, choices)))
+        .hasMessageContaining("changes 'names'");
+    assertThatThrownBy(() -> client.call(Call.of(Forms::headers, headers)))
+        .hasMessageContaining("changes 'values'");
+  }
+
+  @Test
+  void aLinkedMapMayBeginWithDefaultsFromAHashTable() {
+    var headers = new Forms.Headers(Map.of("fig", "1", "new", "2"));
+
+    assertThat(client.call(Call.of(Forms::headers, headers))).isEqualTo(6);
+  }
+
+  /** The call should give 2 too, or be refused. */
+  @Test
+  void knownIssueASetOfNumbersThatItsConstructorReordersIsReorderedAgain() {
+    var visits = new Forms.Visits(new TreeSet<>(List.of(1L, 2L)));
+
+    assertThat(Forms.lastVisit(visits)).isEqualTo(2);
+    assertThat(client.call(Call.of(Forms::lastVisit, visits))).isEqualTo(1);
+  }
+
+  @Test
+  void aSetThatHasTheGivenElementsAlreadyGetsTheirOrderUnlessItIsAConstant() {
+    var arguments = JsonNodeFactory.instance.arrayNode();
+    var table = arguments.addObject();
+    table.putArray("columns").add("price").add("name");
+    table.putArray("kinds").add("y").add("x");
+
+    assertThat(client.call(Call.named("Forms", null, "columns", arguments)))
+        .isEqualTo(table.get("columns"));
+  }
+
+  @Test
+  void aRecordMayCopyNestedCollectionsIntoSets() {
+    var groups = new Forms.Groups(Map.of("k", List.of("b", "a"), "l", List.of()));
+
+    assertThat(client.call(Call.of(Forms::groups, groups))).isEqualTo(groups);
+  }
+
+  @Test
+  void aRecordDoesNotReorderALinkedSetOrMapAgain() {
+    for (boolean hasIds : List.of(true, false)) {
+      assertThatThrownBy(() -> Call.of(Forms::shown, Forms.latest(hasIds)))
+          .hasMessageContaining(hasIds ? "changes 'ids'" : "changes 'counts'");
+    }
+    assertUnreadable(Call.of(Forms::latest, true));
+    assertThat(client.call(Call.of(Forms::latest, false)))
+        .hasToString(Forms.latest(false).toString());
+  }
+
+  @Test
+  void aRecordInAResultMayPassItsElementsThroughAHashTable() {
+    Forms.Distinct read = client.call(Call.of(Forms::distinct));
+
+    assertThat(read.sorted()).isEqualTo(Forms.distinct().sorted());
+    assertThat(List.of(read.fixed(), read.linked(), read.view()))
+        .allSatisfy(each -> assertThat(each).hasSameElementsAs(Forms.distinct().fixed()));
   }
 
   @Test

@@ -8,11 +8,14 @@ import static baton.abi.FromJson.Bridge.EXPOSES;
 import static baton.abi.FromJson.Bridge.SETS;
 
 import baton.abi.FromJson;
+import baton.abi.codec.StoredClasses;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Calls a plain class's builder, fluent setters, adders and getters. See {@link FromJson.Bridge}.
@@ -21,6 +24,7 @@ final class Bridges {
   private record Key(int role, String field) {}
 
   private final Map<Key, Method> methods = new HashMap<>();
+  private final Map<Class<?>, Map<String, Field>> builderFields = new ConcurrentHashMap<>();
 
   Bridges(Class<?> type) {
     for (Method method : type.getDeclaredMethods()) {
@@ -44,17 +48,48 @@ final class Bridges {
     return find(BUILDER_ADDS, field) != null;
   }
 
-  /** Takes what the class's maker gave, which is the object itself unless it has a builder. */
-  Object build(Object made, List<String> fields, Map<String, Object> values)
+  /**
+   * Takes what the class's maker gave, which is the object itself unless it has a builder. In an
+   * exact call the builder is not given what it has already, as {@link PlainClass#make} explains.
+   */
+  Object build(Object made, List<String> fields, Map<String, Object> values, boolean isExact)
       throws ReflectiveOperationException {
     if (!(find(BUILDS, "") instanceof Method build)) {
       return made;
     }
     Object builder = made;
     for (String field : fields) {
-      builder = give(builder, BUILDER_SETS, BUILDER_ADDS, field, values.get(field));
+      if (!(isExact && builderHas(builder, field, fields, values))) {
+        builder = give(builder, BUILDER_SETS, BUILDER_ADDS, field, values.get(field));
+      }
     }
     return build.invoke(null, builder);
+  }
+
+  /** False if the builder has any other state, in which a method could note its call. */
+  private boolean builderHas(
+      Object builder, String name, List<String> left, Map<String, Object> values)
+      throws IllegalAccessException {
+    Map<String, Field> state =
+        builder == null
+            ? Map.of()
+            : builderFields.computeIfAbsent(builder.getClass(), StoredClasses::fieldsOf);
+    return state.get(name) instanceof Field field
+        && find(BUILDER_SETS, name) instanceof Method setter
+        && setter.getParameterTypes()[1].isAssignableFrom(field.getType())
+        && isInPlace(field, builder, values.get(name))
+        && state.keySet().stream()
+            .allMatch(each -> isBuilt(each) || (values.containsKey(each) && !left.contains(each)));
+  }
+
+  /** Whether the value is a null or a scalar that the field has already. */
+  static boolean isInPlace(Field field, Object owner, Object value) throws IllegalAccessException {
+    return switch (value) {
+      case null -> field.get(owner) == null;
+      case String _, Enum<?> _, Boolean _, Character _ -> value.equals(field.get(owner));
+      case Number _ -> !StoredClasses.isOwn(value.getClass()) && value.equals(field.get(owner));
+      default -> false;
+    };
   }
 
   /** Returns the object to go on with, whose field must be compared afterwards. */

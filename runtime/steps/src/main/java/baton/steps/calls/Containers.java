@@ -72,6 +72,14 @@ final class Containers {
     return firstFit(MAPS, declared);
   }
 
+  /** Whether it is a linked set or map itself, and no view of one. */
+  static boolean isLinked(Object value) {
+    return value instanceof LinkedHashSet
+        || value instanceof LinkedHashMap
+        || value instanceof java.util.LinkedHashSet
+        || value instanceof java.util.LinkedHashMap;
+  }
+
   @SuppressWarnings({"unchecked", "rawtypes"}) // The compiler has seen that it is an enum.
   private static Collection<Object> enumSet(Class<?> type) {
     return EnumSet.noneOf((Class) type);

@@ -46,7 +46,7 @@ public final class ExactObjects {
    * @throws InvocationTargetException with what the request must abort with
    */
   public void requireAsGiven() throws ReflectiveOperationException {
-    Fingerprints asKept = new Fingerprints();
+    Fingerprints asKept = new Fingerprints(asGiven);
     for (Made each : made) {
       for (Given given : each.fields) {
         if (!asKept.of(given.field.get(each.object)).matches(given.fingerprint)) {

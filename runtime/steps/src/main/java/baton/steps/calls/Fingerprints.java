@@ -7,6 +7,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,19 +24,23 @@ final class Fingerprints {
   /** No JSON nests deeper, so this cuts off only what a constructor has built by itself. */
   private static final int MAX_DEPTH = 3_000;
 
-  /** {@code hash} depends on the order of sequences, and {@code orderless} on no order. */
-  record Fingerprint(long hash, long orderless, boolean isSet, List<Fingerprint> parts) {
-    private static final Fingerprint NONE = new Fingerprint(0, 0, false, List.of());
+  /**
+   * {@code ordered} depends on every order, {@code hash} on that of sequences alone, and {@code
+   * orderless} on none.
+   */
+  record Fingerprint(
+      long ordered, long hash, long orderless, boolean takesAnyOrder, List<Fingerprint> parts) {
+    private static final Fingerprint NONE = new Fingerprint(0, 0, 0, false, List.of());
 
     /** A set matches a list of its elements, as which it arrives if a collection is declared. */
     boolean matches(Fingerprint given) {
-      if (hash == given.hash) {
+      if (ordered == given.ordered) {
         return true;
       } else if (orderless != given.orderless || parts.size() != given.parts.size()) {
         return false;
       }
-      List<Fingerprint> own = isSet ? sortedParts() : parts;
-      List<Fingerprint> others = isSet ? given.sortedParts() : given.parts;
+      List<Fingerprint> own = takesAnyOrder ? sortedParts() : parts;
+      List<Fingerprint> others = takesAnyOrder ? given.sortedParts() : given.parts;
       for (int i = 0; i < own.size(); i++) {
         if (!own.get(i).matches(others.get(i))) {
           return false;
@@ -47,13 +52,26 @@ final class Fingerprints {
     private List<Fingerprint> sortedParts() {
       return parts.stream()
           .sorted(
-              Comparator.comparingLong(Fingerprint::orderless).thenComparingLong(Fingerprint::hash))
+              Comparator.comparingLong(Fingerprint::orderless)
+                  .thenComparingLong(Fingerprint::hash)
+                  .thenComparingLong(Fingerprint::ordered))
           .toList();
     }
   }
 
   private final Map<Object, Fingerprint> known = new IdentityHashMap<>();
+  private final Set<Object> givenObjects;
   private int depth;
+
+  /** For what a call gives. */
+  Fingerprints() {
+    givenObjects = Collections.emptySet();
+  }
+
+  /** For what is made of that. */
+  Fingerprints(Fingerprints asGiven) {
+    givenObjects = asGiven.known.keySet();
+  }
 
   Fingerprint of(Object value) throws IllegalAccessException {
     if (value == null || depth == MAX_DEPTH) {
@@ -64,18 +82,20 @@ final class Fingerprints {
     depth++;
     Fingerprint fingerprint =
         switch (value) {
-          case Set<?> set -> ofParts(set, true);
+          case Set<?> set -> ofParts(set, set);
           case Map<?, ?> map ->
-              ofParts(map.entrySet().stream().map(Fingerprints::pairOf).toList(), true);
+              ofParts(map.entrySet().stream().map(Fingerprints::pairOf).toList(), map);
           default ->
-              textOf(value) instanceof String text ? ofText(text) : ofParts(partsOf(value), false);
+              textOf(value) instanceof String text ? ofText(text) : ofParts(partsOf(value), value);
         };
     depth--;
     known.put(value, fingerprint);
     return fingerprint;
   }
 
-  private Fingerprint ofParts(Collection<?> values, boolean isSet) throws IllegalAccessException {
+  private Fingerprint ofParts(Collection<?> values, Object whole) throws IllegalAccessException {
+    boolean isSet = whole instanceof Set || whole instanceof Map;
+    SipHash ordered = new SipHash(0, 2);
     List<Fingerprint> parts = new ArrayList<>();
     SipHash sequence = new SipHash(0, 2);
     long sum = values.size();
@@ -83,19 +103,43 @@ final class Fingerprints {
     for (Object value : values) {
       Fingerprint part = of(value);
       parts.add(part);
+      ordered.absorb(part.ordered);
       sequence.absorb(part.hash);
       sum += part.hash;
       orderlessSum += part.orderless;
     }
     long hash = isSet ? new SipHash(0, 1).finish(sum) : sequence.finish(parts.size());
-    return new Fingerprint(hash, new SipHash(0, 1).finish(orderlessSum), isSet, parts);
+    return new Fingerprint(
+        ordered.finish(parts.size()),
+        hash,
+        new SipHash(0, 1).finish(orderlessSum),
+        isSet && !mustKeepOrder(whole),
+        parts);
+  }
+
+  /**
+   * A linked set or map must keep the given order if each of its keys is the call's own object. Any
+   * other key may be a default from a hash table, which had another order in the client.
+   */
+  private boolean mustKeepOrder(Object setOrMap) {
+    return KeyOrders.isLinked(setOrMap)
+        && KeyOrders.keysOf(setOrMap).stream()
+            .allMatch(key -> givenObjects.contains(key) && !mayBeShared(key));
+  }
+
+  /** Whether a default may be the very object that the call has given, as a small box is. */
+  private static boolean mayBeShared(Object key) {
+    return switch (JsonKind.of(key.getClass(), false)) {
+      case STRING, UUID, COLLECTION, OTHER -> false;
+      default -> true;
+    };
   }
 
   private static Fingerprint ofText(String text) {
     SipHash characters = new SipHash(0, 0);
     text.chars().forEach(characters::absorb);
     long hash = characters.finish(text.length());
-    return new Fingerprint(hash, hash, false, List.of());
+    return new Fingerprint(hash, hash, hash, false, List.of());
   }
 
   private static List<?> pairOf(Map.Entry<?, ?> entry) {

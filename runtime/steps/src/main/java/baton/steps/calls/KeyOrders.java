@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -41,6 +43,24 @@ public final class KeyOrders {
     return Optional.ofNullable(order).filter(_ -> showsOrder || !agreesWithEquals(order, base));
   }
 
+  /** Whether it is a set or a map, or a view of one, that keeps the order it is filled in. */
+  static boolean isLinked(Object value) {
+    Object base = OwnKeys.beneathViews(value);
+    return switch (base) {
+      case SortedSet<?> _, SortedMap<?, ?> _ -> false;
+      case SequencedSet<?> _, SequencedMap<?, ?> _ -> true;
+      case Set<?> _, Map<?, ?> _ when base.getClass().getModule().isNamed() ->
+          (keysOf(base).spliterator().characteristics()
+                  & (Spliterator.ORDERED | Spliterator.SORTED))
+              == Spliterator.ORDERED;
+      case null, default -> false;
+    };
+  }
+
+  static Collection<?> keysOf(Object collection) {
+    return collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
+  }
+
   private static String nameOf(Comparator<?> order) {
     Object plain = OwnKeys.plainFormOf(order);
     if (order == null || Comparator.naturalOrder().equals(plain)) {
@@ -67,8 +87,7 @@ public final class KeyOrders {
 
   /** Whether it finds the same keys as a hash table would. */
   private static boolean agreesWithEquals(String order, Object collection) {
-    Collection<?> keys =
-        collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
+    Collection<?> keys = keysOf(collection);
     if (keys.isEmpty()) {
       return true;
     }

@@ -2,6 +2,8 @@ package baton.steps.calls;
 
 import baton.Entity;
 import baton.abi.FromJson;
+import baton.abi.journal.MarkWord;
+import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -52,13 +54,15 @@ public final class PlainClass {
   private final Map<String, Method> setters = new HashMap<>();
   private final List<Maker> makers = new ArrayList<>();
   private final Bridges bridges;
+  private final CompilerRelease compiler;
 
   /** Null unless it is one of the makers. */
   private Constructor<?> withoutParameters;
 
   /** The fields are those of its JSON form, and must be accessible. */
-  public PlainClass(Class<?> type, List<Field> fields) {
+  public PlainClass(Class<?> type, List<Field> fields, CompilerRelease compiler) {
     this.type = type;
+    this.compiler = compiler;
     bridges = new Bridges(type);
     for (Field field : fields) {
       this.fields.put(field.getName(), field);
@@ -176,45 +180,74 @@ public final class PlainClass {
   }
 
   /**
-   * In an exact call, a null that is in place is not set. The client may never have called that
-   * setter, which may refuse or replace a null.
+   * In an exact call, a null or a scalar that is in place is not set. The client may never have
+   * called that setter, which may refuse or replace the value. But a setter may also note its call
+   * in another field, so those setters are called in turn while a field is not as given.
    */
   Object make(SequencedMap<String, Object> given, boolean isExact)
       throws ReflectiveOperationException {
     Maker maker = makerFor(given.keySet());
     List<String> left =
         given.keySet().stream().filter(name -> !maker.fields.contains(name)).toList();
-    Object made = bridges.build(call(maker, withDefaults(maker, given)), left, given);
+    Object made = bridges.build(call(maker, withDefaults(maker, given)), left, given, isExact);
     if (made == null) {
       return null;
     }
     Map<String, Object> expected = new LinkedHashMap<>();
     List<String> bridged = new ArrayList<>();
+    List<String> inPlace = new ArrayList<>();
     for (String name : given.keySet()) {
-      boolean isMade = maker.fields.contains(name) || bridges.isBuilt(name);
-      if (isExact && given.get(name) == null && fields.get(name).get(made) == null) {
+      Object value = given.get(name);
+      if (maker.fields.contains(name) || bridges.isBuilt(name)) {
+        if (!maker.guessed.contains(name) && !bridges.isAddedTo(name)) {
+          continue;
+        }
+      } else if (isExact
+          && (setters.containsKey(name) || isBridged(name))
+          && Bridges.isInPlace(fields.get(name), made, value)) {
+        inPlace.add(name);
+      } else if (isBridged(name)) {
+        bridged.add(name);
+      } else if (assign(maker, made, name, value)) {
         continue;
       }
-      if (!isMade && bridges.canSet(name) && !setters.containsKey(name)) {
-        bridged.add(name);
-      }
-      if (isMade
-          ? maker.guessed.contains(name) || bridges.isAddedTo(name)
-          : bridged.contains(name) || !assign(maker, made, name, given.get(name))) {
-        expected.put(name, given.get(name));
-      }
+      expected.put(name, value);
     }
     if (!bridged.isEmpty()) {
       made = callBridges(maker, made, bridged, given, expected);
     }
-    try {
-      for (Map.Entry<String, Object> each : expected.entrySet()) {
-        fillOrCompare(fields.get(each.getKey()), made, each.getValue());
+    return complete(maker, made, inPlace, given, expected);
+  }
+
+  /** Returns the object once it is as expected. A null is the likeliest never to have been set. */
+  private Object complete(
+      Maker maker,
+      Object made,
+      List<String> inPlace,
+      Map<String, Object> given,
+      Map<String, Object> expected)
+      throws ReflectiveOperationException {
+    inPlace.sort(Comparator.comparing(name -> given.get(name) == null));
+    Object last = made;
+    while (fillAndFindChanged(last, expected) instanceof String changed) {
+      if (inPlace.isEmpty()) {
+        throw new InvocationTargetException(
+            new IllegalArgumentException(
+                "%s.%s cannot be given that value, since no constructor or setter leaves it so"
+                    .formatted(type.getSimpleName(), changed)));
       }
-    } catch (RuntimeException refusal) {
-      throw new InvocationTargetException(refusal);
+      String name = inPlace.remove(changed) ? changed : inPlace.removeFirst();
+      if (isBridged(name)) {
+        last = callBridges(maker, last, List.of(name), given, expected);
+      } else {
+        var _ = assign(maker, last, name, given.get(name));
+      }
     }
-    return made;
+    return last;
+  }
+
+  private boolean isBridged(String name) {
+    return bridges.canSet(name) && !setters.containsKey(name);
   }
 
   /** False if the field has no setter, and is not open either. */
@@ -335,14 +368,28 @@ public final class PlainClass {
   }
 
   /**
-   * A result has every field, so a client may well send one back that the class works out by
-   * itself. That is accepted if it is right.
+   * The first field that is not as expected even so, or null. A result has every field, so a client
+   * may well send one back that the class works out by itself. That is accepted if it is right.
    */
-  private void fillOrCompare(Field field, Object made, Object given)
+  private String fillAndFindChanged(Object made, Map<String, Object> expected)
       throws ReflectiveOperationException {
-    if (!isAsGiven(field.get(made), given)) {
+    try {
+      for (Map.Entry<String, Object> each : expected.entrySet()) {
+        if (!fillOrCompare(fields.get(each.getKey()), made, each.getValue())) {
+          return each.getKey();
+        }
+      }
+      return null;
+    } catch (RuntimeException refusal) {
+      throw new InvocationTargetException(refusal);
+    }
+  }
+
+  private boolean fillOrCompare(Field field, Object made, Object given)
+      throws ReflectiveOperationException {
+    if (!isAsGiven(field.get(made), given) || needsOrderOf(field.get(made), given)) {
       if (field.isAnnotationPresent(FromJson.Exposed.class) && fill(field.get(made), given)) {
-        return;
+        return true;
       }
       try {
         var _ = fill(bridges.exposed(made, field.getName()), given);
@@ -350,13 +397,15 @@ public final class PlainClass {
         // The comparison below says so, as it does if the getter gave a copy.
       }
     }
-    if (!isAsGiven(field.get(made), given)) {
-      throw new IllegalArgumentException(
-          type.getSimpleName()
-              + "."
-              + field.getName()
-              + " cannot be given that value, since no constructor or setter leaves it so");
-    }
+    return isAsGiven(field.get(made), given);
+  }
+
+  /** Whether it is a linked set or map that may be changed, and has another order. */
+  private boolean needsOrderOf(Object present, Object given) {
+    return compiler.isAtLeast(CompilerRelease.V0_3_1)
+        && Containers.isLinked(present)
+        && !MarkWord.isFrozen(MarkWord.of(present))
+        && !Arrays.equals(KeyOrders.keysOf(present).toArray(), KeyOrders.keysOf(given).toArray());
   }
 
   /** A queue has no {@code equals}, and nor need a plain class. Their parts may form a cycle. */

@@ -259,7 +259,9 @@ public final class Shape {
   /** Null for a record, and in a jar without {@link Shapes#hasMarks}. */
   PlainClass plainClass() {
     if (plainClass == null && form == JsonKind.PLAIN && shapes.hasMarks) {
-      plainClass = new PlainClass(raw, fields().stream().map(member -> member.field).toList());
+      plainClass =
+          new PlainClass(
+              raw, fields().stream().map(member -> member.field).toList(), shapes.compiler);
     }
     return plainClass;
   }

@@ -8,6 +8,7 @@ import baton.steps.calls.ExactObjects;
 import baton.steps.calls.MergedKeys;
 import baton.steps.calls.PlainClass;
 import baton.steps.calls.UnsignedNumbers;
+import baton.steps.release.CompilerRelease;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -252,7 +253,7 @@ public final class Arguments {
         given.put(field.getName(), value(node.get(field.getName()), types.ofField(type, field)));
       }
     }
-    PlainClass plainClass = new PlainClass(type.getRawClass(), fields);
+    PlainClass plainClass = new PlainClass(type.getRawClass(), fields, CompilerRelease.NEWEST);
     if (plainClass.problemWith(given.keySet()) instanceof String problem) {
       throw new IllegalArgumentException(problem);
     }
