@@ -56,7 +56,7 @@ final class PlainTestkit extends Testkit {
     world = new World();
     bodies.clear();
     world.onUse(Rollback::using);
-    world.onSend(sent -> bodies.put(sent, results.write(sent.effect(), sent.effect().getClass())));
+    world.onSend(sent -> bodies.put(sent, results.writeEffect(sent.effect())));
   }
 
   @Override

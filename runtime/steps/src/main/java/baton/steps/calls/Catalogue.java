@@ -147,12 +147,12 @@ public final class Catalogue {
   }
 
   /**
-   * The JSON form of a value of the application's. It may run the value's accessors.
+   * The JSON form of an effect. It may run the effect's accessors.
    *
    * @throws ResultTooLarge if it is over {@code maxBytes}, or has a cycle
    */
-  public byte[] jsonOf(Object value, int maxBytes) {
-    return ResultWriter.toJson(value, shapes.of(value.getClass()), maxBytes, new byte[160]);
+  public byte[] jsonOf(Object effect, int maxBytes) {
+    return ResultWriter.toEffectBody(effect, shapes, maxBytes);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,12 @@ public enum JsonKind {
       return SEALED;
     }
     return boxed.isInterface() ? SOME_ENTITY : boxed.isRecord() ? RECORD : PLAIN;
+  }
+
+  /** Whether it is a record of a sealed interface that is a subtype of the bound. */
+  public static boolean isVariantBeneath(Class<?> bound, Class<?> type) {
+    return Arrays.stream(type.getInterfaces())
+        .anyMatch(each -> bound.isAssignableFrom(each) && variantsOf(each).contains(type));
   }
 
   /**

@@ -50,6 +50,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   /** Null if none are needed. */
   private final ResultDetails details;
 
+  /** Whether a record of a sealed interface is named where the declared type is open, too. */
+  private boolean namesOpenVariants;
+
   private int depth;
 
   private ResultWriter(byte[] scratch, int maxBytes, ResultDetails details) {
@@ -70,6 +73,16 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   static byte[] toJson(Object result, Shape declared, int maxBytes, byte[] scratch) {
     ResultWriter writer = new ResultWriter(scratch, maxBytes, null);
     writer.write(result, declared);
+    return writer.out.toByteArray();
+  }
+
+  /** An effect's type arguments are erased, and one may have been a sealed interface. */
+  static byte[] toEffectBody(Object effect, Shapes shapes, int maxBytes) {
+    ResultWriter writer = new ResultWriter(new byte[160], maxBytes, null);
+    writer.namesOpenVariants =
+        shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)
+            && effect.getClass().getTypeParameters().length > 0;
+    writer.write(effect, shapes.of(effect.getClass()));
     return writer.out.toByteArray();
   }
 
@@ -177,11 +190,15 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case ARRAY -> array(value, declared.element());
       case COLLECTION -> collection((Collection<?>) value, declared);
       case MAP -> map((Map<?, ?>) value, declared);
-      case RECORD, PLAIN ->
-          object(value, membersOf(actual, declared), declared.form == JsonKind.SEALED);
+      case RECORD, PLAIN -> object(value, membersOf(actual, declared), namesType(actual, declared));
       case VOID, SEALED, SOME_ENTITY, OTHER -> other(value, declared.shapes.of(Object.class));
     }
     depth--;
+  }
+
+  private boolean namesType(Shape actual, Shape declared) {
+    return declared.form == JsonKind.SEALED
+        || (namesOpenVariants && JsonKind.isVariantBeneath(declared.raw, actual.raw));
   }
 
   private static Member[] membersOf(Shape actual, Shape declared) {

@@ -53,6 +53,9 @@ public final class Results {
 
   private final ClassDetails classes = new ClassDetails(this::pointer, details::put);
 
+  /** Whether a record of a sealed interface is named where the declared type is open, too. */
+  private boolean namesOpenVariants;
+
   public Results() {
     this(new DeclaredTypes());
   }
@@ -69,6 +72,13 @@ public final class Results {
     return written(value, declared).json();
   }
 
+  /** An effect's type arguments are erased, and one may have been a sealed interface. */
+  public String writeEffect(Object effect) {
+    Results once = new Results(types);
+    once.namesOpenVariants = effect.getClass().getTypeParameters().length > 0;
+    return once.whole(effect, types.of(effect.getClass())).json();
+  }
+
   public WrittenValue written(Object value, Type declared) {
     return writtenAs(value, types.of(declared));
   }
@@ -79,8 +89,11 @@ public final class Results {
   }
 
   private WrittenValue writtenAs(Object value, JavaType declared) {
-    Results once = new Results(types);
-    return new WrittenValue(once.node(value, declared), once.specified, once.details);
+    return new Results(types).whole(value, declared);
+  }
+
+  private WrittenValue whole(Object value, JavaType declared) {
+    return new WrittenValue(node(value, declared), specified, details);
   }
 
   /** A run's state, and its wait or its result. */
@@ -270,6 +283,9 @@ public final class Results {
     if (!DeclaredTypes.variantsOf(declared.getRawClass()).isEmpty()) {
       object.put("@type", value.getClass().getSimpleName());
       return object.setAll((ObjectNode) object(value, types.subtype(declared, value.getClass())));
+    } else if (namesOpenVariants
+        && JsonKind.isVariantBeneath(declared.getRawClass(), value.getClass())) {
+      object.put("@type", value.getClass().getSimpleName());
     }
     for (Field field : Fields.of(value.getClass())) {
       if (!field.isSynthetic()) {
