@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.UnreadableState;
+import java.io.File;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kotlin.Unit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,67 @@ class ExportedFieldsTest {
              "f": {"$contents": ["new"]},
              "g": {"$contents": {"tea": 3}},
              "h": [3, null]}""");
+  }
+
+  @Test
+  void theCollectionsOfKotlinAndForThreadsShowOnlyTheirContents(@TempDir Path folder)
+      throws Exception {
+    Files.writeString(
+        folder.resolve("Till.java"),
+        """
+        import java.util.*;
+        import java.util.concurrent.*;
+        import kotlin.collections.*;
+
+        public class Till extends baton.Entity {
+          record Line(int cents) {}
+          static class Counts extends ConcurrentHashMap<String, Long> { int most = 2; }
+
+          List<Collection<Integer>> a = new ArrayList<>();
+          List<Map<String, Line>> b = new ArrayList<>();
+          Counts c = new Counts();
+
+          Till(String key) {
+            super(key);
+            var deque = new kotlin.collections.ArrayDeque<>(List.of(9, 1));
+            deque.remove(0);
+            deque.add(2);
+            Collections.addAll(a, CollectionsKt.emptyList(), SetsKt.emptySet(), deque,
+                ArraysKt.asList(new int[] {3}), CollectionsKt.asReversed(deque));
+            for (Collection<Integer> each : List.<Collection<Integer>>of(
+                CollectionsKt.createListBuilder(), SetsKt.createSetBuilder(),
+                new CopyOnWriteArrayList<>(), ConcurrentHashMap.newKeySet(),
+                Collections.synchronizedList(new ArrayList<>()))) {
+              Collections.addAll(each, 5, 9, 4);
+              each.remove(9);
+              a.add(each);
+            }
+            b.add(MapsKt.emptyMap());
+            for (Map<String, Line> each : List.<Map<String, Line>>of(
+                MapsKt.createMapBuilder(), new ConcurrentHashMap<>(),
+                Collections.synchronizedMap(new ConcurrentHashMap<>()),
+                MapsKt.withDefaultMutable(new HashMap<String, Line>(), name -> null))) {
+              each.put("gone", new Line(9));
+              each.put("x", new Line(1));
+              each.remove("gone");
+              b.add(each);
+            }
+          }
+
+          @baton.Workflow public static void open() { new Till("a"); }
+        }
+        """);
+    URL kotlin = Unit.class.getProtectionDomain().getCodeSource().getLocation();
+    CompiledTestkit testkit =
+        (CompiledTestkit)
+            Testkit.compiled(Path.of(folder + File.pathSeparator + Path.of(kotlin.toURI())));
+    testkit.run(Call.of("Till", "open")).result();
+
+    assertThat(testkit.exported("Till/a"))
+        .contains(
+            "\"a\":[[],[],[1,2],[3],[2,1]" + ",[5,4]".repeat(5) + "]",
+            "\"b\":[{}" + ",{\"x\":{\"cents\":1}}".repeat(4) + "]",
+            "\"most\":2");
   }
 
   @Test

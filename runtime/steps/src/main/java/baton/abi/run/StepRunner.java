@@ -446,7 +446,7 @@ final class StepRunner implements Runner {
     execution.meter.begin(Limits.DEFAULT);
     Entity entity = decode(type, key, state, null);
     try {
-      return asCurrent(() -> StateJson.of(entity, length, execution.program.isOutdated()));
+      return asCurrent(() -> StateJson.of(entity, length, execution.program.compiler()));
     } catch (RuntimeException problem) {
       // Its readers go on with the next entity, where any other failure would end them for good.
       throw new UnreadableState(type.name() + "/" + key, problem);

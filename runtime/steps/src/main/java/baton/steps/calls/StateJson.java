@@ -8,6 +8,7 @@ import baton.abi.codec.EncodableThrowable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
+import baton.steps.release.CompilerRelease;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
@@ -75,7 +76,7 @@ public final class StateJson {
   private static final int MOST_SHORT_BITS = 1 << 14;
   private static final int MOST_LISTED_BITS = 3_000_000;
   private static final JsonFactory FACTORY = new JsonFactory();
-  private static final ClassValue<Map<String, Field>> FIELDS =
+  static final ClassValue<Map<String, Field>> FIELDS =
       new ClassValue<>() {
         @Override
         protected Map<String, Field> computeValue(Class<?> type) {
@@ -93,24 +94,24 @@ public final class StateJson {
   private final Length length;
   private final StringWriter text;
   private final Entity root;
-  private final boolean isOutdated;
+  private final CompilerRelease compiler;
   private int valuesLeft;
 
   private StateJson(
-      JsonGenerator json, StringWriter text, Length length, Entity root, boolean isOutdated) {
+      JsonGenerator json, StringWriter text, Length length, Entity root, CompilerRelease compiler) {
     this.root = root;
-    this.isOutdated = isOutdated;
+    this.compiler = compiler;
     this.text = text;
     this.length = length;
     valuesLeft = length.mostValues;
     this.json = json;
   }
 
-  /** Takes whether the entity's jar is outdated. */
-  public static String of(Entity entity, Length length, boolean isOutdated) {
+  /** Takes the compiler of the entity's jar. */
+  public static String of(Entity entity, Length length, CompilerRelease compiler) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(text)) {
-      new StateJson(json, text, length, entity, isOutdated).writeFields(entity, entity.getClass());
+      new StateJson(json, text, length, entity, compiler).writeFields(entity, entity.getClass());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (OutOfMemoryError e) {
@@ -189,7 +190,12 @@ public final class StateJson {
   }
 
   private void writeComposite(Object value, Type declared) throws IOException {
-    if (StoredClasses.isOwn(value.getClass()) || value instanceof Throwable) {
+    if (compiler.isAtLeast(CompilerRelease.V0_3_1)
+        && LibraryCollections.contentsOf(value) instanceof Object contents) {
+      write(contents, declared);
+    } else if (value instanceof LibraryCollections.Entries entries) {
+      writeMap(entries.all(), declared);
+    } else if (StoredClasses.isOwn(value.getClass()) || value instanceof Throwable) {
       writeFields(value, declared);
     } else if (value.getClass().isArray()) {
 
@@ -289,7 +295,7 @@ public final class StateJson {
     Class<?> declaring = field.getDeclaringClass();
     if (!Modifier.isTransient(field.getModifiers())) {
       return true;
-    } else if (isOutdated) {
+    } else if (compiler == CompilerRelease.V0_2) {
       return owner instanceof Serializable
           && !(owner instanceof Entity)
           && !declaring.getPackageName().equals(root.getClass().getPackageName());
@@ -409,7 +415,7 @@ public final class StateJson {
   }
 
   /** An object if the keys are plain, and otherwise an array of pairs. */
-  private void writeMap(Set<?> entries, Type declared) throws IOException {
+  private void writeMap(Collection<?> entries, Type declared) throws IOException {
     if (!hasPlainKeys(entries, argumentOf(declared, 0))) {
       writeElements(entries.iterator(), declared); // An entry has the type arguments of its map.
       return;
@@ -429,7 +435,7 @@ public final class StateJson {
   }
 
   /** Keys of different classes, such as 1 and "1", could have the same name. */
-  private boolean hasPlainKeys(Set<?> entries, Type declared) {
+  private boolean hasPlainKeys(Collection<?> entries, Type declared) {
     Set<Class<?>> classes = new HashSet<>();
     int count = 0;
     for (Object entry : entries) {
