@@ -6,7 +6,7 @@
 
 **Cause.** The compiler looked a workflow up only among the functions of Kotlin's metadata.
 
-**Fix.** It also looks among the properties.
+**Fix.** It also looks among the properties. That [missed their receivers](bug-forms-8-kotlin-accessors.md).
 
 **Tests.** `MeterTest.kt`, which `NewProjectTest` runs.
 

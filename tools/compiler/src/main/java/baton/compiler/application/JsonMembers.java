@@ -72,15 +72,17 @@ public final class JsonMembers {
    */
   public static void mark(
       List<ClassNode> lineage, Function<String, ClassNode> classes, Predicate<String> hasCallers) {
+    ValueClasses valueClasses = new ValueClasses(classes);
     for (int i = 0; i < lineage.size(); i++) {
       List<ClassNode> ownerAndHeirs = lineage.subList(0, i + 1);
-      instanceFields(lineage.get(i)).forEach(field -> markField(ownerAndHeirs, field, hasCallers));
+      instanceFields(lineage.get(i))
+          .forEach(field -> markField(ownerAndHeirs, field, valueClasses, hasCallers));
     }
     // Once only, since pruning takes away methods and Kotlin's metadata, which the choice rests on.
     ClassNode type = lineage.getFirst();
     if (!has(type.visibleAnnotations, FromJson.Examined.class)) {
       type.visibleAnnotations = with(type.visibleAnnotations, FromJson.Examined.class);
-      new JsonMembers(lineage, new ValueClasses(classes), hasCallers)
+      new JsonMembers(lineage, valueClasses, hasCallers)
           .markMakersAndBridges(
               new JsonBridges(lineage, classes, hasCallers.test(packageOf(type))));
     }
@@ -179,9 +181,12 @@ public final class JsonMembers {
 
   /** A subclass may be the one to guard an inherited field with a setter. */
   private static void markField(
-      List<ClassNode> ownerAndHeirs, FieldNode field, Predicate<String> hasCallers) {
+      List<ClassNode> ownerAndHeirs,
+      FieldNode field,
+      ValueClasses valueClasses,
+      Predicate<String> hasCallers) {
     if ((field.access & ACC_PRIVATE) == 0) {
-      ownerAndHeirs.forEach(each -> markSetter(each, field, hasCallers));
+      ownerAndHeirs.forEach(each -> markSetter(each, field, valueClasses, hasCallers));
     }
     ClassNode owner = ownerAndHeirs.getLast();
     boolean isOpen =
@@ -190,7 +195,7 @@ public final class JsonMembers {
                 && hasCallers.test(packageOf(owner))
                 && owner.methods.stream()
                     .noneMatch(method -> guards(method, field) && !unpacks(owner, method)));
-    if (markSetter(owner, field, hasCallers) || !isOpen) {
+    if (markSetter(owner, field, valueClasses, hasCallers) || !isOpen) {
       return;
     } else if ((field.access & ACC_FINAL) == 0) {
       field.visibleAnnotations =
@@ -247,10 +252,13 @@ public final class JsonMembers {
   }
 
   private static boolean markSetter(
-      ClassNode owner, FieldNode field, Predicate<String> hasCallers) {
+      ClassNode owner, FieldNode field, ValueClasses valueClasses, Predicate<String> hasCallers) {
     Optional<MethodNode> found =
         owner.methods.stream()
-            .filter(method -> isSetter(method, field) && isSeen(owner, method, hasCallers))
+            .filter(
+                method ->
+                    isSetter(owner, method, field, valueClasses)
+                        && isSeen(owner, method, hasCallers))
             .min(
                 Comparator.comparing(each -> !accepts(Type.getArgumentTypes(each.desc)[0], field)));
     found.ifPresent(
@@ -263,11 +271,12 @@ public final class JsonMembers {
   /**
    * Kotlin's setter of {@code isOpen} is {@code setOpen}. An internal one ends in {@code $module}.
    * A bean's is {@code setxCoord} for {@code xCoord}, and {@code setId} for {@code _id} or {@code
-   * mId}.
+   * mId}. That of a value class has a hash after a hyphen, and would pass by the class's checks.
    */
-  private static boolean isSetter(MethodNode method, FieldNode field) {
+  private static boolean isSetter(
+      ClassNode owner, MethodNode method, FieldNode field, ValueClasses valueClasses) {
     String name = field.name.substring(0, 1).toUpperCase(Locale.ROOT) + field.name.substring(1);
-    String own = method.name.replaceFirst("\\$\\w+$", "");
+    String own = method.name.replaceFirst("-.*|\\$\\w+$", "");
     String bare = field.name.replaceFirst("^(_|m(?=[A-Z]))|_$", "");
     return (own.equals("set" + name)
             || own.equals("set" + name.replaceFirst("^Is(?=[A-Z])", ""))
@@ -276,7 +285,8 @@ public final class JsonMembers {
                 && !assignsAnother(method, bare, field)))
         && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
         && Type.getArgumentCount(method.desc) == 1
-        && converts(Type.getArgumentTypes(method.desc)[0], field);
+        && converts(Type.getArgumentTypes(method.desc)[0], field)
+        && (!method.name.contains("-") || valueClasses.isAccessorWithoutChecks(owner, method));
   }
 
   /** A setter of {@code name} may keep something that it derives in {@code _name}. */
@@ -361,7 +371,9 @@ public final class JsonMembers {
             each ->
                 each.methods.stream()
                     .anyMatch(
-                        method -> isSetter(method, field) && isSeen(each, method, hasCallers)));
+                        method ->
+                            isSetter(each, method, field, valueClasses)
+                                && isSeen(each, method, hasCallers)));
   }
 
   /** What is not public in a package without workflows is that package's own business. */

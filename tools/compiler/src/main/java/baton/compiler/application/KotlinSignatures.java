@@ -48,6 +48,8 @@ public final class KotlinSignatures {
     }
   }
 
+  private static final Parameter UNIT = new Parameter("kotlin/Unit", false);
+
   private KotlinSignatures() {}
 
   /** None for a class that is not Kotlin's. */
@@ -64,15 +66,9 @@ public final class KotlinSignatures {
     };
   }
 
-  /** The type of the function's result, or of the property with that accessor or field. */
+  /** The type of the function's result, or of the property with that getter or field. */
   static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
-    KmDeclarationContainer container =
-        switch (metadataOf(type)) {
-          case KotlinClassMetadata.Class declared -> declared.getKmClass();
-          case KotlinClassMetadata.FileFacade file -> file.getKmPackage();
-          case KotlinClassMetadata.MultiFileClassPart part -> part.getKmPackage();
-          case null, default -> new KmPackage();
-        };
+    KmDeclarationContainer container = containerOf(type);
     JvmMethodSignature method = new JvmMethodSignature(name, descriptor);
     JvmFieldSignature field = new JvmFieldSignature(name, descriptor);
     return Stream.concat(
@@ -86,11 +82,43 @@ public final class KotlinSignatures {
                 .filter(
                     each ->
                         method.equals(JvmExtensionsKt.getGetterSignature(each))
-                            || method.equals(JvmExtensionsKt.getSetterSignature(each))
                             || field.equals(JvmExtensionsKt.getFieldSignature(each)))
                 .map(KmProperty::getReturnType))
         .findFirst()
         .map(KotlinSignatures::parameterOf);
+  }
+
+  /** Empty unless it is a property's getter or setter. */
+  static Optional<Declaration> accessorOf(ClassNode type, MethodNode method) {
+    return containerOf(type).getProperties().stream()
+        .flatMap(KotlinSignatures::accessorsOf)
+        .filter(accessor -> accessor.describes(method))
+        .findFirst();
+  }
+
+  private static Stream<Declaration> accessorsOf(KmProperty property) {
+    KmType receiver = property.getReceiverParameterType();
+    KmType value = property.getReturnType();
+    return Stream.concat(
+        declaration(
+            JvmExtensionsKt.getGetterSignature(property),
+            false,
+            Stream.ofNullable(receiver),
+            parameterOf(value)),
+        declaration(
+            JvmExtensionsKt.getSetterSignature(property),
+            false,
+            Stream.of(receiver, value).filter(Objects::nonNull),
+            UNIT));
+  }
+
+  private static KmDeclarationContainer containerOf(ClassNode type) {
+    return switch (metadataOf(type)) {
+      case KotlinClassMetadata.Class declared -> declared.getKmClass();
+      case KotlinClassMetadata.FileFacade file -> file.getKmPackage();
+      case KotlinClassMetadata.MultiFileClassPart part -> part.getKmPackage();
+      case null, default -> new KmPackage();
+    };
   }
 
   /** Null for a class that is not Kotlin's. */
@@ -117,7 +145,7 @@ public final class KotlinSignatures {
         JvmExtensionsKt.getSignature(constructor),
         Attributes.getVisibility(constructor) == Visibility.PRIVATE,
         constructor.getValueParameters().stream().map(KmValueParameter::getType),
-        new Parameter("kotlin/Unit", false));
+        UNIT);
   }
 
   private static Stream<Declaration> of(KmFunction function) {

@@ -44,7 +44,7 @@ public final class UnsignedMarks {
 
   private List<Integer> placesIn(ClassNode type, MethodNode workflow) {
     List<Integer> places = new ArrayList<>();
-    if (new ValueClasses(classes).declarationOf(type, workflow).orElse(null)
+    if (new ValueClasses(classes).declarationOrAccessorOf(type, workflow).orElse(null)
         instanceof KotlinSignatures.Declaration declared) {
       if (isUnsigned(declared.result().className(), Type.getReturnType(workflow.desc))) {
         places.add(Unsigned.VALUE);
@@ -54,17 +54,6 @@ public final class UnsignedMarks {
         if (isUnsigned(declared.parameters().get(i).className(), erased[i])) {
           places.add(i);
         }
-      }
-    } else if (KotlinSignatures.resultOf(type, workflow.name, workflow.desc).orElse(null)
-        instanceof KotlinSignatures.Parameter property) {
-      Type[] erased = Type.getArgumentTypes(workflow.desc);
-      Type result = Type.getReturnType(workflow.desc);
-      if (isUnsigned(property.className(), result)) {
-        places.add(Unsigned.VALUE);
-      } else if (result.getSort() == Type.VOID
-          && erased.length == 1
-          && isUnsigned(property.className(), erased[0])) {
-        places.add(0);
       }
     }
     return places;

@@ -174,11 +174,19 @@ public final class ValueClasses {
 
   /** Marks a workflow whose own parameter has checks, which nothing would run. */
   public void markIfUnchecked(Method workflow) {
-    checksOf(workflow.owner(), workflow.node()).stream()
+    declarationOrAccessorOf(workflow.owner(), workflow.node()).stream()
+        .flatMap(declared -> checksOf(declared, workflow.node()).stream())
         .filter(Check::mayRefuse)
         .findFirst()
         .map(Check::mark)
         .ifPresent(mark -> mark.accept(workflow.node().visitAnnotation(UNBOXED, true)));
+  }
+
+  /** Whether it is a property's accessor, and none of its parameters has checks. */
+  boolean isAccessorWithoutChecks(ClassNode owner, MethodNode method) {
+    return KotlinSignatures.accessorOf(owner, method)
+        .filter(declared -> checksOf(declared, method).stream().noneMatch(Check::mayRefuse))
+        .isPresent();
   }
 
   /**
@@ -206,9 +214,13 @@ public final class ValueClasses {
       addChecks(checks, 0, new Parameter(owner.name, false));
       return checks;
     }
+    return declarationOf(owner, method).map(each -> checksOf(each, method)).orElse(checks);
+  }
+
+  private List<Check> checksOf(Declaration declaration, MethodNode method) {
+    List<Check> checks = new ArrayList<>();
     Type[] types = Type.getArgumentTypes(method.desc);
-    List<Parameter> declared =
-        declarationOf(owner, method).map(Declaration::parameters).orElse(List.of());
+    List<Parameter> declared = declaration.parameters();
     for (int i = 0; i < declared.size(); i++) {
       int index = types.length - declared.size() + i;
       Parameter parameter = declared.get(i);
@@ -252,6 +264,10 @@ public final class ValueClasses {
       }
     }
     return null;
+  }
+
+  Optional<Declaration> declarationOrAccessorOf(ClassNode owner, MethodNode method) {
+    return declarationOf(owner, method).or(() -> KotlinSignatures.accessorOf(owner, method));
   }
 
   /** A static method of a class is declared in its companion object. */
