@@ -1,6 +1,6 @@
 # More unchanged arguments were refused
 
-**Found by** an independent test of [an earlier fix](bug-exact-1-2-unchanged-arguments-were-refused.md), `forms-4`, `forms-5` and `forms-10`.
+**Found by** an independent test of [an earlier fix](bug-exact-1-2-unchanged-arguments-were-refused.md), `forms-4`, `forms-5` and `forms-10`. Another test found the last too, as `shops-7`.
 
 **How it showed.** Three calls of the Java client aborted, which 0.3.0 committed. A number had never been set, and its setter took 0 for a default. A builder's method had never been called, and took null for an empty list. A setter had been called with null, and had noted that in a flag.
 

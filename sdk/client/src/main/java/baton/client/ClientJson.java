@@ -20,10 +20,13 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +34,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The contract's JSON forms, on the client's side. Jackson does the scalars. The rest is walked
@@ -148,7 +152,7 @@ final class ClientJson {
       throw ExactArguments.refusal(
           value, declared, "declare its own class, or a sealed interface of records");
     }
-    for (Field field : fields(value.getClass())) {
+    for (Field field : fieldsByName(value.getClass()).values()) {
       try {
         object.set(field.getName(), toJson(field.get(value), typeOf(field, type)));
       } catch (IllegalAccessException e) {
@@ -161,6 +165,7 @@ final class ClientJson {
     return object;
   }
 
+  /** Inherited ones first. Two have one name only if the second overrides a property. */
   static List<Field> fields(Class<?> type) {
     if (type == null || isJdk(type)) {
       return new ArrayList<>();
@@ -168,7 +173,10 @@ final class ClientJson {
     List<Field> fields = fields(type.getSuperclass());
     for (Field field : type.getDeclaredFields()) {
       if (!field.isSynthetic() && !Modifier.isStatic(field.getModifiers())) {
-        if (fields.stream().anyMatch(inherited -> inherited.getName().equals(field.getName()))) {
+        if (fields.stream()
+            .anyMatch(
+                inherited ->
+                    inherited.getName().equals(field.getName()) && !overrides(field, inherited))) {
           throw new IllegalArgumentException(
               field + " hides an inherited field, which JSON has no name for");
         }
@@ -177,6 +185,30 @@ final class ClientJson {
       }
     }
     return fields;
+  }
+
+  /** As with Kotlin's {@code override val}, whose getter no longer reads the inherited field. */
+  private static boolean overrides(Field field, Field inherited) {
+    return Modifier.isPrivate(inherited.getModifiers())
+        && !Collections.disjoint(gettersOf(field), gettersOf(inherited));
+  }
+
+  /** Kotlin may add a hash or a module to their names. */
+  private static List<String> gettersOf(Field field) {
+    return Stream.of(field.getDeclaringClass().getDeclaredMethods())
+        .filter(each -> each.getParameterCount() == 0 && !Modifier.isPrivate(each.getModifiers()))
+        .map(Method::getName)
+        .filter(
+            Pattern.compile("(?i)(get|is)?" + Pattern.quote(field.getName()) + "([-$].*)?")
+                .asMatchPredicate())
+        .toList();
+  }
+
+  /** The fields that JSON has: of two with one name, the subclass's. */
+  static Map<String, Field> fieldsByName(Class<?> type) {
+    Map<String, Field> named = new LinkedHashMap<>();
+    fields(type).forEach(field -> named.put(field.getName(), field));
+    return named;
   }
 
   static JavaType typeOf(Field field, JavaType owner) {

@@ -31,9 +31,14 @@ record OpenParts(JsonNode details, ClassLoader application, boolean isExact) {
         || (ClientJson.isJdk(type) && Modifier.isAbstract(type.getModifiers()) && !hasOwnForm);
   }
 
+  /**
+   * The usual class of numbers is that of the parts which the workflow's type leaves open. Another
+   * type may leave more open, and those numbers need not fit it.
+   */
   Class<?> classAt(String place, JsonNode json) throws ClassNotFoundException {
     JsonNode name = details.path("class:" + place);
-    return load(name.isMissingNode() ? details.path(usualDetailOf(json)) : name);
+    boolean isUsual = name.isMissingNode() && (isExact || !json.isNumber());
+    return load(isUsual ? details.path(usualDetailOf(json)) : name);
   }
 
   private static String usualDetailOf(JsonNode json) {

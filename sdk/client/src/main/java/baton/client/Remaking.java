@@ -126,30 +126,9 @@ final class Remaking {
     return holds(kept, given);
   }
 
-  /**
-   * The constant that a plain object stands for, such as one of Kotlin's objects, or else itself.
-   * If nobody else can make one, callers tell the constants apart with {@code ==}.
-   */
-  static Object constantLike(Object made) throws IllegalAccessException {
-    Class<?> type = made.getClass();
-    if (!Stream.of(type.getDeclaredConstructors())
-        .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()))) {
-      return made;
-    }
-    Object found = made;
-    for (Field field : type.getDeclaredFields()) {
-      if (Modifier.isStatic(field.getModifiers()) && field.getType() == type) {
-        field.setAccessible(true);
-        Object constant = field.get(null);
-        if (constant != found && isSame(contentsOf(made, false), contentsOf(constant, false))) {
-          if (found != made && !found.equals(constant)) {
-            throw new IllegalArgumentException("several constants of " + type + " have its fields");
-          }
-          found = constant;
-        }
-      }
-    }
-    return found;
+  /** Whether two objects have the same contents, whatever the order of their sets and maps. */
+  static boolean areAlike(Object made, Object other) throws IllegalAccessException {
+    return isSame(contentsOf(made, false), contentsOf(other, false));
   }
 
   private static boolean holds(Object kept, Object contents) throws IllegalAccessException {
@@ -227,7 +206,7 @@ final class Remaking {
     } else if (ClientJson.isJdk(value.getClass())) {
       return null;
     }
-    List<Field> fields = ClientJson.fields(value.getClass());
+    List<Field> fields = new ArrayList<>(ClientJson.fieldsByName(value.getClass()).values());
     fields.removeIf(field -> Modifier.isTransient(field.getModifiers()));
     List<Object> parts = valuesIn(value, fields);
     parts.add(value.getClass());

@@ -172,9 +172,7 @@ final class ResultReader {
           case Integer.SIZE -> (Object) value.intValue();
           default -> (Object) value.longValue();
         };
-    require(
-        MethodType.methodType(primitive).wrap().returnType().isInstance(bits),
-        "an unsigned number is of another size");
+    require(boxOf(primitive).isInstance(bits), "an unsigned number is of another size");
     return bits;
   }
 
@@ -351,7 +349,7 @@ final class ResultReader {
   private Map<Field, Object> valuesOfFields(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
     Map<Field, Object> values = new LinkedHashMap<>();
-    for (Field field : fields(type.getRawClass())) {
+    for (Field field : ClientJson.fieldsByName(type.getRawClass()).values()) {
       // A worker leaves out the transient fields that are caches.
       if (json.has(field.getName()) || !Modifier.isTransient(field.getModifiers())) {
         require(json.has(field.getName()) || !openParts.isExact(), "it lacks " + field.getName());
@@ -370,15 +368,35 @@ final class ResultReader {
       return Remaking.makeResult(type.getRawClass(), values);
     }
     Object object = Instantiator.of(type.getRawClass());
-    for (Map.Entry<Field, Object> entry : values.entrySet()) {
-      entry.getKey().set(object, entry.getValue());
+    Map<String, Object> named = new LinkedHashMap<>();
+    values.forEach((field, value) -> named.put(field.getName(), value));
+    for (Field field : fields(type.getRawClass())) {
+      Object value = named.get(field.getName());
+      // An overridden property gets the same value, since a constructor mostly passes it on.
+      if (values.containsKey(field) || boxOf(field.getType()).isInstance(value)) {
+        field.set(object, value);
+      }
     }
-    return Remaking.constantLike(object);
+    return ResultConstants.constantLike(object);
+  }
+
+  private static Class<?> boxOf(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
+  }
+
+  /** Whether a new collection with the same elements has all that this field says. */
+  private static boolean isRestored(Field field, Class<?> container) {
+    return Modifier.isTransient(field.getModifiers())
+        || field.getDeclaringClass().getPackageName().equals("kotlin.collections")
+        || (Modifier.isFinal(field.getModifiers())
+            && field.getType().isPrimitive()
+            && Stream.of(container.getDeclaredConstructors())
+                .allMatch(each -> each.getParameterCount() == 0));
   }
 
   private static void requireNoFields(Class<?> container) {
     require(
-        fields(container).stream().allMatch(field -> Modifier.isTransient(field.getModifiers())),
+        fields(container).stream().allMatch(field -> isRestored(field, container)),
         "a reply has only the elements of a " + container.getName());
   }
 

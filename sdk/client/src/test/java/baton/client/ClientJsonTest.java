@@ -335,6 +335,101 @@ class ClientJsonTest {
     assertThatThrownBy(() -> settings.withToken("tulip\nrose")).hasMessageNotContaining("tulip");
   }
 
+  @Test
+  void theUsualClassOfOpenNumbersDoesNotApplyToATypeThatTheCallerChose() throws Exception {
+    String json =
+        """
+        {"a": 1.123456789012345678, "b": 1799056800000}, "details":
+        {"class:fraction": "java.lang.Double", "class:integer": "java.lang.Integer"}""";
+
+    assertThat((Object) resultOf(json, Map.class))
+        .hasToString("{a=1.123456789012345678, b=1799056800000}");
+  }
+
+  static class Event {
+    private String id = "a";
+
+    public String getId() {
+      return id;
+    }
+  }
+
+  static final class Sold extends Event {
+    private String id = "b";
+
+    @Override
+    public String getId() {
+      return id;
+    }
+
+    String inheritedId() {
+      return super.getId();
+    }
+  }
+
+  @Test
+  void aPropertyMayOverrideAnother() throws Exception {
+    assertThat(ClientJson.toJson(new Sold(), typeOf(Sold.class))).hasToString("{\"id\":\"b\"}");
+    assertThat(resultOf("{\"id\": \"c\"}", Sold.class))
+        .returns("c", Sold::getId)
+        .returns("c", Sold::inheritedId);
+  }
+
+  static final class Recent extends ArrayList<String> {
+    final int most = 3;
+  }
+
+  @Test
+  void aCollectionMayHaveAFieldThatIsAlwaysTheSame() throws Exception {
+    assertThat(resultOf("[\"a\"]", Recent.class)).containsExactly("a");
+  }
+
+  static final class Basket {
+    static final Basket EMPTY = new Basket();
+
+    final List<String> lines = new ArrayList<>();
+
+    private Basket() {}
+
+    static Basket create() {
+      return new Basket();
+    }
+  }
+
+  static final class Role {
+    static final Role ADMIN = new Role();
+
+    final List<String> rights = List.of("all");
+
+    private Role() {}
+
+    static Role highest() {
+      return ADMIN;
+    }
+  }
+
+  @Test
+  void aResultThatCanChangeAndMayBeNewIsNoConstant() throws Exception {
+    assertThat(resultOf("{\"lines\": []}", Basket.class)).isNotSameAs(Basket.EMPTY);
+    assertThat(resultOf("{\"rights\": [\"all\"]}", Role.class)).isSameAs(Role.ADMIN);
+  }
+
+  static final class Side {
+    static final Side LEFT = new Side();
+    static final Side RIGHT = new Side();
+
+    private Side() {}
+  }
+
+  /** Each should come back as the constant. */
+  @Test
+  void knownIssueAReplyDoesNotSayWhichConstantItHolds() throws Exception {
+    String empty = ClientJson.toJson(Basket.EMPTY, typeOf(Basket.class)).toString();
+
+    assertThat(resultOf(empty, Basket.class)).isNotSameAs(Basket.EMPTY);
+    assertUnreadable(ClientJson.toJson(Side.LEFT, typeOf(Side.class)).toString(), Side.class);
+  }
+
   record Owners(Map<Account, Long> sums) {}
 
   record Best(Map.Entry<String, Savings> entry) {}
