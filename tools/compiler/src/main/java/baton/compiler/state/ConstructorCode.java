@@ -19,11 +19,15 @@ import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Slot;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -77,17 +81,44 @@ final class ConstructorCode {
             i -> 1 + Code.slotOf(types, i) == slot && (parameters.get(i).access & flags) != 0);
   }
 
-  /** The method that the instruction calls on {@code this}, if that writes the field. */
-  Optional<ConstructorCode> writerCalledAt(int index, FieldNode field) {
+  /** The method that the instruction calls on {@code this}, if that may write the field. */
+  Optional<Method> writerCalledAt(int index, FieldNode field) {
     return statements.at(index) instanceof MethodInsnNode call
-            && call.getOpcode() != INVOKESTATIC
+            && ownMethodCalledBy(call) instanceof Method callee
             && flow.receiver(call).isThis()
+            && mayWrite(callee, field)
+        ? Optional.of(callee)
+        : Optional.empty();
+  }
+
+  ConstructorCode into(Method callee) {
+    return new ConstructorCode(callee, hierarchy);
+  }
+
+  /** Null unless it is an instance method of the same class. */
+  private Method ownMethodCalledBy(MethodInsnNode call) {
+    return call.getOpcode() != INVOKESTATIC
             && hierarchy.resolve(call) instanceof Method callee
             && callee.owner().equals(method.owner())
-            && Instructions.of(callee.node(), FieldInsnNode.class).stream()
-                .anyMatch(each -> each.getOpcode() == PUTFIELD && each.name.equals(field.name))
-        ? Optional.of(new ConstructorCode(callee, hierarchy))
-        : Optional.empty();
+        ? callee
+        : null;
+  }
+
+  private boolean mayWrite(Method first, FieldNode field) {
+    Set<Method> seen = new HashSet<>(Set.of(first));
+    Deque<Method> open = new ArrayDeque<>(seen);
+    while (!open.isEmpty()) {
+      for (AbstractInsnNode each : open.remove().node().instructions) {
+        if (each.getOpcode() == PUTFIELD && ((FieldInsnNode) each).name.equals(field.name)) {
+          return true;
+        } else if (each instanceof MethodInsnNode call
+            && ownMethodCalledBy(call) instanceof Method callee
+            && seen.add(callee)) {
+          open.add(callee);
+        }
+      }
+    }
+    return false;
   }
 
   boolean accesses(int index, int opcode, FieldNode field) {

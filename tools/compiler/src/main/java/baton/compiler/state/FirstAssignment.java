@@ -9,24 +9,36 @@ import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IDIV;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IREM;
 import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.LDIV;
 import static org.objectweb.asm.Opcodes.LREM;
+import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
 import baton.compiler.code.CodeText;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
+import baton.compiler.code.ReachingDefinitions;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -49,7 +61,22 @@ final class FirstAssignment {
   private final CodeText text;
   private final BitSet assignments = new BitSet();
 
+  /** Shared with those methods. One that is still being read is empty, which ends a recursion. */
+  private final Map<Method, Optional<FirstAssignment>> callees;
+
+  /** Null until it is needed. */
+  private ReachingDefinitions origins;
+
   FirstAssignment(ConstructorCode code, FieldNode field, CodeText text) {
+    this(code, field, text, new HashMap<>());
+  }
+
+  private FirstAssignment(
+      ConstructorCode code,
+      FieldNode field,
+      CodeText text,
+      Map<Method, Optional<FirstAssignment>> callees) {
+    this.callees = callees;
     this.code = code;
     this.field = field;
     this.text = text;
@@ -66,8 +93,8 @@ final class FirstAssignment {
    * @param mayUseMethods whether a method that the constructor calls can give the first value
    */
   Optional<BitSet> slice(boolean mayUseParameters, boolean mayUseMethods) {
-    if (mayUseMethods && !isAlwaysMade()) {
-      indexes().filter(this::callsAnAssigningMethod).forEach(assignments::set);
+    if (mayUseMethods) {
+      countCalls();
     }
     BitSet outer = sliceOf(statements, flow::targets);
     if (!isAlwaysMade()) {
@@ -76,9 +103,7 @@ final class FirstAssignment {
           .filter(each -> !each.isEmpty() && code.standsAlone(each, field) && !mayBeCutShort(each));
     }
     Optional<BitSet> common = commonStatement().map(statements::withUsersOfItsObjects);
-    if (common.isPresent()
-        || !code.readsDeclaredParameter(outer)
-        || firstAssignments(flow::successors).stream().allMatch(this::callsForAFixedValue)) {
+    if (common.isPresent() || !code.readsDeclaredParameter(outer) || callsForAFixedValue()) {
       return Optional.of(common.orElse(outer));
     }
     Statements inner = statements.withoutExceptions();
@@ -106,36 +131,123 @@ final class FirstAssignment {
         && !holdsAReturn(upToAssignment(flow::successors));
   }
 
-  private boolean callsAnAssigningMethod(int index) {
-    return inMethodCalledAt(index)
-        .filter(callee -> callee.isAlwaysMade() && !callee.onlyEmpties())
-        .isPresent();
-  }
-
-  /** Whether the method makes the value by itself, whatever its arguments are. */
-  private boolean callsForAFixedValue(int index) {
-    return inMethodCalledAt(index).filter(FirstAssignment::isFixed).isPresent();
+  /** Counts a call as an assignment if its method always makes one, itself or through others. */
+  private void countCalls() {
+    if (!isAlwaysMade()) {
+      indexes()
+          .filter(
+              index -> inMethodCalledAt(index).filter(FirstAssignment::isAlwaysMade).isPresent())
+          .filter(index -> !onlyEmpties(index))
+          .forEach(assignments::set);
+    }
   }
 
   private Optional<FirstAssignment> inMethodCalledAt(int index) {
-    return code.writerCalledAt(index, field)
-        .map(callee -> new FirstAssignment(callee, field, text));
+    return code.writerCalledAt(index, field).flatMap(this::in);
   }
 
+  private Optional<FirstAssignment> in(Method callee) {
+    if (!callees.containsKey(callee)) {
+      callees.put(callee, Optional.empty());
+      FirstAssignment inner = new FirstAssignment(code.into(callee), field, text, callees);
+      inner.countCalls();
+      callees.put(callee, Optional.of(inner));
+    }
+    return callees.get(callee);
+  }
+
+  /** Whether methods give the first value, and no parameter of this code decides it. */
+  private boolean callsForAFixedValue() {
+    BitSet first = firstAssignments(flow::successors);
+    return first.stream()
+        .allMatch(
+            index ->
+                inMethodCalledAt(index).orElse(null) instanceof FirstAssignment callee
+                    && (callee.isFixed()
+                        || (first.cardinality() == 1
+                            && makerOf(index).filter(this::needsNoParameter).isPresent())));
+  }
+
+  /** Whether the method makes the value by itself, whatever its arguments are. */
   private boolean isFixed() {
-    return slice(false, false)
-        .filter(
-            slice ->
-                code.standsAlone(slice, field)
-                    && slice.stream().noneMatch(index -> code.accesses(index, GETFIELD, field)))
-        .isPresent();
+    return callsForAFixedValue()
+        || slice(false, false)
+            .filter(
+                slice ->
+                    code.standsAlone(slice, field)
+                        && slice.stream().noneMatch(index -> code.accesses(index, GETFIELD, field)))
+            .isPresent();
   }
 
-  /** Whether it only assigns zero or null, which stored objects have in any case. */
-  private boolean onlyEmpties() {
-    return assignments.stream()
-        .mapToObj(index -> statements.at(index).getPrevious())
-        .allMatch(value -> ZEROS.contains(value.getOpcode()));
+  /** Whether that assignment gives only zero or null, which stored objects have in any case. */
+  private boolean onlyEmpties(int index) {
+    return makerOf(index).filter(maker -> ZEROS.contains(maker.getOpcode())).isPresent()
+        || inMethodCalledAt(index)
+            .filter(callee -> callee.assignments.stream().allMatch(callee::onlyEmpties))
+            .isPresent();
+  }
+
+  /** What alone makes that assignment's value in this code. A setter only passes its value on. */
+  private Optional<AbstractInsnNode> makerOf(int index) {
+    return (code.accesses(index, PUTFIELD, field)
+            ? Optional.of(0)
+            : inMethodCalledAt(index).flatMap(FirstAssignment::depthOfCopiedArgument))
+        .flatMap(depth -> makerOf(statements.at(index), depth));
+  }
+
+  private Optional<AbstractInsnNode> makerOf(AbstractInsnNode user, int depth) {
+    Set<AbstractInsnNode> makers = origins().ofOperand(user, depth);
+    return makers.stream()
+        .findFirst()
+        .filter(maker -> makers.size() == 1 && !beginsACounter(maker));
+  }
+
+  /** The origins take no notice of {@code ++}, so a counter would pass for its first value. */
+  private boolean beginsACounter(AbstractInsnNode maker) {
+    return Instructions.of(code.method.node(), IincInsnNode.class).stream()
+        .anyMatch(
+            step -> flow.before(step) != null && origins().ofLocal(step, step.var).contains(maker));
+  }
+
+  /** The number of arguments after the one that the method's only assignment stores. */
+  private Optional<Integer> depthOfCopiedArgument() {
+    if (assignments.cardinality() != 1) {
+      return Optional.empty();
+    }
+    AbstractInsnNode maker = makerOf(assignments.nextSetBit(0)).orElse(null);
+    Type[] types = Type.getArgumentTypes(code.method.node().desc);
+    return IntStream.range(0, types.length)
+        .filter(i -> origins().parameters().get(1 + Code.slotOf(types, i)) == maker)
+        .mapToObj(i -> types.length - 1 - i)
+        .findFirst();
+  }
+
+  /** Whether it is a constant, or a static method or a constructor makes it of such values. */
+  private boolean needsNoParameter(AbstractInsnNode maker) {
+    return switch (maker.getOpcode()) {
+      case ACONST_NULL, GETSTATIC -> true;
+      case INVOKESTATIC -> isGivenNoParameter((MethodInsnNode) maker);
+      case NEW ->
+          Instructions.calls(code.method.node()).stream()
+              .filter(call -> call.name.equals("<init>"))
+              .filter(
+                  call ->
+                      origins().ofOperand(call, Type.getArgumentCount(call.desc)).contains(maker))
+              .allMatch(this::isGivenNoParameter);
+      default -> Instructions.literalOf(maker).isPresent();
+    };
+  }
+
+  private boolean isGivenNoParameter(MethodInsnNode call) {
+    return IntStream.range(0, Type.getArgumentCount(call.desc))
+        .allMatch(depth -> makerOf(call, depth).filter(this::needsNoParameter).isPresent());
+  }
+
+  private ReachingDefinitions origins() {
+    if (origins == null) {
+      origins = new ReachingDefinitions(code.method, true);
+    }
+    return origins;
   }
 
   private BitSet sliceOf(Statements division, IntFunction<List<Integer>> edges) {

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class ConstructorAssignmentsTest {
         String show() { return "" + quota«¦.f»; }
         class Quota {
           int n;
-          «¦Object f; void reset() { f = 2; } void set(Object to) { f = to; } void clear() { f = null; } void init(String s) { n = parse(s); f = new ArrayList<>(); } void fill() { if (f == null) f = 2; }»
+          «¦Object f; void reset() { f = 2; } void set(Object to) { f = to; } void clear() { f = null; } void init(String s) { n = parse(s); f = new ArrayList<>(); } void restart() { reset(); } void open(String s) { n = parse(s); set(new ArrayList<>()); } void take(String s, Object to) { n = parse(s); set(to); } void wipe() { set(null); } void again(int left) { if (left > 0) again(left - 1); else fill(); } void bump() { f = "" + f; } void add(String s) { bump(); } static void prepare(Quota made) { made.f = 2; } void fill() { if (f == null) f = 2; }»
           Quota(String s) { «¦BODY» }
           public String toString() { return "" + usual; }
           static int parse(String s) { return Integer.parseInt(s); }
@@ -55,6 +56,13 @@ class ConstructorAssignmentsTest {
   }
 
   @Test
+  void knownIssueAValueThatAStaticMethodGivesIsSkipped() {
+    List<String> obstacles = deploy("prepare(this);");
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void anObjectThatMeetsAParameterOnlyLaterIsGivenAsItWasUntilThen() {
     assertThat(
             deploy("var all = new ArrayList<Object>(); f = all; all.add(2); n = all.indexOf(s);"))
@@ -74,6 +82,14 @@ class ConstructorAssignmentsTest {
         "try { n = parse(s); } catch (RuntimeException e) { f = 3; }",
         "set(s);",
         "fill();",
+        "set(null);",
+        "wipe();",
+        "take(\"1\", s);",
+        "take(s, null);",
+        "take(s, new StringBuilder(s));",
+        "if (s.isEmpty()) set(1); else set(2);",
+        "again(2);",
+        "add(s);",
         "clear();"
       })
   void aFieldThatIsOptionalOrMadeOfAParameterStaysEmpty(String body) {
@@ -91,6 +107,9 @@ class ConstructorAssignmentsTest {
         "reset();",
         "set(2);",
         "init(s);",
+        "restart();",
+        "open(s);",
+        "take(s, 2);",
         "f = usual;"
       })
   void anyOtherIsRefused(String body) {
