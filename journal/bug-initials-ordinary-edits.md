@@ -10,9 +10,7 @@
 | `var count = 0` was refused if `init` called a method that writes it. So was a Java field that `reset()` zeroes. | kotlinc leaves out such an initialiser, so the method passed for one. | In Kotlin a method counts only for `lateinit`. One that assigns only zero or null never does. | both |
 | A new or renamed index behind a generic helper was refused for its type. | Names that differed by a number, enum, class, receiver or format had one pattern. | Those constants mark the pattern. | `IndexHelpersTest` |
 
-**What is left.** With `val n = 3` made 5, a folded `n > 4` goes by the new value again. Its class files are those of an edited message or branch, which is far more common, so no rule can refuse only one of them.
-A null that becomes a constant, and an `is` test of a variable that gets another `new`, are folded too, and no fix has been tried.
-A value that a method gives through a setter, as for a public `lateinit`, is still skipped.
-Another class for the only entry of a `Map<Int, Any>` is refused, since its class files are those of a changed type. Each has a `knownIssue` test.
+**What is left.** [Other folded tests](bug-edited-2-folded-tests.md) and [values through setters](bug-edited-1-value-through-a-setter.md) were taken up later.
+Another class for the only entry of a `Map<Int, Any>` is refused, since its class files are those of a changed type. It has a `knownIssue` test.
 
 **Cost.** An index whose helper's constants are renamed in the deploy that changes its type passes for a new one. No format changes.

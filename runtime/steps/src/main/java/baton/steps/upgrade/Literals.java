@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 
 /**
  * The instance fields, and the variables at each wait, to which one version only ever gives one
@@ -22,16 +21,11 @@ import java.util.stream.Stream;
 public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClass) {
   public static final String RESOURCE = "META-INF/baton/literals";
 
-  /**
-   * A value as text, and whether it is copied to each use.
-   *
-   * @param laterCode a digest of the code after the wait, if kotlinc may have folded the variable's
-   *     tests there, and otherwise empty
-   */
-  public record Literal(String value, boolean isFolded, String laterCode) {
+  /** A value as text, and whether it is copied to each use. */
+  public record Literal(String value, boolean isFolded, FoldedTests tests) {
     /** Whether it stands for a Kotlin variable that is noted only for its later code. */
     boolean isComputed() {
-      return value.isEmpty() && !laterCode.isEmpty();
+      return tests.fact().isEmpty() && !tests.equals(FoldedTests.NONE);
     }
   }
 
@@ -47,31 +41,18 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
     return variablesWhere(this::isOverridden, next, wait, successor);
   }
 
-  /** A folded test leaves no trace, but one that comes out differently changes the later code. */
-  List<String> testedOtherwiseBy(Literals next, Class<?> wait, Class<?> successor) {
-    Map<String, Field> stored = StoredClasses.fieldsOf(wait);
+  /** The names of the variables whose old and new {@link FoldedTests} have that relation. */
+  List<String> withFoldedTests(
+      BiPredicate<FoldedTests, FoldedTests> relation,
+      Literals next,
+      Class<?> wait,
+      Class<?> successor) {
     return variablesWhere(
-            (was, now) ->
-                !now.laterCode.isEmpty()
-                    && !now.isComputed()
-                    && (was == null
-                        || !(was.value.equals(now.value) || was.laterCode.equals(now.laterCode))),
-            next,
-            wait,
-            successor)
-        .stream()
-        .filter(
-            name ->
-                (stored.get(name) instanceof Field field && field.getType() == char.class)
-                    || !keepsItsSign(of(wait).get(name), next.of(successor).get(name)))
-        .toList();
-  }
-
-  /** Such edits are common, while a literal is rarely tested against another, unless that is 0. */
-  private static boolean keepsItsSign(Literal was, Literal now) {
-    return was != null
-        && Stream.of("[1-9][0-9]*", "-[0-9]+")
-            .anyMatch(sign -> was.value.matches(sign) && now.value.matches(sign));
+        (was, now) ->
+            isKnown && relation.test(was == null ? FoldedTests.NONE : was.tests, now.tests),
+        next,
+        wait,
+        successor);
   }
 
   /**
@@ -80,8 +61,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
   boolean mayBeUnsigned(Literals next, Class<?> wait, Class<?> successor, String variable) {
     return of(wait).get(variable) instanceof Literal was
         && next.of(successor).get(variable) instanceof Literal now
-        && !was.laterCode.isEmpty()
-        && was.value.startsWith("-")
+        && was.tests.fact().startsWith("-")
         && now.value.matches("[0-9]+");
   }
 
@@ -112,7 +92,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       for (var field : new TreeMap<>(type.getValue()).entrySet()) {
         out.writeString(type.getKey()).writeString(field.getKey());
         out.writeString(field.getValue().value).writeBoolean(field.getValue().isFolded);
-        out.writeString(field.getValue().laterCode);
+        field.getValue().tests.write(out);
       }
     }
     return out.toByteArray();
@@ -126,7 +106,9 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       literals
           .byClass
           .computeIfAbsent(in.readString(), _ -> new TreeMap<>())
-          .put(in.readString(), new Literal(in.readString(), in.readBoolean(), in.readString()));
+          .put(
+              in.readString(),
+              new Literal(in.readString(), in.readBoolean(), FoldedTests.read(in)));
     }
     return literals;
   }

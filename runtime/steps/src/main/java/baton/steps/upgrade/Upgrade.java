@@ -90,6 +90,12 @@ public final class Upgrade {
       Version earlier, Version next, LastDeploy deploy) {
     Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
     upgrade.checkLayouts();
+    upgrade.stored.classes().stream()
+        .filter(WaitChanges::isWait)
+        .map(
+            wait ->
+                upgrade.waits.obstaclesToEarlierNumbers(wait, earlier.literals(), next.literals()))
+        .forEach(upgrade.obstacles::addAll);
     // What uses stored values as the running code does is no obstacle, since a refusal helps
     // nobody.
     if (!deploy.isRecompilation()) {

@@ -217,7 +217,7 @@ public final class WaitChanges {
   }
 
   /**
-   * Those that come from Kotlin's small numbers and nulls. They count only against the running
+   * Those that come from the values that kotlinc knows. They count only against the running
    * version, or no later edit of that method would pass.
    */
   List<String> obstaclesToNumbers(Class<?> wait, Literals old, Literals next) {
@@ -229,7 +229,7 @@ public final class WaitChanges {
     Class<?> successor = mapping.successor(wait);
     Map<String, Field> newFields = StoredClasses.fieldsOf(successor);
     List<String> obstacles = new ArrayList<>();
-    for (String field : old.testedOtherwiseBy(next, wait, successor)) {
+    for (String field : old.withFoldedTests(FoldedTests::mayDifferIn, next, wait, successor)) {
       obstacles.add(
           "The new code has another value for %s, which kotlinc tests as a constant, and other code after that wait, so waiting runs may take a branch that their value does not. Change the value in a deploy of its own, or take it from a function.%s"
               .formatted(describe(wait, field), orDrop(nameOf(wait))));
@@ -247,6 +247,21 @@ public final class WaitChanges {
               }
             });
     return obstacles;
+  }
+
+  /** The few of those that count against an earlier version too. */
+  List<String> obstaclesToEarlierNumbers(Class<?> wait, Literals earlier, Literals next) {
+    if (!obstacles(wait).isEmpty()) {
+      return List.of();
+    }
+    return earlier
+        .withFoldedTests(FoldedTests::gainsATestIn, next, wait, mapping.successor(wait))
+        .stream()
+        .map(
+            field ->
+                "An earlier version stored another value for %s, which kotlinc tests as a constant, so waiting runs may take a branch that their value does not. Take the value from a function.%s"
+                    .formatted(describe(wait, field), orDrop(nameOf(wait))))
+        .toList();
   }
 
   /** {@code field} is null if the wait did not store it. */

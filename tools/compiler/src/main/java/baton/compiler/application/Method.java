@@ -22,11 +22,22 @@ public record Method(ClassNode owner, MethodNode node) {
     return node.name.equals("<clinit>");
   }
 
-  /** javac copies annotations to bridge methods, which are not workflows of their own. */
+  /**
+   * javac copies annotations to bridge methods, which are not workflows of their own. Nor is the
+   * method of a Kotlin companion that has a static twin.
+   */
   public boolean isWorkflow() {
-    return !is(Opcodes.ACC_BRIDGE)
-        && node.visibleAnnotations != null
-        && node.visibleAnnotations.stream().anyMatch(a -> a.desc.equals("Lbaton/Workflow;"));
+    return !is(Opcodes.ACC_BRIDGE) && hasAnnotation("Lbaton/Workflow;") && !hasStaticTwin();
+  }
+
+  /** Whether it is a companion's {@code @JvmStatic} method, whose twin has its annotations too. */
+  public boolean hasStaticTwin() {
+    return !isStatic() && hasAnnotation("Lkotlin/jvm/JvmStatic;");
+  }
+
+  private boolean hasAnnotation(String descriptor) {
+    return node.visibleAnnotations != null
+        && node.visibleAnnotations.stream().anyMatch(a -> a.desc.equals(descriptor));
   }
 
   /** It is the annotation's only element. */

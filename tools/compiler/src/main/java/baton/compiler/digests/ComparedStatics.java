@@ -39,6 +39,9 @@ final class ComparedStatics {
             .filter(method -> !application.isDependency(method.owner()))
             .toList();
     methods.forEach(this::noteTestsIn);
+    // A test of an enum's constants says nothing of the values that a map has for such keys.
+    untraced.removeIf(
+        sides -> sides.stream().anyMatch(side -> hierarchy.isSubtype(side, "java/lang/Enum")));
   }
 
   Stream<Field> all() {

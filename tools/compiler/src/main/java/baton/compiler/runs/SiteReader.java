@@ -21,6 +21,7 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
+import baton.steps.upgrade.FoldedTests;
 import baton.steps.upgrade.Literals.Literal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,6 +48,9 @@ final class SiteReader {
   private final Liveness liveness;
   private final Recipes recipes;
 
+  /** Null for Java. */
+  private final FindFoldedTests foldedTests;
+
   private SiteReader(Application application, Diagnostics diagnostics, Method method) {
     this.application = application;
     this.diagnostics = diagnostics;
@@ -55,6 +59,7 @@ final class SiteReader {
     flow = new MethodFlow(method, hierarchy);
     liveness = Liveness.ofLocals(flow);
     recipes = new Recipes(method, hierarchy);
+    foldedTests = ValueClasses.isKotlin(method.owner()) ? new FindFoldedTests(method, flow) : null;
   }
 
   /** The result is of no use if this has reported an error. */
@@ -174,7 +179,8 @@ final class SiteReader {
   private Map<String, Literal> literalsAt(MethodInsnNode call) {
     Map<String, Literal> literals = new LinkedHashMap<>();
     for (LocalVariableNode variable : recipes.variablesAt(call)) {
-      FindLiterals.of(variable, call, flow, ValueClasses.isKotlin(method.owner()))
+      FindLiterals.of(
+              variable, foldedTests == null ? FoldedTests.NONE : foldedTests.of(variable, call))
           .ifPresent(value -> literals.put(fieldNameOf(variable, call), value));
     }
     return literals;

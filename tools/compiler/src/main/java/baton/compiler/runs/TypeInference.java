@@ -204,6 +204,10 @@ final class TypeInference {
         Map<AppliedType, AppliedType> own = generic.bindingsOf(callee.owner().name, hierarchy);
         bindArguments(
             call, parametersOf(callee).stream().map(each -> each.with(own)).toList(), found);
+        if (call.name.matches("(add|put)All")) {
+          // Those take a collection of any narrower type, so it does not declare the value's own.
+          found.replaceAll((_, added) -> added.ofAValue());
+        }
       } else if (use.getOpcode() == AASTORE && origins.ofOperand(use, 2).contains(maker)) {
         bindArguments(use, List.of(element), found);
       } else if (use.getOpcode() == PUTFIELD

@@ -20,8 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An {@link EditMatrix} of the things that Kotlin stores against the edits to them. In each cell
@@ -120,19 +118,21 @@ class KotlinEditsTest {
   }
 
   @Test
+  void aLaterIfOnAnEditedNumberIsRefused(@TempDir Path folder) throws IOException {
+    Deploys deploys = afterAnEditedNumber(folder);
+    byte[] tested = jarOfRun("val x = 0; WAIT\nif (x > 0) {\nparts()\n}\nx", folder.resolve("if"));
+    byte[] edited = jarOfRun("val x = 0; WAIT\nparts()\nx", folder.resolve("other"));
+
+    assertThat(deploys.deploy(() -> tested)).singleElement().asString().contains("as a constant");
+    assertThat(deploys.deploy(() -> edited)).isEmpty();
+  }
+
+  @Test
   void knownIssueALaterTestOfAnEditedNumberGoesByItsNewValue(@TempDir Path folder)
       throws IOException {
-    List<byte[]> jars = new ArrayList<>();
-    for (String version :
-        List.of("3; WAIT; listOf(x)", "0; WAIT; listOf(x)", "0; WAIT; listOf(x, x > 0)")) {
-      String statements = "val x = " + version.replace("WAIT", "await(\"go\") { isSignalled }");
-      List<Cell> cells = List.of(new Cell("", "", RUN.replace("STATEMENTS", statements)));
-      jars.add(build(cells, "$1", folder.resolve("version" + jars.size())).jarOf("cell0"));
-    }
-    Deploys deploys = new Deploys(jars.get(0));
-    deploys.write("open", "[]");
-    assertThat(deploys.deploy(() -> jars.get(1))).isEmpty();
-    assertThat(deploys.deploy(() -> jars.get(2))).isEmpty();
+    Deploys deploys = afterAnEditedNumber(folder);
+    byte[] tested = jarOfRun("val x = 0; WAIT; listOf(x, x > 0)", folder.resolve("tested"));
+    assertThat(deploys.deploy(() -> tested)).isEmpty();
 
     deploys.write("change", "[]");
     deploys.wake("Job", "a");
@@ -140,18 +140,26 @@ class KotlinEditsTest {
     assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false]");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "val x = «3¦5»; WAIT; listOf(x, x > 4)",
-        "val x: String? = «null¦\"s\"»; WAIT; listOf(x, x ?: 0)",
-        "val x: Any = «Part(1)¦Ok(1)»; WAIT; listOf(x, x is Ok<*>, parts())"
-      })
-  void knownIssueAFoldedTestMayComeOutDifferently(String statements, @TempDir Path folder)
-      throws IOException {
-    assertWronglyAccepted(
-        RUN.replace("STATEMENTS", statements.replace("WAIT", "await(\"go\") { isSignalled }")),
-        folder);
+  /** The runs wait with an x of 3, and new ones would begin with 0. */
+  private static Deploys afterAnEditedNumber(Path folder) throws IOException {
+    Deploys deploys = new Deploys(jarOfRun("val x = 3; WAIT; listOf(x)", folder.resolve("first")));
+    deploys.write("open", "[]");
+    byte[] second = jarOfRun("val x = 0; WAIT; listOf(x)", folder.resolve("second"));
+    assertThat(deploys.deploy(() -> second)).isEmpty();
+    return deploys;
+  }
+
+  private static byte[] jarOfRun(String statements, Path folder) throws IOException {
+    String source =
+        RUN.replace("STATEMENTS", statements.replace("WAIT", "await(\"go\") { isSignalled }"));
+    return build(List.of(new Cell("", "", source)), "$1", folder).jarOf("cell0");
+  }
+
+  @Test
+  void knownIssueAChoiceOnOneLineMayComeOutDifferently(@TempDir Path folder) throws IOException {
+    String statements =
+        "val x = «3¦5»; await(\"go\") { isSignalled }; listOf(x, if (x > 4) \"many\" else \"few\")";
+    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
   }
 
   @Test
@@ -163,14 +171,6 @@ class KotlinEditsTest {
         .singleElement()
         .asString()
         .contains("does not fit what is stored");
-  }
-
-  @Test
-  void knownIssueAValueThatAMethodGivesThroughASetterIsSkipped(@TempDir Path folder)
-      throws IOException {
-    assertWronglyAccepted(
-        "class T : Thing { «¦lateinit var s: String;» init { reset() }; fun reset() { «¦s = \"s\"» }; override fun show() = «0¦s» }; fun make(): Thing = T()",
-        folder);
   }
 
   private static void assertWronglyAccepted(String source, Path folder) throws IOException {
@@ -221,6 +221,29 @@ class KotlinEditsTest {
       assertThat(deploys.deploy(() -> jar, new AcceptedLosses(Set.of(), Set.of(field), false)))
           .isEmpty();
     }
+  }
+
+  @Test
+  void aWorkflowMayMoveToACompanion(@TempDir Path folder) throws IOException {
+    String source =
+        """
+        class Box(key: String, val count: Int) : Entity(key)
+        «object Main¦class Main { companion object» {
+          @JvmStatic @Workflow fun open(count: Int) { Box("b", count) }
+          @JvmStatic @Workflow(readOnly = true) fun count() = Entity.get(Box::class.java, "b").count
+        }«¦}»
+        """;
+    List<byte[]> jars = new ArrayList<>();
+    for (String side : List.of("$1", "$2")) {
+      Map<String, String> sources = Map.of("shop", source.replaceAll(EditMatrix.EDIT, side));
+      jars.add(new KotlinBuild(folder.resolve("version" + jars.size()), sources).jarOf("shop"));
+    }
+    Deploys deploys = new Deploys(jars.getFirst());
+    deploys.write("open", "[3]");
+
+    assertThat(deploys.deploy(jars::getLast)).isEmpty();
+    assertThat(deploys.read("count", "[]")).isEqualTo("3");
+    assertThat(deploys.write("open", "{\"count\": 4}")).contains("AlreadyExists");
   }
 
   @Test

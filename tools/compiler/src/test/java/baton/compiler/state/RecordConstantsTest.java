@@ -128,6 +128,21 @@ class RecordConstantsTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(SHOWN);
   }
 
+  @Test
+  void comparingTheEnumKeysOfAMapComparesNoneOfItsValues() {
+    String source =
+        SOURCE
+                .formatted("is(Tier.LOW) && fee == price")
+                .replace(
+                    "int visits;",
+                    "int visits; static final Map<Tier, Money> FEES = Map.of(Tier.LOW, new Money(70)); Money fee = FEES.get(Tier.LOW); Tier tier; boolean is(Tier other) { return tier == other; }")
+            + "enum Tier { LOW, TOP }";
+    Deploys deploys = new Deploys(source.replace(" && fee == price", ""));
+    deploys.write("open", "[]");
+
+    assertThat(deploys.deploy(source.replace("Money(70)", "Money(80)"))).isEmpty();
+  }
+
   /** The compiler of 0.3.0 gave every such record an identity, as containing itself does here. */
   @Test
   void aRecordThatAJarOf030NeverMadeHasHadNoIdentity() {

@@ -107,6 +107,10 @@ public final class Pruner {
       node.exceptions.clear();
       node.signature = application.isDependency(type) ? null : ifComplete(node.signature, false);
       node.localVariables = application.isDependency(type) ? null : node.localVariables;
+      if (method.hasStaticTwin()) {
+        // Without Kotlin's own mark, it would pass for a second workflow.
+        node.visibleAnnotations.removeIf(mark -> mark.desc.equals("Lbaton/Workflow;"));
+      }
       node.visibleAnnotations = batonsOwn(node.visibleAnnotations);
     }
   }
