@@ -1,5 +1,6 @@
 package baton.steps.differential;
 
+import baton.Entity;
 import baton.steps.UnreadableState;
 import baton.steps.calls.Endpoint;
 import baton.steps.differential.ScratchHost.EntityName;
@@ -22,13 +23,14 @@ import java.util.stream.Stream;
 
 /**
  * Objects to a deploy whose code looks for keys where the old code did not put them, whatever the
- * structure. Both versions build a state from the same generated calls. It takes two facts:
+ * structure. Both versions build a state from the same generated calls. It takes three facts:
  *
  * <ul>
  *   <li>The two states hold the same values in the fields that both versions have, but in other
  *       places. So a new field, or a number from a new formula, is never the reason.
  *   <li>A workflow answers alike under each version on its own state, and otherwise under the new
  *       one on the old state. So the difference is not what the edit meant.
+ *   <li>It still does so once the entities' new fields are filled, as {@code baton each} may do.
  * </ul>
  *
  * <p>The calls are seeded, so two jars always get the same verdict.
@@ -151,6 +153,7 @@ public final class MisplacedKeys {
 
   private void query(CallGenerator generator, States states, Set<String> suspects) {
     List<Endpoint> workflows = oldProgram.catalogue().workflows();
+    Map<EntityName, byte[]> filled = suspects.isEmpty() ? states.old : withNewFieldsFilled(states);
     workInPhase.clear();
     for (int left = callCount(workflows, QUERIES_FOR_A_WORKFLOW); left > 0; left--) {
       GeneratedCall call = generator.callOfAny(workflows, states.old.keySet());
@@ -166,7 +169,7 @@ public final class MisplacedKeys {
         editedWorkflows.add(call.workflow());
       } else if (now.isAlreadyExists()) {
         continue; // A workflow that sets things up may be edited to make other entities.
-      } else if (!mixed.hasReplyOf(now)) {
+      } else if (!mixed.hasReplyOf(now) && !next.run(call, filled).hasReplyOf(now)) {
         now.visited().keySet().stream()
             .map(EntityName::type)
             .filter(suspects::contains)
@@ -174,6 +177,30 @@ public final class MisplacedKeys {
             .forEach(type -> misses.add(new Miss(type, call, now.json(), mixed.json())));
       }
     }
+  }
+
+  /** An entity's twin is the one of its class that the next version made in the same turn. */
+  private Map<EntityName, byte[]> withNewFieldsFilled(States states) {
+    Map<String, List<EntityName>> twins = namesByType(states.next);
+    Map<EntityName, byte[]> filled = new LinkedHashMap<>(states.old);
+    namesByType(states.old)
+        .forEach(
+            (type, names) -> {
+              List<EntityName> others = twins.getOrDefault(type, List.of());
+              for (int i = 0; i < Math.min(names.size(), others.size()); i++) {
+                Entity entity = next.decode(names.get(i), states.old.get(names.get(i)));
+                paths.fillNewFields(
+                    entity, next.decode(others.get(i), states.next.get(others.get(i))));
+                filled.put(names.get(i), next.encode(entity));
+              }
+            });
+    return filled;
+  }
+
+  private Map<String, List<EntityName>> namesByType(Map<EntityName, byte[]> state) {
+    return state.keySet().stream()
+        .filter(name -> paths.covers(name.type()))
+        .collect(Collectors.groupingBy(EntityName::type));
   }
 
   private static int callCount(List<Endpoint> workflows, int callsForAWorkflow) {

@@ -113,6 +113,10 @@ final class ScratchHost implements Host {
     return runner.decode(types.get(name.type()), name.key(), form);
   }
 
+  byte[] encode(Entity entity) {
+    return runner.encode(entity);
+  }
+
   @Override
   public int worker() {
     return 0;

@@ -67,6 +67,27 @@ public final class StoredPaths {
     return entityTypeNames.contains(typeName);
   }
 
+  /** Gives the fields that no stored entity has yet the values that they have in its twin. */
+  public void fillNewFields(Entity entity, Entity twin) {
+    List<Field> kept = keptFields.get(entity.getClass());
+    StoredClasses.fieldsOf(entity.getClass())
+        .forEach(
+            (name, field) -> {
+              if (!kept.contains(field) && !HiddenMembers.isField(name)) {
+                copy(field, twin, entity);
+              }
+            });
+  }
+
+  private static void copy(Field field, Entity from, Entity to) {
+    try {
+      field.setAccessible(true);
+      field.set(to, field.get(from));
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   /**
    * The first of them, breadth first, since a collection that computes its elements may have no
    * end. Empty if the code of a collection or a key throws, or needs an entity or the request.

@@ -144,6 +144,10 @@ class MisplacedKeysTest {
           numbers begin higher ¦ false ¦ Map<Integer, String> notes = new HashMap<>(); int next = 1; @W int note(String text) { notes.put(next, text); return next++; } @W String read(int id) { return notes.get(id); } ¦ 1; => 1000;
           a cache becomes LRU ¦ false ¦ LinkedList<String> recent = new LinkedList<>(); @W void use(String k) { if (!recent.contains(k)) recent.add(k); } @W String victim() { return recent.peek(); } ¦ if (!recent.contains(k)) => recent.remove(k);
           ties are broken otherwise ¦ false ¦ record Bid(String who, long n) {} List<Bid> bids = new ArrayList<>(); @W void bid(String who, long n) { bids.addLast(new Bid(who, n)); } @W Bid best() { return Collections.max(bids, Comparator.comparing(Bid::n)); } ¦ addLast => addFirst
+          newest first, beside a new count ¦ false ¦ List<String> log = new ArrayList<>(); /**/ @W void post(String line) { log.addLast(line); } @W int size() { return log.size(); } ¦ /**/ => int count; && addLast(line); => addFirst(line); count++; && log.size() => count
+          another prefix, beside a new total ¦ false ¦ static class Order extends Entity { long line; /*field*/ Order(String id, long n) { super(id); line = n; } long sum() { return line; } } List<Order> orders = new ArrayList<>(); @W String buy(long n) { orders.add(new Order("o" + Request.id(), n)); return orders.getLast().key(); } @W long spent() { long all = 0; for (Order each : orders) all += each.sum(); return all; } ¦ "o" => "ord-" && /*field*/ => long total; && line = n; => line = n; total = n; && return line => return total
+          another key, beside a new count ¦ true ¦ Map<String, Long> m = new HashMap<>(); /**/ @W void put(String k, long n) { m.put("a" + k, n); } @W String get(String k) { return m.size() + " " + m.get("a" + k); } ¦ "a" => "b" && /**/ => int count; && m.size() => count && k, n); => k, n); count = m.size();
+          a prefix from a new field ¦ true ¦ Map<String, Long> m = new HashMap<>(); /**/ @W void put(String k, long n) { m.put("a" + k, n); } @W Long get(String k) { return m.get("a" + k); } ¦ "a" => prefix && /**/ => String prefix = "b";
           two swapped fields are put right ¦ false ¦ String from, to; @W void plan(String a, String b) { from = b; to = a; } @W String start() { return from; } @W boolean isRound() { return Objects.equals(from, to); } ¦ from = b; to = a; => from = a; to = b;
           """)
   void onlyAnEditThatLosesKeysIsRefused(String name, boolean loses, String members, String edit) {
@@ -161,7 +165,6 @@ class MisplacedKeysTest {
           nested maps change places ¦ true ¦ Map<String, Map<String, Long>> m = new TreeMap<>(); Map<String, Long> in(String k) { m.putIfAbsent(k, new TreeMap<>()); return m.get(k); } @W Long put(String shop, String sku, long n) { return in(shop).put(sku, n); } ¦ in(shop).put(sku => in(sku).put(shop
           flags in a number ¦ true ¦ long flags; @W boolean raise(int i) { long bit = 1L << Objects.checkIndex(i, 20); boolean was = (flags & bit) != 0; flags |= bit; return was; } ¦ 1L => 2L
           new parcels go to the other van ¦ false ¦ List<String> a = new ArrayList<>(), b = new ArrayList<>(); @W int load(String parcel) { List<String> van = a; van.add(parcel); return van.size(); } @W String all() { return a + "" + b; } ¦ van = a => van = b
-          newest first, beside a new count ¦ false ¦ List<String> log = new ArrayList<>(); /**/ @W void post(String line) { log.addLast(line); } @W int size() { return log.size(); } ¦ /**/ => int count; && addLast(line); => addFirst(line); count++; && log.size() => count
           """)
   void knownIssueTheTrialMisjudgesSomeEdits(
       String name, boolean loses, String members, String edit) {
