@@ -8,7 +8,7 @@ Also, a leader that found a stream too short, and could not object, [refused the
 **Cause.** `StreamEndsCheck` compared only lengths. For the same reason, its note of a loss could not tell the right log from one that had been filled.
 
 **Fix.** Each reference in the control stream has a checksum. A new leader now reads the last record that it needs of each stream, and compares that. A difference is a loss like any other.
-The note of a loss names that record, so the right log ends the refusal. If five of these reads fail, the leader does without them, since a slow link must not keep workers from serving what their disks hold.
+The note of a loss names that record, so the right log ends the refusal. If five of these reads fail, a cold start serves without them and [goes on trying](bug-log-one-failed-read-skipped-the-comparison.md), since a slow link must not keep workers from serving what their disks hold.
 
 **Test.** `WitnessTest.norOverOneThatOtherRecordsHaveFilledUp` and `itServesTheRightLogAfterALossOfStateToWhichItCouldNotObject`.
 

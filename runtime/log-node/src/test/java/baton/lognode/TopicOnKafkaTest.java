@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -11,9 +12,12 @@ import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +71,27 @@ class TopicOnKafkaTest {
   void stop() {
     admin.close();
     nodes.close();
+  }
+
+  /** No batch follows this one to vouch for its offsets, so a second replica is asked. */
+  @Test
+  void aSoundBatchAtTheEndIsReadWithoutAWarning() throws Exception {
+    start("");
+    Topic.prepare(nodes.settings());
+    PrintStream usual = System.err;
+    ByteArrayOutputStream logged = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(logged, true, UTF_8));
+    try (KafkaLog log = new KafkaLog(nodes.settings())) {
+      List<byte[]> records = Collections.nCopies(50, new byte[1]);
+      for (int round = 0; round < 5; round++) {
+        long last = Writers.patiently(() -> log.append(Streams.CONTROL, records))[49];
+        assertThat(Writers.patiently(() -> log.read(Streams.CONTROL, new long[] {last})))
+            .hasSize(1);
+      }
+    } finally {
+      System.setErr(usual);
+    }
+    assertThat(logged.toString(UTF_8)).doesNotContain("corrupt");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -87,19 +88,21 @@ final class BaseOffsets {
   /**
    * Has the consumer take for corrupt every answer that is not believed. It shows nobody its
    * batches, and skips the true records behind a false one, so this reaches into it.
+   *
+   * @param refused is told why, on the thread that uses the consumer
    */
-  static void guard(KafkaConsumer<?, ?> consumer, int fetchBytes) {
+  static void guard(KafkaConsumer<?, ?> consumer, int fetchBytes, Consumer<Verdict> refused) {
     try {
       Object delegate = field(consumer, "delegate").get(consumer);
       Object network = field(delegate, "client").get(delegate);
       Field field = field(network, "client");
-      field.set(network, guarded((KafkaClient) field.get(network), fetchBytes));
+      field.set(network, guarded((KafkaClient) field.get(network), fetchBytes, refused));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Kafka's consumer has changed its insides", e);
     }
   }
 
-  private static Object guarded(KafkaClient client, int fetchBytes) {
+  private static Object guarded(KafkaClient client, int fetchBytes, Consumer<Verdict> refused) {
     return Proxy.newProxyInstance(
         KafkaClient.class.getClassLoader(),
         new Class<?>[] {KafkaClient.class},
@@ -107,7 +110,7 @@ final class BaseOffsets {
           try {
             Object result = method.invoke(client, arguments);
             if (method.getName().equals("poll")) {
-              ((List<?>) result).forEach(each -> mark((ClientResponse) each, fetchBytes));
+              ((List<?>) result).forEach(each -> mark((ClientResponse) each, fetchBytes, refused));
             }
             return result;
           } catch (InvocationTargetException thrown) {
@@ -116,11 +119,13 @@ final class BaseOffsets {
         });
   }
 
-  private static void mark(ClientResponse response, int fetchBytes) {
+  private static void mark(ClientResponse response, int fetchBytes, Consumer<Verdict> refused) {
     if (response.responseBody() instanceof FetchResponse fetched) {
       for (var topic : fetched.data().responses()) {
         for (PartitionData answer : topic.partitions()) {
-          if (check(answer, fetchBytes) != Verdict.BELIEVED) {
+          Verdict verdict = check(answer, fetchBytes);
+          if (verdict != Verdict.BELIEVED) {
+            refused.accept(verdict);
             // The consumer keeps a failed answer that has records, and fails each later read by it.
             answer.setErrorCode(Errors.CORRUPT_MESSAGE.code()).setRecords(MemoryRecords.EMPTY);
           }

@@ -245,9 +245,12 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
     }
   }
 
+  /** The record may be large, so it is read with the patience that a slow link needs. */
   @Override
   public void requireUnchanged(int stream, LostRecords.Sample sample) {
-    audit.requireUnchanged(stream, sample);
+    if (!reading(reader -> reader.isTrimmed(stream, sample.offset()))) {
+      audit.requireSame(stream, sample, readAt(stream, new long[] {sample.offset()}).getFirst());
+    }
   }
 
   @Override

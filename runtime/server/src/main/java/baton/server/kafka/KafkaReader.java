@@ -51,6 +51,9 @@ final class KafkaReader implements AutoCloseable {
   private final ReplicaClient replicas;
   private final Runnable late;
 
+  /** Whether the consumer is about to call an answer corrupt that only needs a second replica. */
+  private boolean isUnchecked;
+
   /** Runs {@code late} when an answer is slow to come. */
   KafkaReader(KafkaSettings settings, ReplicaClient replicas, FetchTimeout timeout, Runnable late) {
     this.timeout = timeout;
@@ -61,7 +64,10 @@ final class KafkaReader implements AutoCloseable {
             settings.forConsumer(timeout.requestMillis),
             new ByteArrayDeserializer(),
             (_, value) -> pauseAfter(value));
-    BaseOffsets.guard(consumer, KafkaSettings.FETCH_BYTES);
+    BaseOffsets.guard(
+        consumer,
+        KafkaSettings.FETCH_BYTES,
+        verdict -> isUnchecked = verdict == BaseOffsets.Verdict.UNCHECKED);
     partitions =
         IntStream.range(0, Streams.COUNT)
             .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
@@ -124,9 +130,13 @@ final class KafkaReader implements AutoCloseable {
 
   /** Empty if that record has been trimmed. */
   Optional<byte[]> find(int stream, long offset) {
-    return offset < startOf(turnTo(stream))
+    return isTrimmed(stream, offset)
         ? Optional.empty()
         : Optional.of(read(stream, new long[] {offset}).getFirst());
+  }
+
+  boolean isTrimmed(int stream, long offset) {
+    return offset < startOf(turnTo(stream));
   }
 
   private long startOf(TopicPartition partition) {
@@ -167,10 +177,11 @@ final class KafkaReader implements AutoCloseable {
     } catch (OffsetOutOfRangeException | WakeupException | InterruptException notDamage) {
       throw notDamage;
     } catch (KafkaException damaged) {
-      LOG.warn(
-          "Cannot read {} from its leader, or not for certain: {}",
-          partition,
-          damaged.getMessage());
+      if (!isUnchecked) {
+        LOG.warn("Cannot read {} from its leader: {}", partition, damaged.getMessage());
+      }
+    } finally {
+      isUnchecked = false;
     }
     return entries.isEmpty() ? replicas.fetch(partition.partition(), offset) : entries;
   }

@@ -99,10 +99,12 @@ final class OutageAudit {
 
   /** Blocks. Throws {@link FatalException} if another record has taken that one's place. */
   void requireUnchanged(int stream, Sample sample) {
-    if (source
-        .recordAt(stream, sample.offset())
-        .filter(found -> Blobs.checksum(found, 0) != sample.checksum())
-        .isPresent()) {
+    source.recordAt(stream, sample.offset()).ifPresent(found -> requireSame(stream, sample, found));
+  }
+
+  /** Likewise, for the record that was found at the sample's offset. */
+  void requireSame(int stream, Sample sample, byte[] found) {
+    if (Blobs.checksum(found, 0) != sample.checksum()) {
       throw knownEnds.lost(new LostRecords(stream, sample.offset() + 1));
     }
   }

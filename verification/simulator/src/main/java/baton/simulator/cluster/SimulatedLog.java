@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,9 @@ final class SimulatedLog {
 
   /** Reads of given offsets time out, which holds up a search while the cluster goes on. */
   boolean holdsUpReads;
+
+  /** Asked at each comparison of a record, with its stream. */
+  IntPredicate failsComparison = _ -> false;
 
   /** False for a log whose stream of objections can be read, and takes no append. */
   boolean takesObjections = true;
@@ -248,6 +252,9 @@ final class SimulatedLog {
 
     @Override
     public void requireUnchanged(int stream, LostRecords.Sample sample) {
+      if (failsComparison.test(stream)) {
+        throw timeout();
+      }
       requireNoLoss(stream, sample.offset() + 1);
       if (sample.offset() >= starts[stream]
           && Blobs.checksum(archived(stream, sample.offset()), 0) != sample.checksum()) {

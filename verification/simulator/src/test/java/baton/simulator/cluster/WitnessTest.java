@@ -17,6 +17,7 @@ import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
@@ -25,8 +26,10 @@ import baton.engine.cluster.storage.Witness;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -552,6 +555,42 @@ class WitnessTest {
 
     mendTheLog.run();
     serve(witness, 1);
+  }
+
+  @Test
+  void aFailedReadDoesNotLetAColdStartPassOverAFilledStream() {
+    int stream = streamOfTheLastDelta();
+    replaceLastRecord(stream);
+    Set<Integer> failing = new HashSet<>(Set.of(stream));
+    cluster.log.failsComparison = failing::remove;
+    Log log = cluster.log.connect(() -> false, () -> {});
+    long generation = ControlLogState.read(log).roster().orElseThrow().generation();
+
+    assertStops("stream %d had reached".formatted(stream));
+    assertThat(ControlLogState.read(log).roster().orElseThrow().generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void aLeaderServesWithoutAnUnreadableRecordAndComparesItOnceItCan() {
+    int stream = streamOfTheLastDelta();
+    replaceLastRecord(stream);
+    cluster.log.failsComparison = _ -> true;
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isTrue();
+    eventLoop.runFor(30 * SECOND);
+
+    cluster.log.failsComparison = other -> other != stream;
+    assertThatThrownBy(() -> eventLoop.runFor(60 * SECOND))
+        .hasMessageContaining("stream %d had reached", stream);
+  }
+
+  @Test
+  void itsStoreIsKeptWhileALastRecordCannotBeCompared() {
+    replaceLastRecord(streamOfTheLastDelta());
+    cluster.log.failsComparison = _ -> true;
+    Log log = cluster.log.connect(() -> false, () -> {});
+    assertThatThrownBy(() -> Witness.requireReplaceable(witness.disk, log, "witness"))
+        .isInstanceOf(LogUnavailable.class);
   }
 
   /** This process has written nothing to that stream, so only the control stream names a record. */

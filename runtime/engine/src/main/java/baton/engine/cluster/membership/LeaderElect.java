@@ -280,7 +280,7 @@ public final class LeaderElect {
           .forEach(members::add);
       onDisks.put(self, localStore.recoverable());
       recordAfter(
-          new StreamEndsCheck(log, logState)::run,
+          new StreamEndsCheck(log, logState)::runBeforeServing,
           PlacementPlanner.afterFailure(logState.roster(), members, onDisks));
     }
   }

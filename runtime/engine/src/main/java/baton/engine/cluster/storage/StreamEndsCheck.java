@@ -11,9 +11,9 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords.Sample;
 import baton.engine.cluster.port.Streams;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -23,15 +23,13 @@ import java.util.stream.Stream;
  * restored. One job at a time.
  */
 public final class StreamEndsCheck {
-  /** A record may be too large for a slow link, and nothing but this check needs it. */
   private static final int MAX_FAILED_COMPARISONS = 5;
 
   private final Log log;
   private final Snapshot latest;
   private final StreamOffsets needed;
   private final long[] checked = new long[Streams.COUNT];
-  private final Map<Integer, Sample> uncompared = new TreeMap<>();
-  private int failedComparisons;
+  private final Map<Integer, Sample> uncompared = new LinkedHashMap<>();
   private boolean knowsLastDelta;
 
   public StreamEndsCheck(Log log, ControlLogState logState) {
@@ -53,6 +51,26 @@ public final class StreamEndsCheck {
    * LogUnavailable}, the next call goes on from there.
    */
   public void run() {
+    requireEnds();
+    compareLastRecords();
+  }
+
+  /**
+   * Likewise, but it leaves out the remaining records once five reads have failed. Workers need
+   * none of them to serve what their disks hold, and {@link LossWatch} goes on trying.
+   */
+  public void runBeforeServing() {
+    requireEnds();
+    for (int tries = 0; tries < MAX_FAILED_COMPARISONS && !uncompared.isEmpty(); tries++) {
+      try {
+        compareLastRecords();
+      } catch (LogUnavailable _) {
+        // The next try reads only what is left.
+      }
+    }
+  }
+
+  private void requireEnds() {
     requireNeededEnds();
     if (!knowsLastDelta) {
       // A snapshot's own offsets are from before its delta.
@@ -62,9 +80,6 @@ public final class StreamEndsCheck {
           .forEach(part -> note(part.blobRef()));
       knowsLastDelta = true;
       requireNeededEnds();
-    }
-    if (failedComparisons < MAX_FAILED_COMPARISONS) {
-      compareLastRecords();
     }
   }
 
@@ -79,14 +94,16 @@ public final class StreamEndsCheck {
     }
   }
 
+  /** A stream that cannot be read goes last, so that it does not hide a loss in another. */
   private void compareLastRecords() {
-    try {
-      for (int stream : List.copyOf(uncompared.keySet())) {
-        log.requireUnchanged(stream, uncompared.get(stream));
-        uncompared.remove(stream);
+    for (int stream : List.copyOf(uncompared.keySet())) {
+      Sample last = uncompared.remove(stream);
+      try {
+        log.requireUnchanged(stream, last);
+      } catch (LogUnavailable failure) {
+        uncompared.put(stream, last);
+        throw failure;
       }
-    } catch (LogUnavailable _) {
-      failedComparisons++;
     }
   }
 
