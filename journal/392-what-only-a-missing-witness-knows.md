@@ -22,7 +22,12 @@ But the same disks follow if that batch was acknowledged, and then damaged on bo
 Other workers note a manifest up to 25 ms after the one that replies, so only that one is sure to know of the last. A cold start gives it 2 s, if another has come with its disk.
 So one late machine would turn the wait into a loss, and we took the rule out.
 
-A safe rule must hear every member before the log goes on. That is possible, but log nodes would have to read rosters, and ask workers while Kafka is down. We did not build it.
+A safe rule must hear every member before the log goes on. That is possible, but log nodes would have to read rosters, and ask workers while Kafka is down. We did not build that.
+
+We tried to have the workers do the hearing: the log gives up the batch, and a cold start waits for every member of the last roster. But workers cannot tell that the log gave anything up, so every cold start must wait.
+One dead machine then stops the cluster after a plain power loss, and 15 of the 57 tests of `WitnessTest` fail, `theLossOfEveryWorkersDiskNeedsNoOperator` among them. We took it out.
+
+To wait only after such a cut, the log nodes would have to keep a mark until a leader had heard everyone. That takes a new file and a new request, and could be on only once no worker of 0.3.0 is left, which log nodes are not told. We did not build that either.
 
 ## Workers on empty disks, and a log that has gone back
 

@@ -25,8 +25,8 @@ That leaves those who read the control stream to its end, and outlive the blacko
 What a feed, a list or an export has taken from *x* is right, since a snapshot is appended only once its batches are acknowledged, and a replay gives the same state.
 Replies and effects wait for an acknowledged append. A backup may hold the batches of *x*, of which no client was answered, like any that are under way. It still restores to a serial run with all that had been acknowledged.
 
-**What is left** are stops, and these are by reading. A worker stops if it had confirmed a longer end than the log now has. One that had written the snapshot to its disk, or had read a deploy in *x*,
-[refuses its log](../docs/recovery.md#a-worker-that-refuses-its-log). An outsider that read a claim may wait until it is restarted, if the log now ends before that offset or has another's claim there. The next run of that backup wants a new folder.
+**What is left** are stops, and these are by reading. A worker stops if it had confirmed a longer end than the log now has. One that had read a deploy in *x*
+[may refuse its log](../docs/recovery.md#a-worker-that-refuses-its-log). An outsider that read a claim may wait until it is restarted, if the log now ends before that offset or has another's claim there. The next run of that backup wants a new folder.
 
 ## Why the log still drops it
 
@@ -50,3 +50,22 @@ The controllers' log does differ, but it says only who was in sync, and A may ha
 **Test.** `DroppedTailTest`, `ReplacedRecordTest` and `RestoreTest.aHeldDeltaIsNotApplied...` for the fix. `ReplicaCheckTest.knownIssueARecordThatWasRead...` and `twoHistoriesLeaveTheSameCopies...` for the log.
 
 **Cost.** A leader reads the log once more after a probe or a rival's claim. A worker whose claim timed out claims again, though the first may have landed. A disk that is still behind at a generation's first snapshot reads the earlier deltas from the log. Each poll of a feed fetches the last control record again. None of these was measured.
+
+## An attempt to trust a read only after an append
+
+Raft's rule is to trust a read only after an append in the present epoch, and [backups follow it](bug-lognode-8-backup-read-a-record-that-was-dropped.md). We had `Joiner` call `Log.secureEnd` too.
+The simulator's log began a new epoch at each blackout. Nothing of this ran on real nodes, and none of it was kept.
+
+| order | result |
+| --- | --- |
+| Append, then read | The worker appends to a log that it has not judged. Five tests of `WitnessTest` fail: a probe in an empty or old copy could outrank the whole one when that returns. |
+| Judge the log, append, and read again | `WitnessTest` passes, and a worker that has read a dropped snapshot no longer stops. |
+
+The second ends one stop, which a restart also ends. An outsider wants no partitions, so its disk takes nothing of that snapshot, however long it was read (`DroppedTailTest.anOutsidersDiskTakesNothing...`).
+We had believed otherwise. Against that gain, by reading:
+
+- Every look of every outsider would need a quorum of the stream's replicas. A worker that reaches only the stream's leader joins today, and would not then. If it went on without the probe, the stop would be back.
+- The first read still notes a deploy in *x*.
+- `KnownEnds` still takes a confirmed end for an acknowledged one. To count only ends of the present epoch would hide real losses, since after any plain restart of the log the end is of an earlier epoch, and acknowledged.
+
+The rule belongs in the log: each new leader of the control stream would append before readers see its end. But such a record also lets old copies outrank the right one, before any worker has judged them.

@@ -15,4 +15,4 @@ A worker that had read the record still stops once, but [serves at its next star
 
 **Cost.** Three small requests for each run, and one record after an election that no worker's append has followed. No format changes.
 
-**What is left.** A backup that cannot append goes on without the probe, and can be refused as before. A worker that wrote a dropped snapshot to its disk still refuses the log.
+**What is left.** A backup that cannot append goes on without the probe, and can be refused as before. [The same rule for workers](bug-log-read-but-never-acknowledged.md#an-attempt-to-trust-a-read-only-after-an-append) was tried, and not kept.

@@ -76,6 +76,27 @@ class DroppedTailTest {
     assertCommits(second, "second");
   }
 
+  @Test
+  void anOutsidersDiskTakesNothingOfADroppedSnapshotHoweverLongItWasRead() {
+    SimulatedMachine second = cluster.addMachine();
+    second.start();
+    assertCommits(second, "second");
+    second.stop();
+    assertCommits(first, "third");
+    first.stop();
+    second.settings = () -> Settings.DEFAULT.with("coldStartMillis", 0);
+    second.start();
+    cluster.log.maxAppendBytes = 0;
+    eventLoop.runFor(20 * SECOND);
+    long number = logState().snapshot().orElseThrow().number();
+    readAndReplaceLastWith(new LeaderProbe());
+    assertThat(logState().snapshot().orElseThrow().number()).isEqualTo(number - 1);
+    second.stop();
+
+    second.start();
+    assertCommits(second, "fourth");
+  }
+
   /** No append succeeds meanwhile, or that would make the record safe. */
   private void readAndReplaceLastWith(ControlRecord record) {
     cluster.log.maxAppendBytes = 0;
