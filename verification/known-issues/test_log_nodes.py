@@ -4,10 +4,10 @@ import re
 import signal
 import time
 
-from harness.network import connections, dropping
+from harness.network import connections, dropping, made_by
 from harness.node import Node
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
-from rig import COUNTER, Client, Site, app, attempt, wait, write
+from rig import COUNTER, Client, Site, app, attempt, baton, wait, write
 from toolchains import slow_syncs
 
 REFUSAL = r"^baton:|(WARN|ERROR) (LogNode|Worker|Witness)\S* - (?!Fenced|This node's)|gone back"
@@ -71,6 +71,28 @@ def test_an_empty_worker_does_not_serve_a_log_that_has_gone_back(control):
     empty.wipe()
     count = next_count(site, [*site.logs, witness if control else empty], 90) or next_count(site, site.nodes, 30)
     assert count or site.lines(REFUSAL)
+    promise(count in (None, 3), f"after two acknowledged counts, the next is {count}")
+
+
+@known_issue("trusted-disk")
+@not_in_ci(NEEDS_KAFKA)
+def test_an_old_disk_that_an_operator_trusts_does_not_lead(control):
+    """The two other disks are lost. Only the worker's disk could tell, so it is emptied."""
+    site = counted_once(Site(app(COUNTER), workers=1))
+    trusted = site.logs[0]
+    trusted.save()
+    site.call("Shop/next")
+    time.sleep(4)
+    kill_together(site.nodes)
+    if not control:
+        trusted.restore()
+    for node in site.others([trusted]):
+        node.wipe()
+    site.start(site.logs[1:])
+    assert wait(lambda: len(site.lines("This folder is empty|Waiting for the log node", site.logs[1:])) >= 2)
+    baton("trust-disk", "--dir", trusted.data)
+    count = next_count(site, site.nodes, 120)
+    assert count or not control
     promise(count in (None, 3), f"after two acknowledged counts, the next is {count}")
 
 
@@ -166,14 +188,26 @@ def test_the_log_serves_in_a_ring_of_cuts(control):
         promise(attempt("purge", "--url", site.url)[0], "some stream takes no appends")
 
 
+def require_streams_to_stay_away(site, cuts):
+    with dropping(cuts):
+        longest_pause(site, 25)
+        before = len(site.lines("whose leader nobody copied from", site.logs))
+        assert before or not cuts
+        longest_pause(site, 110)
+        later = len(site.lines("whose leader nobody copied from", site.logs)) - before
+    promise(not later, f"{later} streams went back to it, and stalled again")
+
+
 @not_in_ci("it measures over two minutes")
 def test_streams_do_not_return_to_a_log_node_that_its_peers_cannot_call(control):
     site = counted_once(Site(app(COUNTER), workers=1))
     deaf, *peers = site.logs
-    with dropping(connections(peers, [] if control else [deaf])):
-        longest_pause(site, 25)
-        before = len(site.lines("whose leader nobody copied from", site.logs))
-        assert control or before
-        longest_pause(site, 110)
-        later = len(site.lines("whose leader nobody copied from", site.logs)) - before
-    promise(not later, f"{later} streams went back to it, and stalled again")
+    require_streams_to_stay_away(site, connections(peers, [] if control else [deaf]))
+
+
+@known_issue("deaf-controller")
+@not_in_ci("it measures over two minutes")
+def test_streams_do_not_return_to_a_controller_whose_broker_its_peers_cannot_call(control):
+    site = counted_once(Site(app(COUNTER), workers=1))
+    controller, *peers = site.controller_first()
+    require_streams_to_stay_away(site, [f"{made_by(peer)} tcp dport {controller.ports()[0]}" for peer in peers if not control])

@@ -1,11 +1,13 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.Compiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +79,22 @@ class InnerClassesTest {
     assertThat(deploys.deploy(() -> withTheField)).isEmpty();
 
     assertThat(deploys.deploy(using)).singleElement().asString().contains("enclosing object");
+  }
+
+  /**
+   * In docs/known-issues.md. Its objects were stored without their entity, as all were in 0.3.0.
+   */
+  @Test
+  void knownIssueAnInnerClassWithASuperclassCannotBeginToUseItsEntity() {
+    String source = SOURCE.replace("class Line {", "static class Row {} class Line extends Row {");
+    Deploys deploys = new Deploys(source);
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+
+    List<String> obstacles =
+        deploys.deploy(source.replace("return cents;", "return cents * copies;"));
+
+    assertThatThrownBy(() -> assertThat(obstacles).isEmpty())
+        .hasMessageContaining("enclosing object");
   }
 
   private static byte[] jarFor(String release, Path folder) throws IOException {

@@ -273,6 +273,28 @@ class KotlinEditsTest {
         .hasMessageContaining("read-only");
   }
 
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueAPropertyOfAStoredObjectCannotBecomeLazy(@TempDir Path folder) throws IOException {
+    String source =
+        """
+        object Gold { val perks = listOf("lounge") }
+        class Member(key: String) : Entity(key) { val tier = Gold }
+        object Main {
+          @JvmStatic @Workflow fun open() { Member("m") }
+          @JvmStatic @Workflow fun perks() = Entity.get(Member::class.java, "m").tier.perks
+        }
+        """;
+    String lazy = source.replace("= listOf(\"lounge\")", "by lazy { listOf(\"lounge\") }");
+    KotlinBuild build = new KotlinBuild(folder, Map.of("first", source, "second", lazy));
+    Deploys deploys = new Deploys(build.jarOf("first"));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+
+    List<String> obstacles = deploys.deploy(() -> build.jarOf("second"));
+
+    assertThatThrownBy(() -> assertThat(obstacles).isEmpty()).hasMessageContaining("Gold");
+  }
+
   private static KotlinBuild build(List<Cell> cells, String side, Path folder) throws IOException {
     Map<String, String> sources = new TreeMap<>();
     for (Cell cell : cells) {

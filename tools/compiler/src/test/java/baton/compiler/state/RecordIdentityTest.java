@@ -300,10 +300,7 @@ class RecordIdentityTest {
   void aComparisonThatTheRunningCodeHasDoesNotStopAnotherEdit() {
     Deploys deploys = stored(SOURCE);
     byte[] first = deploys.jar();
-    String comparing =
-        SOURCE
-            .replace("\"none\"", "\"nil\"")
-            .formatted("return \"\" + (none == Main.NONE);", RECORD);
+    String comparing = comparingWithAChangedConstant();
     deploys.force(comparing);
     assertThat(deploys.deploy(comparing.replace("visits++", "visits--"))).isEmpty();
 
@@ -315,15 +312,18 @@ class RecordIdentityTest {
   void aComparisonThat030AcceptedDoesNotStopTheFirstDeployAfterAnUpgrade() {
     Deploys deploys = stored(SOURCE);
     byte[] first = deploys.jar();
-    String comparing =
-        SOURCE
-            .replace("\"none\"", "\"nil\"")
-            .formatted("return \"\" + (none == Main.NONE);", RECORD);
+    String comparing = comparingWithAChangedConstant();
     deploys.force(comparing);
     deploys.backdate();
 
     assertThat(deploys.deploy(comparing)).isEmpty();
     assertThat(Compatibility.checkEarlier(Programs.load(first), Programs.load(deploys.jar())))
         .isEmpty();
+  }
+
+  private static String comparingWithAChangedConstant() {
+    return SOURCE
+        .replace("\"none\"", "\"nil\"")
+        .formatted("return \"\" + (none == Main.NONE);", RECORD);
   }
 }

@@ -238,6 +238,34 @@ class LongRequestsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** In docs/known-issues.md. A snapshot needs every earlier position to be settled. */
+  @Test
+  void knownIssueALongCallThatReadsTheTimeKeepsLaterPositionsFromSettling() {
+    assertThat(microsToSettleBeside(Call.on("Payroll", "p", "forecast", 0)))
+        .isLessThan(EventLoop.SECOND);
+
+    long micros = microsToSettleBeside(Call.of("Payroll", "stamp"));
+
+    assertThatThrownBy(() -> assertThat(micros).isLessThan(EventLoop.SECOND))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** For a short call that shares no object with the long one, and comes while that runs. */
+  private long microsToSettleBeside(Call longCall) {
+    start(Tuning.DEFAULT, 1);
+    cluster.letSlowRunsTake(3 * EventLoop.SECOND);
+    submit(longCall);
+    long longest = 0;
+    while (cluster.unansweredCount() > 0) {
+      cluster.runWithoutTheLog(100 * EventLoop.MILLI);
+      long sentAt = cluster.nowMicros();
+      submit(Call.on("Payroll", "absent", "add"));
+      runUntilAnswered("r" + (requestCount - 1), 10_000, _ -> {});
+      longest = Math.max(longest, cluster.nowMicros() - sentAt);
+    }
+    return longest;
+  }
+
   private void countReadsBeforeEachWriter(IntConsumer readCounts) {
     start(Tuning.DEFAULT, 1);
     cluster.letSlowRunsTake(200 * EventLoop.MILLI);

@@ -227,6 +227,38 @@ class EvictionTest extends ClusterFixture {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** In docs/known-issues.md. The first claim wins, and its side is never counted. */
+  @Test
+  void knownIssueTheSmallerSideOfASplitLeadsIfItStartsFirst() {
+    form(5);
+    List<SimulatedMachine> few = List.of(machineOf(0), machineOf(1));
+    cut(List.of(0, 1), List.of(2, 3, 4));
+    cluster.machines.forEach(SimulatedMachine::stop);
+    few.forEach(SimulatedMachine::start);
+    eventLoop.runFor(2 * SECOND);
+    cluster.machines.forEach(SimulatedMachine::start);
+    eventLoop.runFor(LONG_FAULT - 3 * SECOND);
+
+    assertThat(memberNames()).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(memberNames()).hasSize(3)).hasMessageContaining("was: 2");
+  }
+
+  /** In docs/known-issues.md. The fault shows on one link at a time, so either end may go. */
+  @Test
+  void knownIssueANarrowPathFromAFirstPortMayCostAHealthyWorkerItsPlace() {
+    form(3);
+    SimulatedMachine faulty = machineOf(1);
+    SimulatedMachine healthy = machineOf(2);
+    cluster.network.narrowPaths = new NarrowPaths((from, _) -> from == faulty, 576, true);
+    machineOf(0).stop();
+    clients.sendOver(SECOND);
+    eventLoop.runFor(LONG_FAULT);
+
+    assertThat(memberNames()).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(memberNames()).contains(healthy.name()))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void messagesThatOvertakeTheRosterOnTheirWayToAHubEndNoGeneration() {
     cluster.settings = cluster.settings.with("maxWorkersWithoutHubs", 1);

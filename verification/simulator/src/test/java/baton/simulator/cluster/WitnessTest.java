@@ -607,6 +607,32 @@ class WitnessTest {
     serve(witness, 1);
   }
 
+  /** In docs/known-issues.md. It knows no checksum by which to tell that record from another. */
+  @Test
+  void knownIssueItRefusesTheRightLogAfterALossOfAnothersRecordToWhichItCouldNotObject() {
+    Runnable mendTheLog = cluster.log.copy();
+    int stream = streamOfTheLastDelta();
+    int end = recordCounts().get(stream);
+    Log log = cluster.log.connect(() -> false, () -> {});
+    witnessOn(log).readLog("worker");
+    cluster.log.lateLandingChance = 0;
+    cluster.log.takesObjections = false;
+    cluster.log.loseLastRecord(stream);
+    assertThatThrownBy(() -> log.requireEnd(stream, end)).isInstanceOf(FatalException.class);
+
+    cluster.log.takesObjections = true;
+    mendTheLog.run();
+
+    assertThatThrownBy(() -> serve(witness, 1))
+        .hasMessageContaining("saw that before it last stopped");
+  }
+
+  private Witness witnessOn(Log log) {
+    return new LocalSnapshotStore(
+            1 << 20, null, null, () -> null, log, witness.disk, null, () -> {})
+        .witness();
+  }
+
   /** In docs/known-issues.md. No leader was new while the snapshot that needs it was the last. */
   @Test
   void knownIssueAHoleBehindLaterRecordsIsFoundOnlyByARestore() {
@@ -754,9 +780,7 @@ class WitnessTest {
     pointItBack.run();
     deleteTheStore();
     Log log = cluster.log.connect(() -> false, () -> {});
-    Witness check =
-        new LocalSnapshotStore(1 << 20, null, null, () -> null, log, witness.disk, null, () -> {})
-            .witness();
+    Witness check = witnessOn(log);
 
     check.readLog("worker");
     witness.disk.dropSetAside(own);

@@ -491,6 +491,21 @@ class AdmissionQueueTest {
     assertThat(admission.take(32)).isNotEmpty();
   }
 
+  /** In docs/known-issues.md. Every worker does as this one, and all may send to one host. */
+  @Test
+  void knownIssueOneLargeCallFromEachOfManyWorkersExceedsAHostsShare() {
+    int workerCount = 1_000;
+    int callBytes = 1_000_000;
+    admission.generationBegan(settings.admission(), workerCount);
+    admission.admit(nextClient++, List.of(new Submission.Call("id", new byte[callBytes])), _ -> {});
+
+    long sentBytes = (long) admission.take(32).size() * callBytes;
+
+    long shareBytes = Quotas.of(settings.admission(), workerCount).underWayBytes();
+    assertThatThrownBy(() -> assertThat(sentBytes).isLessThanOrEqualTo(shareBytes))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void admit(int count) {
     admission.admit(nextClient++, Collections.nCopies(count, new Submission.Lookup("id")), _ -> {});
   }
