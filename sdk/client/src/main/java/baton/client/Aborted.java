@@ -3,6 +3,7 @@ package baton.client;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The workflow threw, so it had no effect, and that is final for this ID.
@@ -33,23 +34,30 @@ public final class Aborted extends RuntimeException {
     }
     try {
       Class<?> original = Class.forName(type(), false, application);
-      if (!RuntimeException.class.isAssignableFrom(original)
-          || hasFields(original)
-          || overridesGetters(original)) {
+      if (!RuntimeException.class.isAssignableFrom(original) || hasFields(original)) {
         return this;
       }
-      Constructor<?> plain = RuntimeException.class.getConstructor(String.class, Throwable.class);
-      return (RuntimeException)
-          Instantiator.borrow(original, plain).newInstance(originalMessage(reply), this);
-    } catch (ReflectiveOperationException e) {
+      RuntimeException rebuilt = rebuild(original, messageGivenTo(original));
+      var unused = rebuilt.getCause(); // One that expects another cause throws here.
+      return Objects.equals(rebuilt.getMessage(), originalMessage(reply)) ? rebuilt : this;
+    } catch (ReflectiveOperationException | RuntimeException e) {
       return this;
     }
   }
 
-  /** Such a method would change the message again, or expect another cause. */
-  private static boolean overridesGetters(Class<?> type) throws NoSuchMethodException {
-    return type.getMethod("getMessage").getDeclaringClass() != Throwable.class
-        || type.getMethod("getCause").getDeclaringClass() != Throwable.class;
+  /** Leaves out what a {@code getMessage} of the class's own puts around it, as it will again. */
+  private String messageGivenTo(Class<?> type) throws ReflectiveOperationException {
+    String message = originalMessage(reply);
+    String[] around = String.valueOf(rebuild(type, "\0").getMessage()).split("\0", -1);
+    return message == null || around.length != 2
+        ? message
+        : message.substring(around[0].length(), message.length() - around[1].length());
+  }
+
+  private RuntimeException rebuild(Class<?> type, String message)
+      throws ReflectiveOperationException {
+    Constructor<?> plain = RuntimeException.class.getConstructor(String.class, Throwable.class);
+    return (RuntimeException) Instantiator.borrow(type, plain).newInstance(message, this);
   }
 
   private static boolean hasFields(Class<?> type) {

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientJsonTest {
@@ -310,6 +311,41 @@ class ClientJsonTest {
     String named =
         "\"Savings/ann\", \"details\": {\"class:\": \"%s\"}".formatted(Savings.class.getName());
     assertThat(resultOf(named, Savings.class).key()).isEqualTo("ann");
+  }
+
+  @SuppressWarnings("serial")
+  static final class Closed extends RuntimeException {
+    @Override
+    public String getMessage() {
+      return "closed";
+    }
+  }
+
+  @SuppressWarnings("serial")
+  static final class Refused extends RuntimeException {
+    @Override
+    public String getMessage() {
+      return "refused (" + super.getMessage() + ")";
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Closed, closed, Closed",
+    "Refused, refused (late), Refused",
+    "Closed, shut, Aborted"
+  })
+  void anExceptionThatMakesItsMessageIsRebuiltIfThatComesOutAlike(
+      String name, String message, String thrown) throws Exception {
+    String json =
+        "{\"error\": {\"type\": \"%s$%s\", \"message\": \"%s\"}}"
+            .formatted(getClass().getName(), name, message);
+    Aborted aborted = new Aborted(new Reply(ClientJson.MAPPER.readTree(json)));
+
+    RuntimeException original = aborted.asOriginal(getClass().getClassLoader());
+
+    assertThat(original.getClass().getSimpleName()).isEqualTo(thrown);
+    assertThat(original).hasMessage(original instanceof Aborted ? aborted.getMessage() : message);
   }
 
   @Test
