@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A real process posts effects to a provider that was not written for Baton. */
 @Tag("processes")
@@ -167,6 +169,23 @@ class ProvidersTest {
         () ->
             command("pending").contains("not US-ASCII") && !command("pending").contains("Refund"));
     assertThat(command("call", "Order.payment", "a")).doesNotContain("pay");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"200 | {\"code\":\"ok\",\"note\":\"payé\"} | ok", "402 | 402 Paiement refusé | 402"})
+  void illegibleLettersThatTheAnswerDropsDoNotMatter(int status, String body, String kept)
+      throws Exception {
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/json; charset=us-ascii");
+          respond(exchange, status, body);
+        });
+    start("data", "--effect=Charge=" + urlOf("/"), "--effect-answers=Charge=402");
+
+    assertThat(paymentOf(charge("a"))).contains(kept);
   }
 
   @Test

@@ -21,7 +21,7 @@ final class ReceiverResponses {
   private static final long WAIT_WHEN_GONE_MILLIS = Duration.ofMinutes(5).toMillis();
 
   /** Markup or prose. Outside 2xx no answer takes anything from it, so it need not be legible. */
-  private static final Pattern ERROR_PAGE = Pattern.compile("\\s*[<\\p{Alpha}]");
+  private static final Pattern ERROR_PAGE = Pattern.compile("\\s*[<\\p{Alnum}]");
 
   private ReceiverResponses() {}
 
@@ -43,8 +43,9 @@ final class ReceiverResponses {
     if (status / 100 == 2 || destination.answerStatuses().contains(status)) {
       boolean isIgnored = status / 100 != 2 && ERROR_PAGE.matcher(body).lookingAt();
       return decoded.fault() != null && isIgnored
-          ? new EffectReceivers.Accepted(status, "", null, waitMillis)
-          : new EffectReceivers.Accepted(status, body, decoded.fault(), waitMillis);
+          ? new EffectReceivers.Accepted(status, "", null, false, waitMillis)
+          : new EffectReceivers.Accepted(
+              status, body, decoded.fault(), decoded.isFaultInValues(), waitMillis);
     }
     String reason = "status " + status;
     // Following it would hand the secret headers to whatever the response names.

@@ -95,6 +95,15 @@ class WebhookExchangesTest {
     assertThat(((Accepted) post(1).getFirst()).bodyFault()).contains(cause);
   }
 
+  @ParameterizedTest
+  @CsvSource({"{\"note\":\"payé\"}, true", "{\"prénom\" :\"Ann\"}, false", "\"payé\", false"})
+  void onlyAnObjectWhoseNamesAreLegibleMayStillAnswer(String body, boolean mayAnswer)
+      throws Exception {
+    respondWith(200, "Content-Type", "application/json", body.getBytes(ISO_8859_1));
+
+    assertThat(((Accepted) post(1).getFirst()).isFaultInValues()).isEqualTo(mayAnswer);
+  }
+
   @Test
   void theStatusOfAnIllegibleErrorPageStillCounts() throws Exception {
     respondWith(402, "Content-Type", "text/html", "<p>Refusé".getBytes(ISO_8859_1));

@@ -467,11 +467,17 @@ final class EffectDeliveries {
     StateKey sender = delivery.sender;
     Catalogue catalogue = program.catalogue();
     if (response.bodyFault() != null
+        && !response.isFaultInValues()
         && catalogue.answerShape(sender.typeName(), delivery.effect).isPresent()) {
       throw BadCall.malformed(response.bodyFault());
     }
-    return catalogue.answerIn(
-        sender.typeName(), sender.key(), delivery.effect, response.status(), response.body());
+    InternalCall.Answer answer =
+        catalogue.answerIn(
+            sender.typeName(), sender.key(), delivery.effect, response.status(), response.body());
+    if (response.isFaultInValues() && answer.json().contains("\uFFFD")) {
+      throw BadCall.malformed(response.bodyFault());
+    }
+    return answer;
   }
 
   private void answered(

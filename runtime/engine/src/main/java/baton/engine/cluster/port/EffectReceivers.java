@@ -41,12 +41,14 @@ public interface EffectReceivers {
    * The status counts as an answer. Nobody has checked that the body fits the effect.
    *
    * @param bodyFault why the body could not be decoded, or null
+   * @param isFaultInValues whether that fault only put U+FFFD into some values of a JSON object
    * @param retryAfterMillis the wait that applies if the status turns out to be no answer, or zero
    */
-  record Accepted(int status, String body, String bodyFault, long retryAfterMillis)
+  record Accepted(
+      int status, String body, String bodyFault, boolean isFaultInValues, long retryAfterMillis)
       implements Response {
     public Accepted(int status, String body) {
-      this(status, body, null, 0);
+      this(status, body, null, false, 0);
     }
 
     /**
