@@ -4,11 +4,12 @@ import os
 import re
 import secrets
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
 from harness.host import HOME
-from marks import downloads, not_in_ci, promise
+from marks import NEEDS_KAFKA, downloads, not_in_ci, promise
 from rig import PATIENCE_SECONDS, Client, Site, app, attempt, baton, begin, entry, jar, receiver, response, send, wait, write
 from toolchains import java_home, jdk, maven
 
@@ -76,6 +77,20 @@ def cluster_up_with_effects(names, *flags):
     """ % "".join(f"send(new {name}(key()));" for name in names))
     baton("cluster", "up", application, "--dir", "cluster", "--port", 8080, "--workers", 1, "--worker-memory", 700,
           "--timeout", PATIENCE_SECONDS, "--", *flags)
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_a_cluster_up_that_is_refused_stops_no_worker(control: bool) -> None:
+    up = ["cluster", "up", jar(MEMBERS), "--dir", "cluster", "--port", 8080, "--worker-memory", 700]
+    baton(*up, "--workers", 1)
+    mistakes = [["--workers=2"], ["--", "--set=silenceMillis=5s"], ["--", "--drain-seconds=5s"], ["--", "--effect-timeout=0"],
+                ["--", "--otlp-url=localhost:4318"]]
+    with socket.create_server(("127.0.0.1", 8081)):
+        for mistake in [] if control else mistakes:
+            succeeded, output = attempt(*up, *mistake)
+            assert not succeeded, output
+            promise(attempt("status", "--url", CLUSTER_URL)[0], f"no worker serves after {mistake}: {output}")
+    baton(*up)  # No mistake was kept.
 
 
 @not_in_ci("`cluster start` has deadlines")

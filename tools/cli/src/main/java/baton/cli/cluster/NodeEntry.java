@@ -71,12 +71,16 @@ record NodeEntry(
   }
 
   void requireFreePorts() {
-    if (hasRole(LOG)) {
-      Flags.requireFreePorts(Address.parse(address), LogNodePorts.COUNT);
-    } else {
-      Flags.requireFreePorts(Address.parse(address), PeerIdentity.PORT_COUNT);
-      Flags.requireFreePorts(Address.parse(http.replaceFirst("^https?://", "")), 1);
-    }
+    ports().forEach(port -> Flags.requireFreePorts(port, 1));
+  }
+
+  Stream<Address> ports() {
+    Stream<Address> run = Stream.iterate(Address.parse(address), port -> port.plusPorts(1));
+    return hasRole(LOG)
+        ? run.limit(LogNodePorts.COUNT)
+        : Stream.concat(
+            run.limit(PeerIdentity.PORT_COUNT),
+            Stream.of(Address.parse(http.replaceFirst("^https?://", ""))));
   }
 
   /** The argument after the first that is this flag. */

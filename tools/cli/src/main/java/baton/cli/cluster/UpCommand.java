@@ -1,6 +1,7 @@
 package baton.cli.cluster;
 
 import baton.cli.compile.CompiledApplication;
+import baton.cli.worker.WorkerCommand;
 import baton.command.Flags;
 import baton.command.UsageException;
 import baton.engine.cluster.port.Log;
@@ -141,6 +142,10 @@ final class UpCommand implements Callable<Integer> {
       List<NodeEntry> wanted =
           Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
+      if (!isLogOnly) {
+        // A worker would refuse a wrong value too, but only after the running ones were stopped.
+        WorkerCommand.requireProperValues(wanted.getFirst().arguments().stream().skip(1).toList());
+      }
       compiled = CompiledApplication.in(folder.path(), application);
       nodes = stopUnwanted(wanted, processes);
       firstStart = new FirstStart(folder);
@@ -286,12 +291,19 @@ final class UpCommand implements Callable<Integer> {
     kept.removeIf(node -> node.process().isEmpty());
     List<NodeEntry> unwanted =
         kept.stream().filter(node -> !wanted.contains(node.withPid(NodeEntry.NO_PID))).toList();
-    processes.kill(unwanted);
     kept.removeAll(unwanted);
     List<NodeEntry> nodes = wanted.stream().map(node -> named(kept, node).orElse(node)).toList();
-    nodes.stream()
-        .filter(node -> node.pid() == NodeEntry.NO_PID)
-        .forEach(NodeEntry::requireFreePorts);
+    List<NodeEntry> unstarted =
+        nodes.stream().filter(node -> node.pid() == NodeEntry.NO_PID).toList();
+    Set<Integer> freed =
+        unwanted.stream().flatMap(NodeEntry::ports).map(Address::port).collect(Collectors.toSet());
+    // The other ports are tried first, so that a refusal leaves the cluster running.
+    unstarted.stream()
+        .flatMap(NodeEntry::ports)
+        .filter(address -> !freed.contains(address.port()))
+        .forEach(address -> Flags.requireFreePorts(address, 1));
+    processes.kill(unwanted);
+    unstarted.forEach(NodeEntry::requireFreePorts);
     return nodes;
   }
 

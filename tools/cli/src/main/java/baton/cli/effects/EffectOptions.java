@@ -121,11 +121,15 @@ public final class EffectOptions {
     return urls.keySet().stream().collect(Collectors.toMap(name -> name, this::destinationOf));
   }
 
-  public Webhooks webhooks() {
-    Map<String, Destination> destinations = destinations();
+  public void checkTimeout() {
     if (timeoutSeconds < 1 || timeoutSeconds > 3_600) {
       throw new UsageException("--effect-timeout must be from 1 to 3600 seconds.");
     }
+  }
+
+  public Webhooks webhooks() {
+    Map<String, Destination> destinations = destinations();
+    checkTimeout();
     List<String> secrets = TokenFiles.read(secretFile, TokenFiles.EFFECT_VARIABLE);
     if (secrets.isEmpty() && !headerFiles.keySet().containsAll(urls.keySet())) {
       System.err.println(

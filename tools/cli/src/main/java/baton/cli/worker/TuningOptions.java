@@ -17,7 +17,10 @@ final class TuningOptions {
   Map<String, String> values = new LinkedHashMap<>();
 
   Settings applyTo(Settings settings, int expectedWorkers) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return applyTo(settings, expectedWorkers, Runtime.getRuntime().maxMemory());
+  }
+
+  Settings applyTo(Settings settings, int expectedWorkers, long heapBytes) {
     try {
       Settings changed =
           SettingsTable.with(settings.with("expectedWorkers", expectedWorkers), values, heapBytes);

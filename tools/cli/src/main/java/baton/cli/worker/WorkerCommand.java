@@ -3,6 +3,7 @@ package baton.cli.worker;
 import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
+import baton.command.Launcher;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code baton worker}. */
 @Command(
@@ -104,11 +106,29 @@ public final class WorkerCommand implements Callable<Integer> {
           "Before it leaves, it serves this long with /readyz at 503, for load balancers to notice. Default: 10.")
   int drainSeconds = 10;
 
-  @Override
-  public Integer call() throws Exception {
+  /** Refuses flags whose values no worker would take, whatever its host and its heap. */
+  public static void requireProperValues(List<String> flags) {
+    WorkerCommand worker = new WorkerCommand();
+    try {
+      Launcher.commandLine(worker).parseArgs(flags.toArray(String[]::new));
+    } catch (ParameterException wrong) {
+      throw new UsageException(wrong.getMessage(), wrong);
+    }
+    worker.checkDrain();
+    worker.effects.checkTimeout();
+    var _ = worker.spans.collector();
+    var _ = worker.tuning.applyTo(Settings.DEFAULT, worker.expectedWorkers, Long.MAX_VALUE);
+  }
+
+  private void checkDrain() {
     if (drainSeconds < 0) {
       throw new UsageException("--drain-seconds must not be negative.");
     }
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    checkDrain();
     HostNames.await(address);
     HttpSettings httpSettings = http.settings();
     Webhooks webhooks = effects.webhooks();
