@@ -8,8 +8,9 @@
 
 **Fix.** A worker's status says for how long its failed appends may still arrive (`LateAppends`). If one began before the purge and may have arrived during it, the command waits that out, and purges again. To wait two minutes in every purge would be simpler, but most take 20 s.
 
-A worker that was restarted during the cut has forgotten its appends, which its host may still send. That is a known issue.
+A worker that was restarted during the cut had forgotten its appends, which its host still sent. So a producer's connections now have `SO_LINGER` at zero (`AbortiveClose`), and the kernel drops what they hold when they close or the process ends.
+To wait two minutes after each start would have missed a worker that never returns. What a TCP proxy before the log has taken from such a worker can still arrive.
 
-**Tests.** `PurgeCommandTest.itPurgesAgainIfAnEarlierAppendMayHaveArrivedMeanwhile` and `LateAppendsTest`.
+**Tests.** `PurgeCommandTest.itPurgesAgainIfAnEarlierAppendMayHaveArrivedMeanwhile`, `LateAppendsTest`, `AbandonedAppendsTest`, and `test_a_purge_outlasts_the_late_appends_of_a_restarted_worker`, which was an expected failure.
 
 **Cost.** A purge that begins within seconds of a failed append takes twice as long.

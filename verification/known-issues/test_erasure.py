@@ -252,7 +252,6 @@ def test_no_log_node_keeps_an_erased_value_from_before_a_restore(control):
     promise(not left_on_log_nodes(site, CARD), "the erased value is in the older topic")
 
 
-@known_issue("desk-2")
 @not_in_ci("the purge must end before the kernel gives up a closed connection")
 def test_a_purge_outlasts_the_late_appends_of_a_restarted_worker(control):
     site, card = Site(app(PEOPLE), workers=1).up(), new_card()

@@ -23,6 +23,8 @@ class PurgeCommandTest {
 
   private final AtomicReference<String> firstLateAppends = new AtomicReference<>();
 
+  private volatile String everyLateAppends;
+
   @AfterEach
   void stop() {
     workers.forEach(worker -> worker.stop(0));
@@ -42,7 +44,7 @@ class PurgeCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-60000, -30000, 1", "-60000, 0, 2", "60000, 70000, 1"})
+  @CsvSource({"-60000, -30000, 1", "-60000, 0, 2"})
   void itPurgesAgainIfAnEarlierAppendMayHaveArrivedMeanwhile(long from, long until, int passes)
       throws IOException {
     firstLateAppends.set("{\"fromMillis\":%d,\"untilMillis\":%d}".formatted(from, until));
@@ -51,6 +53,16 @@ class PurgeCommandTest {
 
     assertThat(outcome.status()).isZero();
     assertThat(purgedStores).hasSize(passes);
+  }
+
+  @Test
+  void cutsAfterTheStartMayHideAnEarlierOneButCostOnlyOnePass() throws IOException {
+    everyLateAppends = "{\"fromMillis\":2500,\"untilMillis\":2500}";
+
+    var outcome = Commands.run("purge", "--url", worker("a", null) + "," + worker("b", null));
+
+    assertThat(outcome.status()).isZero();
+    assertThat(purgedStores).hasSize(2);
   }
 
   /** One that refuses a purge of the log, unless the refusal is null. Returns its URL. */
@@ -72,8 +84,8 @@ class PurgeCommandTest {
                       name,
                       refusal,
                       isStatus && !purgedStores.isEmpty()
-                          ? firstLateAppends.getAndSet(null)
-                          : null);
+                          ? firstLateAppends.getAndSet(everyLateAppends)
+                          : everyLateAppends);
           exchange.sendResponseHeaders(isOfStore || isStatus || refusal == null ? 200 : 409, 0);
           exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();

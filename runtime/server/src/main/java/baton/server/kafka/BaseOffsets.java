@@ -93,9 +93,8 @@ final class BaseOffsets {
    */
   static void guard(KafkaConsumer<?, ?> consumer, int fetchBytes, Consumer<Verdict> refused) {
     try {
-      Object delegate = field(consumer, "delegate").get(consumer);
-      Object network = field(delegate, "client").get(delegate);
-      Field field = field(network, "client");
+      Object network = Insides.follow(consumer, "delegate", "client");
+      Field field = Insides.field(network, "client");
       field.set(network, guarded((KafkaClient) field.get(network), fetchBytes, refused));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Kafka's consumer has changed its insides", e);
@@ -132,11 +131,5 @@ final class BaseOffsets {
         }
       }
     }
-  }
-
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }

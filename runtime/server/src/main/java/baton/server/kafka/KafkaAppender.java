@@ -31,7 +31,9 @@ final class KafkaAppender implements AutoCloseable {
         new RenewableClient<>(
             settings.addresses(),
             MonotonicTime.INSTANCE::hiResClockMs,
-            () -> new KafkaProducer<>(settings.forProducer(profile), bytes, bytes),
+            () ->
+                AbortiveClose.applyTo(
+                    new KafkaProducer<>(settings.forProducer(profile), bytes, bytes)),
             Producer::close);
   }
 

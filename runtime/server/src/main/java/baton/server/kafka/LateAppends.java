@@ -3,9 +3,9 @@ package baton.server.kafka;
 import java.util.Optional;
 
 /**
- * Tells for how long an append that has failed may still reach the log. The system goes on sending
- * what a closed connection held, at intervals that double. So after a cut it can arrive as much
- * later as the cut has lasted. Times are of a monotonic clock. Safe for several threads.
+ * Tells for how long an append that has failed may still reach the log. It is tried again, and a
+ * proxy goes on sending what it has taken, at intervals that double. So after a cut it can arrive
+ * as much later as the cut has lasted. Times are of a monotonic clock. Safe for several threads.
  */
 public final class LateAppends {
   /** Relative to the present, so a time that has passed is negative. */

@@ -11,7 +11,10 @@ import java.time.Duration;
 final class Patience {
   private static final long SPELL_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private record Failure(long nanos, long end) {}
+  /** More than one failover of the log causes. */
+  private static final int FAILURES_OF_A_SLOW_LINK = 3;
+
+  private record Failure(long nanos, long end, int count) {}
 
   private final Failure[] lastFailures = new Failure[Streams.COUNT];
   private volatile long untilNanos = System.nanoTime();
@@ -22,15 +25,18 @@ final class Patience {
 
   /**
    * An append has failed while its stream had that end. If the stream grows between two failures,
-   * the log is slow and not gone.
+   * the log is slow and not gone. So it is if appends keep failing while it tells its end, since on
+   * a slow link one that is given up never arrives.
    */
   synchronized void failed(int stream, long end) {
     long now = System.nanoTime();
     Failure last = lastFailures[stream];
-    if (last != null && now - last.nanos() < SPELL_NANOS && end > last.end()) {
+    boolean isRepeated = last != null && now - last.nanos() < SPELL_NANOS;
+    int count = isRepeated ? last.count() + 1 : 1;
+    if (isRepeated && (end > last.end() || count >= FAILURES_OF_A_SLOW_LINK)) {
       untilNanos = now + SPELL_NANOS;
     }
-    lastFailures[stream] = new Failure(now, end);
+    lastFailures[stream] = new Failure(now, end, count);
   }
 
   /** Only while it is needed does a slow append count, since a failover makes one too. */

@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiMessageType.ListenerType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -28,6 +30,8 @@ import org.apache.kafka.common.utils.Utils;
 
 /** Leads the only replica of the first stream, and leaves one kind of request to the test. */
 final class FakeBroker implements AutoCloseable {
+  final CompletableFuture<Void> firstReset = new CompletableFuture<>();
+
   private final ServerSocket server;
   private final ApiKeys kind;
   private final Callable<ApiMessage> answers;
@@ -62,6 +66,10 @@ final class FakeBroker implements AutoCloseable {
         RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
         ResponseHeader header = request.toResponseHeader();
         ApiMessage body = answer(request, socket.getLocalPort());
+        if (body == null) {
+          awaitEndOf(in);
+          return;
+        }
         byte[] bytes =
             Utils.toArray(
                 RequestUtils.serialize(
@@ -73,6 +81,15 @@ final class FakeBroker implements AutoCloseable {
       // The client has gone.
     } catch (Exception e) {
       throw new AssertionError(e);
+    }
+  }
+
+  /** After a request that gets no answer. */
+  private void awaitEndOf(DataInputStream in) throws IOException {
+    try {
+      var _ = in.readAllBytes();
+    } catch (SocketException reset) {
+      firstReset.complete(null);
     }
   }
 

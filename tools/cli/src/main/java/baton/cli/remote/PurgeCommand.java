@@ -34,6 +34,7 @@ public final class PurgeCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private long startMillis;
+  private boolean isFirstPass = true;
 
   /** From then on, nothing that a worker sent before the start can still reach the log. */
   private long settledMillis;
@@ -45,6 +46,7 @@ public final class PurgeCommand implements Callable<Integer> {
     settledMillis = startMillis;
     for (long passMillis = startMillis; ; passMillis = monotonicMillis()) {
       purgeOnce(all);
+      isFirstPass = false;
       if (settledMillis <= passMillis) {
         return 0;
       }
@@ -90,11 +92,15 @@ public final class PurgeCommand implements Callable<Integer> {
     }
   }
 
-  /** Takes a worker's latest window of late appends, whose times are relative to the present. */
+  /**
+   * Takes a worker's latest window of late appends, whose times are relative to the present. In the
+   * first pass even one that began after the start counts, since it may hide an earlier one.
+   */
   private void noteLateAppends(JsonNode window) {
     long now = monotonicMillis();
     if (window.isObject()
-        && now + window.path("fromMillis").asLong() < startMillis + MARGIN_MILLIS) {
+        && (isFirstPass
+            || now + window.path("fromMillis").asLong() < startMillis + MARGIN_MILLIS)) {
       settledMillis = Math.max(settledMillis, now + window.path("untilMillis").asLong());
     }
   }
