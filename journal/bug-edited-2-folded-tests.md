@@ -12,7 +12,7 @@
 | --- | --- |
 | null, another character, or a number of another sign | always, as before |
 | a number of the same sign | a line that kept only a `nop` leads elsewhere, or a 0 and a 1 have changed places |
-| an object, or a value that has passed a test for null | the old value was null, or a test of the variable is gone |
+| an object, any other number, or a value that has passed a test for null | the old value was null, or a test of the variable is gone |
 | a number or null that differs from that of an earlier version | there is a further such line |
 
 A `try`, a loop, a `when` and an inlined lambda have such lines too, and do not count.

@@ -25,7 +25,7 @@ public record FoldedTests(
   public static final String NULL = "(null)";
   public static final String NOT_NULL = "(not null)";
 
-  /** For Java, and for the types whose tests kotlinc does not fold. */
+  /** For a field, and for a variable of Java's. */
   public static final FoldedTests NONE = new FoldedTests("", "", 0, "", List.of());
 
   /** Whether the next version may have folded a test to what it would not give in this one. */

@@ -25,7 +25,8 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
   public record Literal(String value, boolean isFolded, FoldedTests tests) {
     /** Whether it stands for a Kotlin variable that is noted only for its later code. */
     boolean isComputed() {
-      return tests.fact().isEmpty() && !tests.equals(FoldedTests.NONE);
+      return value.equals(FoldedTests.NOT_NULL)
+          || (tests.fact().isEmpty() && !tests.equals(FoldedTests.NONE));
     }
   }
 

@@ -59,9 +59,6 @@ final class FindFoldedTests {
   /** At that wait, or at that call of a method which waits. */
   FoldedTests of(LocalVariableNode variable, AbstractInsnNode site) {
     int sort = Type.getType(variable.desc).getSort();
-    if (sort > Type.INT && sort < Type.ARRAY) {
-      return FoldedTests.NONE;
-    }
     List<AbstractInsnNode> later = codeThatMayTest(variable, site);
     Set<AbstractInsnNode> makers = origins.ofLocal(site, variable.index);
     long testCount =
@@ -70,7 +67,7 @@ final class FindFoldedTests {
             .filter(test -> origins.ofOperand(test, 0).containsAll(makers))
             .count();
     return new FoldedTests(
-        sort <= Type.INT ? numberIn(variable, site) : objectIn(variable, site),
+        sort < Type.ARRAY ? numberIn(variable, site) : objectIn(variable, site),
         UUID.nameUUIDFromBytes(new CodeText(Map.of()).of(later).toString().getBytes(UTF_8))
             .toString(),
         (int) testCount,
@@ -78,7 +75,10 @@ final class FindFoldedTests {
         later.stream().map(lineGaps::get).filter(Objects::nonNull).toList());
   }
 
-  /** kotlinc folds a test wherever one small literal alone reaches it, even in a var. */
+  /**
+   * kotlinc folds a test wherever one small literal alone reaches it, even in a var. Any other
+   * number may be declared nullable, since kotlinc leaves out a box that is never null.
+   */
   private String numberIn(LocalVariableNode variable, AbstractInsnNode site) {
     String number =
         theOnly(
@@ -86,7 +86,10 @@ final class FindFoldedTests {
                 .filter(store -> FindLiterals.assigns(store, variable))
                 .filter(store -> after(store, upToAStoreIn(variable)).contains(site))
                 .map(store -> FindLiterals.storedBy(store).orElse("")));
-    return variable.desc.equals("C") && !number.isEmpty() ? "'" + number + "'" : number;
+    if (number.isEmpty() || Type.getType(variable.desc).getSort() > Type.INT) {
+      return FoldedTests.NOT_NULL;
+    }
+    return variable.desc.equals("C") ? "'" + number + "'" : number;
   }
 
   /** kotlinc knows what the method itself makes, and that a value has passed a test for null. */
