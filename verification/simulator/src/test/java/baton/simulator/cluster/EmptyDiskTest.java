@@ -113,6 +113,32 @@ class EmptyDiskTest extends ClusterFixture {
   }
 
   @Test
+  void aWorkerThatIsStoppedWhileItAwaitsWitnessesLeavesOnceItsJoinersHaveGone() {
+    form(3);
+    serveFor(5 * SECOND);
+    SimulatedMachine empty = cluster.machines.getFirst();
+    cluster.machines.forEach(SimulatedMachine::stop);
+    empty.disk.goBack(Integer.MAX_VALUE);
+    empty.start();
+    eventLoop.runFor(5 * SECOND);
+    SimulatedMachine joiner = cluster.addMachine();
+    joiner.start();
+    eventLoop.runFor(5 * SECOND);
+    empty
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.leave(() -> eventLoop.after(0, empty::stop)));
+    eventLoop.runFor(5 * SECOND);
+    assertThat(empty.process()).as("it stays for the joiner").isPresent();
+
+    joiner.stop();
+    eventLoop.runFor(3 * SECOND);
+
+    assertThat(empty.process()).as("it has left").isEmpty();
+    assertThat(memberNames()).hasSize(3);
+  }
+
+  @Test
   void aWorkerThatStartsEarlyStopsFetchingWhatTheOthersBring() {
     form(4);
     serveFor(5 * SECOND);

@@ -79,6 +79,7 @@ public final class LeaderElect {
   private boolean gathering;
   private long gatheringTimeoutMillis;
   private long lastArrivalAt;
+  private long lastJoinAt;
   private DeployedCode code;
   private int version;
   private Optional<SwitchApproval> approval = Optional.empty();
@@ -170,9 +171,14 @@ public final class LeaderElect {
     return logState.generation();
   }
 
-  /** Whether it only waits for the disks of missing members, and nobody else has come. */
+  /**
+   * Whether it only waits for the disks of missing members, and nobody waits with it. A joiner
+   * keeps asking, so one that has fallen silent is no company.
+   */
   public boolean awaitsWitnessesAlone() {
-    return gathering && hasSaidWhomItAwaits && gathered.isEmpty();
+    return gathering
+        && hasSaidWhomItAwaits
+        && (gathered.isEmpty() || clock.now() - lastJoinAt >= timeouts.silenceMillis());
   }
 
   public boolean hasFailed() {
@@ -195,9 +201,12 @@ public final class LeaderElect {
         lastArrivalAt = clock.now();
       }
     }
-    if (gathering && member.equals(gathered.get(member.name())) && !join.isDiskUnknown()) {
-      onDisks.put(member, join.candidate().onDisk());
-      finishGathering();
+    if (gathering && member.equals(gathered.get(member.name()))) {
+      lastJoinAt = clock.now();
+      if (!join.isDiskUnknown()) {
+        onDisks.put(member, join.candidate().onDisk());
+        finishGathering();
+      }
     }
   }
 
