@@ -1,6 +1,6 @@
 # Disputes between hosts, and a floor under the window
 
-**This fix is not in the product.** With it, `baton simulate faults --races --eager --seed 119` left 79 questions unanswered. The cause is not known, so df901eca and 41363129 were undone.
+**This fix is not in the product.** It is in df901eca and 41363129, which were undone. The causes of [that](#three-seeds-that-failed) are known, but a second attempt [failed on a fresh seed](#the-seed-that-stopped-the-second-attempt).
 
 ```sh
 mvn -pl verification/conformance -am test -Dtest=SlowLoansTest
@@ -50,6 +50,46 @@ The backlog took 61, 65 and 62 s, and with the first two nobody was answered for
 The new timing made one seed of `LongRequestsTest` exceed [its thin margin](bug-long-chains-split-between-hosts.md): 12,294 calls overtook five walks, where 12,000 are allowed.
 A request now also counts as a straggling chain if other holders have delayed a quarter of its pins. The worst of those 100 seeds then had 8,011.
 Counting any delay, or eight of them, did as well there, but cost a chain of 1,000 links 38 runs without effect.
+
+## Three seeds that failed
+
+The rules were undone once, because three seeds failed with them. We guessed at a hang in the scheduler, and there was none.
+
+Seed 119 of `baton simulate faults --races --eager` had only been redrawn onto [an older bug of cold starts](bug-leave-waited-for-a-joiner-that-had-gone.md).
+
+Seeds 54 and 122 of `SlowLoansTest` took 573 and 382 round trips of cohorts, where 300 are allowed. In both, the hot object and its queue moved to the highest host, and about 460 requests stayed behind in a cohort. That had two causes.
+
+1. **New with these rules.** A sweep marks an open cohort's members, but cannot take them out. With no other request to watch there was no further sweep, so they joined the next cohort. The second attempt called `takeDisputed` whenever a cohort closed.
+2. **Older.** Each member lacked the hot object, asked for it, and waited a round trip to be refused. So 44 left in a second, while their dry runs took thousands of cold objects from the other host. Its chains became overdue, and ended at three a second. In the second attempt a cohort asked only once for an object that was busy elsewhere. That is not in the product either: without these rules, 199 fresh seeds took at most 2.3 s.
+
+| | seed 54: longest wait, round trips | seed 122 |
+| --- | --- | --- |
+| neither mended | 20.8 s, 573 | 11.2 s, 382 |
+| the first alone | 3.5 s, 129 | 3.5 s, 129 |
+| the second alone, in an early form | 3.8 s, 109 | 3.2 s, 85 |
+| both, with that form | 3.8 s, 109 | 3.2 s, 85 |
+
+That form did not wait twice in a row for any object. We narrowed it to refusals that name another host, since an object that was refused for its size may come at the next ask.
+
+## The seed that stopped the second attempt
+
+With all three mended, the long `FaultCampaignTest`, `SlowLoansTest`, `AsyncCampaignTest` and `AsyncPlantedBugsTest` passed. So did 3,000 fresh seeds of `simulate schedule`, and 1,500 of `simulate faults`.
+But of 1,000 fresh seeds with `--races --eager`, 710596 had nine questions open 45 s after its last fault. It passes without these rules, which also draws it anew.
+
+It is a crawl, and no deadlock. The highest host had about 500 requests, many of them clients' retries of the same IDs, and ended 14 to 60 a second. Its oldest request kept changing.
+Further retries and look-ups of those IDs came to the other hosts, became overdue at their first strike, and insisted on the IDs' records and the one hot counter. Requests on the highest host waited for those records in turn.
+
+We guess that the floor lets so many retries in, where the least window is 32 for each worker. Time ran out before we could test that, or count such seeds with and without the rules.
+If so, real clients that retry could cause the same. The next attempt should try the rules without the floor, and a retry that waits at its origin for a copy which is under way.
+
+The rules also cost something in the load of seeds 54 and 122. Four of 60 fresh seeds took over 3 s, where none of those 199 did.
+
+On six shared cores, `--plan cold --seed 70815` ran once with the rules and once without. Both held every promise. One run of each on a busy host is no measurement.
+
+| | requests a second | longest wait of a walk | of a buy |
+| --- | --- | --- | --- |
+| with | 1,240 | 18.7 s | 21.0 s |
+| without | 785 | 22.6 s | 22.2 s |
 
 ## Cost
 

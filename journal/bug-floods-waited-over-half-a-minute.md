@@ -1,6 +1,6 @@
 # A flood on slow workers waited for over half a minute
 
-**This fix is not in the product.** With it, `baton simulate faults --races --eager --seed 119` left 79 questions unanswered. The cause is not known, so df901eca and 41363129 were undone.
+**This fix is not in the product.** It was tried twice. With the second form, `baton simulate faults --races --eager --seed 710596` [left nine questions unanswered](398-disputes-between-hosts.md#the-seed-that-stopped-the-second-attempt). `SlowLoansTest.knownIssueAFloodOfChainsThatCrossHotObjectsWaitsLong` shows the open bug.
 
 **Found by** the recording check, in the plans `cold` and `default`, as a break of P13.
 
