@@ -39,6 +39,11 @@ class SlowLoansTest {
                 int step() { return value = (1_103_515_245 * value + 12_345) >>> 1; }
                 @Workflow public static void lay(int n, int value) { new Stone("s" + n, value); }
                 @Workflow public static int pair(int a, int b) { return at(a).step() ^ at(b).step(); }
+                @Workflow public static int roam(int start, int length, int count) {
+                  int sum = at(start).step();
+                  for (int n = 0; n < length; n++) sum ^= at(sum % 17 == 0 ? sum / 17 % 4 : sum / 17 % count).step();
+                  return sum;
+                }
                 @Workflow public static int walk(int length, int count) {
                   int sum = at(0).step();
                   for (int n = 0; n < length; n++) sum ^= at(sum % count).step();
@@ -75,6 +80,32 @@ class SlowLoansTest {
 
   private long longestWaitOfWalks(int length) {
     return waitsOf(6_000, 100_000, _ -> Call.of("Stone", "walk", length, STONE_COUNT)).getMax();
+  }
+
+  /** Hosts take the same objects from each other. The simulation gives up after two minutes. */
+  @Test
+  void knownIssueAFloodOfChainsThatCrossHotObjectsWaitsLong() {
+    start(1, PATIENT, 5, 10 * MILLI);
+    assertThat(longestWaitOfAFlood()).as("the control").isLessThan(30 * SECOND);
+
+    start(1, PATIENT, 5, 150 * MILLI);
+
+    assertThatThrownBy(
+            () -> assertThat(longestWaitOfAFlood()).as("the longest wait").isLessThan(30 * SECOND))
+        .hasMessageFindingMatch("the longest wait|posts have no answer");
+  }
+
+  private long longestWaitOfAFlood() {
+    int count = 8_000;
+    IntFunction<Call> calls =
+        n ->
+            switch (n % 4) {
+              case 0 ->
+                  Call.of("Stone", "roam", random.nextInt(count), 2 + random.nextInt(10), count);
+              case 1 -> Call.of("Stone", "pair", random.nextInt(12), random.nextInt(12));
+              default -> Call.of("Stone", "pair", count, random.nextInt(count));
+            };
+    return waitsOf(28_800, 100_000, calls).getMax();
   }
 
   /** On cold workers that are short of processors, one round trip takes about 200 ms. */
