@@ -186,4 +186,44 @@ public final class Forms {
   public static String title(Post given) {
     return given.title;
   }
+
+  public static final class Address {
+    private String country = "US";
+    private String state;
+    private boolean isChosen;
+
+    public void setCountry(String country) {
+      this.country = country;
+      state = null;
+      isChosen = true;
+    }
+
+    public void setState(String state) {
+      this.state = state;
+    }
+  }
+
+  @Workflow
+  public static String address(Address given) {
+    return given.country + " " + given.state + " " + given.isChosen;
+  }
+
+  public static final class Stage {
+    public static final Stage OPEN = new Stage("open");
+
+    private String code;
+
+    private Stage(String code) {
+      this.code = code;
+    }
+
+    public static Stage of(String code) {
+      return OPEN.code.equals(code) ? OPEN : null;
+    }
+  }
+
+  @Workflow
+  public static Stage stage() {
+    return Stage.OPEN;
+  }
 }

@@ -224,6 +224,28 @@ class ClientValuesTest {
         .hasMessageContaining("changes 'tags'");
   }
 
+  /** The second call should give "US CA true". */
+  @Test
+  void knownIssueASetterOfADefaultValueIsCalledLast() {
+    var address = new Forms.Address();
+    address.setCountry("AU");
+    address.setState("WA");
+    assertThat(client.call(Call.of(Forms::address, address))).isEqualTo("AU WA true");
+
+    address.setCountry("US");
+    address.setState("CA");
+    assertThatThrownBy(() -> client.call(Call.of(Forms::address, address)))
+        .hasMessageContaining("changes 'state'");
+  }
+
+  /** The call should give the constant itself. */
+  @Test
+  void knownIssueAConstantWithAFieldThatIsNotFinalIsCopied() {
+    assertThat(client.call(Call.of(Forms::stage)))
+        .isNotSameAs(Forms.Stage.OPEN)
+        .hasFieldOrPropertyWithValue("code", "open");
+  }
+
   @Test
   void aLinkedSetOrMapIsNotReorderedAgain() {
     var choices = new Fees.Choices(new TreeSet<>(List.of("a", "b")));
