@@ -11,7 +11,8 @@ import java.util.Map;
  * not say what their JSON stands for.
  *
  * @param application where to look for them, or null for the JDK alone
- * @param isExact whether an unknown class is an error. If not, it is given as null.
+ * @param isExact whether a class that the reply does not name is an error. If not, it is given as
+ *     null, as is one that the client lacks.
  */
 record OpenParts(JsonNode details, ClassLoader application, boolean isExact) {
   private static final String OF_OTHER_TEXTS = "class:*";
@@ -73,10 +74,7 @@ record OpenParts(JsonNode details, ClassLoader application, boolean isExact) {
     try {
       return Class.forName(name.asText(), false, application);
     } catch (ClassNotFoundException absent) {
-      if (isExact) {
-        throw absent;
-      }
-      return null;
+      return null; // A deploy may have added it.
     }
   }
 }

@@ -133,8 +133,7 @@ final class ResultReader {
     } else if (raw == Date.class) {
       return readDate(place);
     } else if (raw.isEnum()) {
-      return Stream.of(raw.getEnumConstants())
-          .filter(constant -> ((Enum<?>) constant).name().equals(json.asText()))
+      return constantsNamed(json, raw).stream()
           .findAny()
           .orElseThrow(
               () -> new IllegalArgumentException(raw.getName() + " has no constant " + json));
@@ -145,6 +144,8 @@ final class ResultReader {
       require(
           raw != String.class || json.isTextual() || !openParts.isExact(), "a part is no string");
       return MAPPER.treeToValue(json, type);
+    } else if (json.isTextual() && isClosed(raw) && constantsNamed(json, raw).size() == 1) {
+      return constantsNamed(json, raw).get(0);
     }
     List<Class<?>> variants =
         variantsOf(raw).stream()
@@ -153,8 +154,7 @@ final class ResultReader {
             .toList();
     require(variants.size() <= 1, "several of its records have the same name");
     if (!variants.isEmpty()) {
-      return readFields(
-          json, MAPPER.getTypeFactory().constructSpecializedType(type, variants.get(0)), place);
+      return readFields(json, subtype(type, variants.get(0)), place);
     } else if (isConcreteEntity(type) && details.has("class:" + place)) {
       return readBare(
           json, type, place); // The worker did not know this type, and wrote "Class/key".
@@ -191,15 +191,45 @@ final class ResultReader {
     return json.isNull() ? null : readAs(openParts.classAt(place, json), json, declared, place);
   }
 
-  /** A null class leaves the choice to Jackson. */
+  /**
+   * A null class leaves the choice to Jackson. So does a constant that the client lacks, and any
+   * part that cannot be read as its class if the caller chose the type.
+   */
   private Object readAs(Class<?> actual, JsonNode json, JavaType declared, String place)
       throws ReflectiveOperationException, JsonProcessingException {
-    if (actual == null) {
+    if (actual == null || (actual.isEnum() && constantsNamed(json, actual).isEmpty())) {
       return MAPPER.treeToValue(json, declared);
     }
-    return Entity.class.isAssignableFrom(actual)
-        ? Entities.named(actual.asSubclass(Entity.class), json.asText().split("/", 2)[1])
-        : read(json, MAPPER.constructType(actual), place);
+    try {
+      return Entity.class.isAssignableFrom(actual)
+          ? Entities.named(actual.asSubclass(Entity.class), json.asText().split("/", 2)[1])
+          : read(json, MAPPER.constructType(actual), place);
+    } catch (IllegalArgumentException | JsonProcessingException | ReflectiveOperationException e) {
+      if (openParts.isExact()) {
+        throw e;
+      }
+      return MAPPER.treeToValue(json, declared);
+    }
+  }
+
+  /** Those of an enum, or of the enums that a sealed interface permits. */
+  private static List<Object> constantsNamed(JsonNode name, Class<?> type) {
+    if (type.isEnum()) {
+      return Stream.<Object>of(type.getEnumConstants())
+          .filter(constant -> ((Enum<?>) constant).name().equals(name.asText()))
+          .toList();
+    }
+    return Stream.of(type.isSealed() ? type.getPermittedSubclasses() : new Class<?>[0])
+        .flatMap(each -> constantsNamed(name, each).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Whether it has no subtype that any enum could implement. */
+  private static boolean isClosed(Class<?> type) {
+    return !type.isInterface()
+        || (type.isSealed()
+            && Stream.of(type.getPermittedSubclasses()).allMatch(ResultReader::isClosed));
   }
 
   private Object readKey(String name, JavaType type, String placeOfMap)
@@ -229,7 +259,7 @@ final class ResultReader {
     if (details.path(place).isTextual()) {
       Class<?> actual = Class.forName(details.get(place).asText(), false, raw.getClassLoader());
       return raw.isAssignableFrom(actual)
-          ? MAPPER.getTypeFactory().constructSpecializedType(declared, actual)
+          ? subtype(declared, actual)
           : declared; // The caller has asked for the result as another type.
     } else if (details.isMissingNode() && declared.isConcrete() && Subclasses.exist(raw)) {
       throw new IllegalArgumentException(
@@ -237,6 +267,15 @@ final class ResultReader {
               .formatted(raw.getName()));
     }
     return declared;
+  }
+
+  /** Kotlin leaves a supertype raw if one of its arguments is {@code Nothing}. */
+  private static JavaType subtype(JavaType declared, Class<?> actual) {
+    try {
+      return MAPPER.getTypeFactory().constructSpecializedType(declared, actual);
+    } catch (IllegalArgumentException rawSupertype) {
+      return MAPPER.constructType(actual);
+    }
   }
 
   /** A date's text has no milliseconds in the replies of 0.2.1. */

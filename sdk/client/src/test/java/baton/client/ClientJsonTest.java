@@ -466,6 +466,68 @@ class ClientJsonTest {
     assertUnreadable(ClientJson.toJson(Side.LEFT, typeOf(Side.class)).toString(), Side.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"java.time.DayOfWeek", "shop.Added"})
+  void anOpenPartThatTheClientsClassesLackKeepsItsJsonForm(String className) throws Exception {
+    JsonNode json = ClientJson.MAPPER.readTree("{\"a\": \"PACKED\"}");
+    JsonNode details =
+        ClientJson.MAPPER
+            .createObjectNode()
+            .put("class:*", "java.lang.String")
+            .put("class:/a", className);
+
+    assertThat(
+            ResultReader.fromJson(
+                json, details, typeOf(Map.class), new OpenParts(details, null, true)))
+        .isEqualTo(Map.of("a", "PACKED"));
+  }
+
+  @Test
+  void soDoesAnyUnreadableOneInATypeThatTheCallerChose() throws Exception {
+    String json = "[\"sum=1\"], \"details\": {\"class:/0\": \"java.util.IntSummaryStatistics\"}";
+
+    assertThat((Object) resultOf(json, List.class)).isEqualTo(List.of("sum=1"));
+  }
+
+  sealed interface Discount {}
+
+  enum Fixed implements Discount {
+    NONE,
+    HALF
+  }
+
+  enum Seasonal implements Discount {
+    HALF
+  }
+
+  @Test
+  void anEnumOfASealedInterfaceIsFoundByItsConstant() throws Exception {
+    assertThat(resultOf("\"NONE\"", Discount.class)).isSameAs(Fixed.NONE);
+  }
+
+  /** The reply should say which enum it is. */
+  @Test
+  void knownIssueAConstantThatTwoEnumsOfAnInterfaceHaveIsUnreadable() {
+    assertUnreadable("\"HALF\"", Discount.class);
+  }
+
+  abstract static class Either<L, R> {}
+
+  @SuppressWarnings("rawtypes") // As Kotlin compiles Either<L, Nothing>.
+  static final class Left<L> extends Either {
+    L value;
+  }
+
+  record Bought(Either<String, Long> outcome) {}
+
+  @Test
+  void aSubclassMayHaveARawSupertype() throws Exception {
+    String json = "{\"outcome\": {\"value\": \"no\"}}, \"details\": {\"/outcome\": \"%s\"}";
+
+    assertThat(resultOf(json.formatted(Left.class.getName()), Bought.class).outcome())
+        .hasFieldOrPropertyWithValue("value", "no");
+  }
+
   record Owners(Map<Account, Long> sums) {}
 
   record Best(Map.Entry<String, Savings> entry) {}
