@@ -1,6 +1,6 @@
 # Setters run out of order, and some constants are copied
 
-Both are open. They were found too late to mend in 0.3.1.
+The first is fixed, and the second is open.
 
 **Found by** an independent test of two fixes, `carts-1` and `carts-2`.
 
@@ -10,6 +10,6 @@ A workflow returned `Status.OPEN`, and the client's result was not `==` to it. 0
 
 **Cause.** Since [one fix](bug-forms-4-unset-fields-were-refused.md), `PlainClass.make` skips the setter of a scalar that is in place, and calls it only after the others. Since [the other](bug-shops-1-results-of-0-3-0-changed.md), `ResultConstants` takes any method that returns the class for a factory, and any field that is not final for one that changes.
 
-**A fix to try.** Set scalars in their order while a field without a setter is not as given. For constants, the worker would have to say that the object is one.
+**Fix.** Scalars are set in their order while a field without a setter is not as given. Only the first of the three cases was run again. For constants, the worker would have to say that the object is one.
 
-**Tests.** In `ClientValuesTest`: `knownIssueASetterOfADefaultValueIsCalledLast` and `knownIssueAConstantWithAFieldThatIsNotFinalIsCopied`.
+**Tests.** In `ClientValuesTest`: `aSetterOfADefaultValueIsCalledInItsTurn`, whose call aborted before, and `knownIssueAConstantWithAFieldThatIsNotFinalIsCopied`.

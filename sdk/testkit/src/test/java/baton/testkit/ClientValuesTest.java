@@ -224,9 +224,8 @@ class ClientValuesTest {
         .hasMessageContaining("changes 'tags'");
   }
 
-  /** The second call should give "US CA true". */
   @Test
-  void knownIssueASetterOfADefaultValueIsCalledLast() {
+  void aSetterOfADefaultValueIsCalledInItsTurn() {
     var address = new Forms.Address();
     address.setCountry("AU");
     address.setState("WA");
@@ -234,8 +233,7 @@ class ClientValuesTest {
 
     address.setCountry("US");
     address.setState("CA");
-    assertThatThrownBy(() -> client.call(Call.of(Forms::address, address)))
-        .hasMessageContaining("changes 'state'");
+    assertThat(client.call(Call.of(Forms::address, address))).isEqualTo("US CA true");
   }
 
   /** The call should give the constant itself. */

@@ -182,7 +182,8 @@ public final class PlainClass {
   /**
    * In an exact call, a null or a scalar that is in place is not set. The client may never have
    * called that setter, which may refuse or replace the value. But a setter may also note its call
-   * in another field, so those setters are called in turn while a field is not as given.
+   * in another field. While such a field is not as given, scalars are set in their order, on which
+   * setters may depend, and then the nulls in turn.
    */
   Object make(SequencedMap<String, Object> given, boolean isExact)
       throws ReflectiveOperationException {
@@ -196,6 +197,7 @@ public final class PlainClass {
     Map<String, Object> expected = new LinkedHashMap<>();
     List<String> bridged = new ArrayList<>();
     List<String> inPlace = new ArrayList<>();
+    boolean setsScalars = isExact && awaitsSetters(maker, made, given);
     for (String name : given.keySet()) {
       Object value = given.get(name);
       if (maker.fields.contains(name) || bridges.isBuilt(name)) {
@@ -203,6 +205,7 @@ public final class PlainClass {
           continue;
         }
       } else if (isExact
+          && (value == null || !setsScalars)
           && (setters.containsKey(name) || isBridged(name))
           && Bridges.isInPlace(fields.get(name), made, value)) {
         inPlace.add(name);
@@ -217,6 +220,17 @@ public final class PlainClass {
       made = callBridges(maker, made, bridged, given, expected);
     }
     return complete(maker, made, inPlace, given, expected);
+  }
+
+  /** Whether a field that has no setter of its own is not yet as given. */
+  private boolean awaitsSetters(Maker maker, Object made, Map<String, Object> given)
+      throws IllegalAccessException {
+    for (String name : given.keySet()) {
+      if (!covers(maker, name) && !isAsGiven(fields.get(name).get(made), given.get(name))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the object once it is as expected. A null is the likeliest never to have been set. */
