@@ -59,7 +59,7 @@ class CompatibilityTest {
   }
 
   static List<String> releases() {
-    return List.of("0.2.0", "0.2.1", "0.3.0");
+    return List.of("0.2.0", "0.2.1", "0.3.0", "0.3.1");
   }
 
   /** These also kept their disks, and their application has {@code Annex}. */
