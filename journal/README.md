@@ -173,7 +173,7 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A command waited for ever, or gave up at once, on a broken connection](bug-outside-7-commands-and-broken-connections.md)
 - [A delivered `Effect<Void>` was repeated for ever](bug-outside-8-delivered-effect-was-repeated.md)
 - [outside-9: a backup that had succeeded blamed a second writer](bug-outside-9-lost-reply-to-the-listing.md)
-- [Five log nodes miss an old disk beside damage and a laggard](bug-pledges-1-five-nodes-miss-an-old-disk.md)
+- [Five log nodes missed an old disk beside damage and a laggard](bug-pledges-1-five-nodes-miss-an-old-disk.md)
 - [A purge said nothing of a log node's damaged-* files](bug-purge-overlooked-damaged-files.md)
 - [record-1: an entity within its limit stopped every worker for good](bug-record-1-entity-larger-than-a-file.md)
 - [After any deploy, a call aborted, or a read that writes succeeded](bug-record-2-3-a-rehash-showed.md)
@@ -255,6 +255,28 @@ The bugs of 0.3.0, and those that their fixes caused:
 - [A result with a lock or a formatter was unreadable](bug-wire-4-result-with-a-lock.md)
 - [A worker under sudo never joined](bug-wire-6-worker-under-sudo.md)
 - [A log node at an IPv6 literal did not start](bug-wire-7-log-node-at-an-ipv6-literal.md)
+- [An upgrade step for `baton each` did not work](bug-vintage-1-one-job-for-several-subclasses.md)
+- [One new entry made a whole map unreadable](bug-shops-9-more-unreadable-results.md)
+- [An answer was refused for letters that it does not keep](bug-shops-8-illegible-letters-that-nobody-reads.md)
+- [An exception with its own `getMessage` was no longer caught](bug-shops-5-exception-with-its-own-message.md)
+- [The Java client changed or refused results that 0.3.0 read](bug-shops-1-results-of-0-3-0-changed.md)
+- [A large call never got over a slow link to the log](bug-recheck-3-large-call-on-a-slow-link.md)
+- [A `cluster up` that was refused had already stopped every worker](bug-recheck-2-refused-cluster-up-stopped-the-workers.md)
+- [A second cut during a purge hid the first](bug-recheck-1-second-cut-hid-the-first.md)
+- [An empty new field passed for a lost key](bug-placement-4-new-fields-passed-for-lost-keys.md)
+- [One failed read skipped the comparison of last records](bug-log-one-failed-read-skipped-the-comparison.md)
+- [Workers called a sound batch corrupt](bug-log-a-sound-batch-was-called-corrupt.md)
+- [A worker that was told to stop stayed for a joiner that had gone](bug-leave-waited-for-a-joiner-that-had-gone.md)
+- [Kotlin's accessors had no declared types](bug-forms-8-kotlin-accessors.md)
+- [The feed showed the insides of some collections](bug-forms-7-the-feed-showed-the-insides-of-collections.md)
+- [A generic effect's body did not say which record it held](bug-forms-6-generic-effects.md)
+- [More unchanged arguments were refused](bug-forms-4-unset-fields-were-refused.md)
+- [The Java client refused unchanged records, and reordered others](bug-forms-1-records-in-the-java-client.md)
+- [A linked set or map arrived in another order](bug-exact-3-linked-sets-were-reordered.md)
+- [Three more ordinary edits were refused](bug-edited-3-ordinary-edits.md)
+- [A waiting Kotlin run took the branch of a new run's value](bug-edited-2-folded-tests.md)
+- [A new field stayed empty if a method filled it through another](bug-edited-1-value-through-a-setter.md)
+- [Setters run out of order, and some constants are copied](bug-carts-1-2-setters-and-constants.md)
 
 ## Bugs
 
