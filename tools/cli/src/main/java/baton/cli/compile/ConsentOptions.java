@@ -1,4 +1,4 @@
-package baton.cli.remote;
+package baton.cli.compile;
 
 import baton.steps.upgrade.AcceptedLosses;
 import java.util.ArrayList;
