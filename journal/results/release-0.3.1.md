@@ -40,6 +40,24 @@ On fd3a272b, 86 of the 89 scripts of ranks 2 and 3 held, and 117 of the 119 scri
 
 CI failed on 9f40cf91, only in `FullDiskTest`: its node never answered. Other tests used the same ports meanwhile, but the cause is not known.
 
+## The last check, which is incomplete
+
+It ran on 9a1ac7ea, before the fixes of `shops-9` and `carts-1`, at a load of about 270. We stopped it to run CI. The main job was not timed again.
+
+| what | result |
+| --- | --- |
+| the scripts of rank 1, of 54 | 29 held. `check-4` could not judge. The rest did not run, nor did ranks 2 and 3 |
+| the scripts of 0.2.0's bugs, of 119 | 54 held. `hostile-1` could not judge. The rest did not run |
+| the simulators, from seed 2,000,000 | 10,000 seeds of `faults` and 15,000 of `schedule` passed, of the 100,000 each that were planned |
+| `vintage`'s `rolling` | held |
+| its `stored` | held |
+| the plans `ballast` 95005, `busy` 95006, `expiry` 95008, `fleeting` 95012, `mayhem` 95011, `moves` 95003, `rolling` 95016, `sampler` 95018, `storm` 95014, `strained` 95010, `table` 95002, `tempest` 95013, `trimmed` 95009, `zones` 95007 | held |
+| `default` 95001 | **broke P8 only-time, P13 chains, P50 f-worker-disk, P61 f-log-node, P62 f-blackout** |
+| `overload` 95015 | **broke P13 chains** |
+| `smoke` 95017 | **broke P13 chains** |
+| `wide` 95004 | stopped by us before its verdict. Five backups in a row had not ended in 150 s |
+| the other 14 plans | did not run |
+
 ## Formats
 
 | first written by | what |
