@@ -52,7 +52,7 @@ It ran on 9a1ac7ea, before the fixes of `shops-9` and `carts-1`, at a load of ab
 | `vintage`'s `rolling` | held |
 | its `stored` | held |
 | the plans `ballast` 95005, `busy` 95006, `expiry` 95008, `fleeting` 95012, `mayhem` 95011, `moves` 95003, `rolling` 95016, `sampler` 95018, `storm` 95014, `strained` 95010, `table` 95002, `tempest` 95013, `trimmed` 95009, `zones` 95007 | held |
-| `default` 95001 | **broke P8 only-time, P13 chains, P50 f-worker-disk, P61 f-log-node, P62 f-blackout** |
+| `default` 95001 | **broke P8 only-time, P13 chains, P50 f-worker-disk, P61 f-log-node, P62 f-blackout.** All but P13 are one silence of 61 s, where 60 are allowed, after a power loss with a wipe |
 | `overload` 95015 | **broke P13 chains** |
 | `smoke` 95017 | **broke P13 chains** |
 | `wide` 95004 | stopped by us before its verdict. Five backups in a row had not ended in 150 s |

@@ -13,26 +13,26 @@ public final class ConsentOptions {
       split = ",",
       paramLabel = "CLASS.FIELD",
       description = "Lose the stored values of this removed field for good.")
-  List<String> dropped = new ArrayList<>();
+  public List<String> dropped = new ArrayList<>();
 
   @Option(
       names = "--leave-empty",
       split = ",",
       paramLabel = "CLASS.FIELD",
       description = "Leave this new field zero or null in stored objects, despite its initialiser.")
-  List<String> leftEmpty = new ArrayList<>();
+  public List<String> leftEmpty = new ArrayList<>();
 
   @Option(
       names = "--drop-wait",
       paramLabel = "CLASS.NAME",
       description = "Cancel by force every run that is stored at this wait.")
-  List<String> droppedWaits = new ArrayList<>();
+  public List<String> droppedWaits = new ArrayList<>();
 
   @Option(
       names = "--edited",
       description =
           "Replace code that an earlier Baton compiled, although APP has other class files.")
-  boolean isEdited;
+  public boolean isEdited;
 
   public AcceptedLosses acceptedLosses() {
     return new AcceptedLosses(
