@@ -1,7 +1,6 @@
 package baton.cli.cluster;
 
 import baton.cli.compile.CompiledApplication;
-import baton.cli.worker.WorkerCommand;
 import baton.command.Flags;
 import baton.command.UsageException;
 import baton.engine.cluster.port.Log;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -144,7 +144,9 @@ final class UpCommand implements Callable<Integer> {
       requireSameLog(folder.nodes(), wanted);
       if (!isLogOnly) {
         // A worker would refuse a wrong value too, but only after the running ones were stopped.
-        WorkerCommand.requireProperValues(wanted.getFirst().arguments().stream().skip(1).toList());
+        WorkerFlagCheck worker =
+            ServiceLoader.load(WorkerFlagCheck.class).findFirst().orElseThrow();
+        worker.requireProperValues(wanted.getFirst().arguments().stream().skip(1).toList());
       }
       compiled = CompiledApplication.in(folder.path(), application);
       nodes = stopUnwanted(wanted, processes);

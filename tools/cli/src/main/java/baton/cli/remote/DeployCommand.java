@@ -3,7 +3,6 @@ package baton.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.cli.compile.CompiledApplication;
-import baton.cli.compile.ConsentOptions;
 import baton.command.Flags;
 import baton.command.UsageException;
 import baton.compiler.Compiler;

@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.cli.cluster.WorkerFlagCheck;
 import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
@@ -48,7 +49,7 @@ import picocli.CommandLine.ParameterException;
 @Command(
     name = "worker",
     description = "Runs one worker, in the foreground. On SIGTERM it hands its work over first.")
-public final class WorkerCommand implements Callable<Integer> {
+public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
   @Option(
@@ -106,8 +107,8 @@ public final class WorkerCommand implements Callable<Integer> {
           "Before it leaves, it serves this long with /readyz at 503, for load balancers to notice. Default: 10.")
   int drainSeconds = 10;
 
-  /** Refuses flags whose values no worker would take, whatever its host and its heap. */
-  public static void requireProperValues(List<String> flags) {
+  @Override
+  public void requireProperValues(List<String> flags) {
     WorkerCommand worker = new WorkerCommand();
     try {
       Launcher.commandLine(worker).parseArgs(flags.toArray(String[]::new));

@@ -1,4 +1,4 @@
-package baton.cli.compile;
+package baton.cli.remote;
 
 import baton.steps.upgrade.AcceptedLosses;
 import java.util.ArrayList;
@@ -13,26 +13,26 @@ public final class ConsentOptions {
       split = ",",
       paramLabel = "CLASS.FIELD",
       description = "Lose the stored values of this removed field for good.")
-  public List<String> dropped = new ArrayList<>();
+  List<String> dropped = new ArrayList<>();
 
   @Option(
       names = "--leave-empty",
       split = ",",
       paramLabel = "CLASS.FIELD",
       description = "Leave this new field zero or null in stored objects, despite its initialiser.")
-  public List<String> leftEmpty = new ArrayList<>();
+  List<String> leftEmpty = new ArrayList<>();
 
   @Option(
       names = "--drop-wait",
       paramLabel = "CLASS.NAME",
       description = "Cancel by force every run that is stored at this wait.")
-  public List<String> droppedWaits = new ArrayList<>();
+  List<String> droppedWaits = new ArrayList<>();
 
   @Option(
       names = "--edited",
       description =
           "Replace code that an earlier Baton compiled, although APP has other class files.")
-  public boolean isEdited;
+  boolean isEdited;
 
   public AcceptedLosses acceptedLosses() {
     return new AcceptedLosses(
