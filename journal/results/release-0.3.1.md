@@ -65,7 +65,7 @@ It ran on 9a1ac7ea, before the fixes of `shops-9` and `carts-1`, at a load of ab
 | a17823e1 | more fields in the resource `literals`, in jars of compiler version 2 |
 
 `CompatibilityTest` keeps a log, disks and a backup of 0.3.1.
-**All three log nodes ran out of memory on those disks,** in their first run. That case is now a known issue, and tolerates only that failure. The log, the disk of `baton dev` and the backup opened.
+Its first disks named ports that other tests use, and in CI all three log nodes ran out of memory on them. A TLS alert from those ports repeats that, and is the known issue `old-port`. The files were written again, at ports that no other test has.
 
 ## Leads
 

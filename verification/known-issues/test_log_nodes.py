@@ -1,8 +1,12 @@
 """Log nodes that lose power, disks or their peers."""
 import random
 import re
+import shutil
 import signal
+import socket
+import threading
 import time
+from pathlib import Path
 
 from harness.network import connections, dropping, made_by
 from harness.node import Node
@@ -211,3 +215,29 @@ def test_streams_do_not_return_to_a_controller_whose_broker_its_peers_cannot_cal
     site = counted_once(Site(app(COUNTER), workers=1))
     controller, *peers = site.controller_first()
     require_streams_to_stay_away(site, [f"{made_by(peer)} tcp dport {controller.ports()[0]}" for peer in peers if not control])
+
+
+def answer_as_tls(port: int) -> None:
+    """Sends the alert that a TLS server gives to a client in the clear, whose first bytes Kafka takes for a size."""
+    with socket.create_server(("127.0.0.1", port)) as listener:
+        callers = []
+        while True:
+            callers.append(listener.accept()[0])
+            callers[-1].sendall(bytes.fromhex("15030300020250"))
+
+
+@known_issue("old-port")
+@not_in_ci(NEEDS_KAFKA)
+def test_moved_log_nodes_start_although_a_tls_server_has_their_old_ports(control):
+    up = ["cluster", "up", app(COUNTER), "--workers", 1]
+    baton(*up, "--dir", "cluster", "--port", 10_000)
+    baton("cluster", "down", "--dir", "cluster")
+    for node in Path("cluster").glob("*-?"):
+        shutil.copytree(node, "copy" / Path(node.name))
+    for port in [] if control else range(10_990, 10_999):
+        threading.Thread(target=answer_as_tls, args=[port], daemon=True).start()
+    moved = attempt(*up, "--dir", "copy", "--port", 4_000)
+    is_out_of_memory = any("OutOfMemoryError" in output.read_text() for output in Path("copy/output").glob("log-*"))
+    attempt("cluster", "down", "--dir", "copy")
+    assert is_out_of_memory or moved.returncode == 0
+    promise(not is_out_of_memory, "the log nodes ran out of memory")

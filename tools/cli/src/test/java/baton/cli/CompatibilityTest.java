@@ -22,13 +22,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every version must read the logs, disks and backups of every release since 0.2.0. If this fails,
@@ -77,19 +75,8 @@ class CompatibilityTest {
     startsFromTheLogOf(release);
   }
 
-  /** In docs/known-issues.md. Whether it fails each time is not known, so a start passes too. */
-  @Test
-  @Timeout(300)
-  void knownIssueLogNodesMayRunOutOfMemoryOnTheKeptDisks() throws Exception {
-    try {
-      startsOnTheDisksOfAKilledClusterOf("0.3.1");
-    } catch (AssertionError failed) {
-      assertThat(failed).hasMessageContainingAll("log-", "OutOfMemoryError");
-    }
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = "0.3.0")
+  @MethodSource("laterReleases")
   @Timeout(300)
   void startsOnTheDisksOfAKilledClusterOf(String release) throws Exception {
     Path kept = CompatibilityData.FOLDER.resolve(release);
