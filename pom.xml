@@ -15,6 +15,7 @@
   <modules>
     <module>sdk/api</module>
     <module>runtime/steps</module>
+    <module>runtime/review</module>
     <module>tools/compiler</module>
     <module>runtime/engine</module>
     <module>runtime/server</module>

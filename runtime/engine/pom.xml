@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-steps</artifactId>
+      <artifactId>baton-review</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,6 +1,8 @@
 package baton.benchmarks;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -8,6 +10,8 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.serving.Ordering;
+import baton.engine.cluster.serving.Scheduler;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.Source;
@@ -32,6 +36,7 @@ class ModuleRulesTest {
       List.of(
           new Module("sdk/api", "baton"),
           new Module("runtime/steps", "baton.[steps|abi].."),
+          new Module("runtime/review", "baton.review.."),
           new Module("tools/compiler", "baton.compiler.."),
           new Module("runtime/engine", "baton.engine.."),
           new Module("runtime/server", "baton.server.."),
@@ -91,6 +96,7 @@ class ModuleRulesTest {
                     "baton",
                     "baton.abi..",
                     "baton.steps..",
+                    "baton.review..",
                     "baton.compiler..",
                     "baton.testkit..")));
   }
@@ -117,18 +123,17 @@ class ModuleRulesTest {
   }
 
   @Test
-  void onlyTheGenerationThatMakesItKnowsTheScheduler() {
-    String[] packages = {"baton.engine.async..", "baton.engine.cluster.async.."};
+  void theRestOfTheProductReachesTheActorsOnlyThroughTheScheduler() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages)
-        .and()
-        .resideOutsideOfPackage("baton.simulator.async..")
-        .and()
-        .doNotHaveFullyQualifiedName("baton.engine.cluster.Generation")
+        .resideOutsideOfPackages(
+            "baton.engine.scheduler..",
+            "baton.engine.cluster.serving..",
+            "baton.simulator.scheduler..")
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(packages)
+        .dependOnClassesThat(
+            resideInAnyPackage("baton.engine.scheduler..", "baton.engine.cluster.serving..")
+                .and(not(belongToAnyOf(Scheduler.class, Ordering.class))))
         .check(CLASSES);
   }
 

@@ -1,7 +1,7 @@
 package baton.benchmarks.actors;
 
 import baton.abi.values.RunnerThread;
-import baton.engine.async.common.AsyncContext;
+import baton.engine.scheduler.common.ActorContext;
 import java.lang.management.ManagementFactory;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ final class ActorThread {
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final Thread thread;
   private final CompletableFuture<Void> end;
-  private LongSupplier advance = () -> AsyncContext.NEVER;
+  private LongSupplier advance = () -> ActorContext.NEVER;
 
   /** It stops once {@code end} is done, and completes that with any failure. */
   ActorThread(String name, CompletableFuture<Void> end) {
@@ -59,7 +59,7 @@ final class ActorThread {
           event.run();
         }
         long wakeAtNanos = advance.getAsLong();
-        if (mailbox.isEmpty() && wakeAtNanos == AsyncContext.NEVER) {
+        if (mailbox.isEmpty() && wakeAtNanos == ActorContext.NEVER) {
           LockSupport.park();
         } else if (mailbox.isEmpty()) {
           LockSupport.parkNanos(wakeAtNanos - System.nanoTime());

@@ -5,11 +5,11 @@ import baton.benchmarks.drive.RequestLine;
 import baton.benchmarks.mix.Mix;
 import baton.command.UsageException;
 import baton.compiler.application.ApplicationReader;
-import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.AsyncTuning;
-import baton.engine.async.wire.Topology;
 import baton.engine.batch.Batch;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.scheduler.common.ActorContext;
+import baton.engine.scheduler.common.SchedulerTuning;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.steps.Limits;
@@ -85,7 +85,10 @@ public final class ActorsCommand implements Callable<Integer> {
   @Option(names = "--log-millis", paramLabel = "MS", description = "How long a manifest takes.")
   int logMillis = 10;
 
-  @Option(names = "--tune", paramLabel = "NAME=VALUE", description = "Of AsyncTuning. Repeatable.")
+  @Option(
+      names = "--tune",
+      paramLabel = "NAME=VALUE",
+      description = "Of SchedulerTuning. Repeatable.")
   Map<String, String> tuned = new LinkedHashMap<>();
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides every key and argument.")
@@ -158,12 +161,12 @@ public final class ActorsCommand implements Callable<Integer> {
     }
   }
 
-  private AsyncContext context() {
-    AsyncTuning tuning = AsyncTuning.DEFAULT;
+  private ActorContext context() {
+    SchedulerTuning tuning = SchedulerTuning.DEFAULT;
     for (Map.Entry<String, String> each : tuned.entrySet()) {
       tuning = tuning.with(each.getKey(), each.getValue());
     }
-    return new AsyncContext(
+    return new ActorContext(
         program,
         new Topology(Placement.even(shardCount), hostCount, 1),
         tuning,

@@ -1,20 +1,20 @@
 package baton.benchmarks.actors;
 
-import baton.engine.async.Shard;
-import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.AsyncCounters;
-import baton.engine.async.common.BatchReport;
-import baton.engine.async.host.BatchHost;
-import baton.engine.async.host.HostDecoder;
-import baton.engine.async.host.HostEncoder;
-import baton.engine.async.order.PositionSequencer;
-import baton.engine.async.wire.Envelope;
-import baton.engine.async.wire.Topology;
 import baton.engine.batch.IdRules;
 import baton.engine.cluster.commit.CommitQueue;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
+import baton.engine.scheduler.Shard;
+import baton.engine.scheduler.common.ActorContext;
+import baton.engine.scheduler.common.BatchReport;
+import baton.engine.scheduler.common.SchedulerCounters;
+import baton.engine.scheduler.host.BatchHost;
+import baton.engine.scheduler.host.HostDecoder;
+import baton.engine.scheduler.host.HostEncoder;
+import baton.engine.scheduler.order.PositionSequencer;
+import baton.engine.scheduler.wire.Envelope;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.nio.ByteBuffer;
@@ -35,9 +35,9 @@ import java.util.function.Consumer;
 final class ThreadedActors implements AutoCloseable {
   private static final long SNAPSHOT_NANOS = 700_000_000;
 
-  private record Counted(ActorThread thread, AsyncCounters counters) {}
+  private record Counted(ActorThread thread, SchedulerCounters counters) {}
 
-  private final AsyncContext context;
+  private final ActorContext context;
   private final long logNanos;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private final List<ActorThread> threads = new ArrayList<>();
@@ -57,7 +57,7 @@ final class ThreadedActors implements AutoCloseable {
   private long cutPosition;
   private long cutAtNanos = System.nanoTime();
 
-  ThreadedActors(AsyncContext context, long logNanos) {
+  ThreadedActors(ActorContext context, long logNanos) {
     this.context = context;
     this.logNanos = logNanos;
     Topology topology = context.topology();
@@ -212,6 +212,6 @@ final class ThreadedActors implements AutoCloseable {
       inFlight = manifest;
       committedAtNanos = nowNanos + logNanos;
     }
-    return inFlight == null ? AsyncContext.NEVER : committedAtNanos;
+    return inFlight == null ? ActorContext.NEVER : committedAtNanos;
   }
 }

@@ -4,7 +4,7 @@ import baton.benchmarks.bench.LoadSchedule.Stage;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
-/** One lane's Poisson process, for one stage. Together, the lanes' make another. */
+/** One sender's Poisson process, for one stage. Together, the senders' make another. */
 final class ArrivalTimes {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -35,7 +35,7 @@ final class OpenLoopLoad {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final int RATE_FOR_EACH_LANE = 100_000;
+  private static final int RATE_FOR_EACH_SENDER = 100_000;
 
   // At low rates calls are cheap, and waiting for company would be most of the latency.
   private static final int LINGER_FROM_RATE = 10_000;
@@ -49,8 +49,8 @@ final class OpenLoopLoad {
   private final long zeroNanos;
   private final long endNanos;
   private final AtomicLong nextIndex;
-  private final List<Arrivals> lanes;
-  private final List<ViewLoad> viewLanes = new ArrayList<>();
+  private final List<Arrivals> senders;
+  private final List<ViewLoad> viewSenders = new ArrayList<>();
   private final CompletableFuture<Long> abandoned;
   private final AtomicReference<String> wrongAnswer = new AtomicReference<>();
 
@@ -68,20 +68,21 @@ final class OpenLoopLoad {
 
     int batchSize = schedule.settings().batchSize();
     double rate = (double) stage.rate() / share.count();
-    int wanted = batchSize == 1 ? driver.laneCount() : (int) Math.ceil(rate / RATE_FOR_EACH_LANE);
-    int laneCount = Math.min(wanted, driver.laneCount());
-    lanes =
-        IntStream.range(0, laneCount)
-            .mapToObj(lane -> new Arrivals(rate / laneCount, lane == 0 && share.index() == 0))
+    int wanted =
+        batchSize == 1 ? driver.senderCount() : (int) Math.ceil(rate / RATE_FOR_EACH_SENDER);
+    int senderCount = Math.min(wanted, driver.senderCount());
+    senders =
+        IntStream.range(0, senderCount)
+            .mapToObj(sender -> new Arrivals(rate / senderCount, sender == 0 && share.index() == 0))
             .toList();
     Duration linger = rate >= LINGER_FROM_RATE ? LINGER : Duration.ZERO;
     double viewRate = rate * workload.viewsForARequest();
-    int viewLaneCount =
-        Math.min(viewDriver.laneCount(), (int) Math.ceil(viewRate / RATE_FOR_EACH_LANE));
-    while (viewLanes.size() < viewLaneCount) {
-      viewLanes.add(
+    int viewSenderCount =
+        Math.min(viewDriver.senderCount(), (int) Math.ceil(viewRate / RATE_FOR_EACH_SENDER));
+    while (viewSenders.size() < viewSenderCount) {
+      viewSenders.add(
           new ViewLoad(
-              new ArrivalTimes(stage, viewRate / viewLaneCount, zeroNanos),
+              new ArrivalTimes(stage, viewRate / viewSenderCount, zeroNanos),
               stage.seconds(),
               number -> auditor.nextView(currentIndex(), number),
               wrong -> wrongAnswer.compareAndSet(null, wrong)));
@@ -89,7 +90,9 @@ final class OpenLoopLoad {
     SendOptions options =
         new SendOptions(batchSize, linger, schedule.settings().driver().inFlight(), TIMEOUT);
     abandoned =
-        driver.start(lanes, options).thenCombine(viewDriver.start(viewLanes, options), Long::sum);
+        driver
+            .start(senders, options)
+            .thenCombine(viewDriver.start(viewSenders, options), Long::sum);
   }
 
   /** When the measured seconds begin. */
@@ -103,16 +106,17 @@ final class OpenLoopLoad {
 
   RunSamples.Second second(int number) {
     RunSamples.Second sum = new RunSamples.Second();
-    lanes.forEach(lane -> lane.samples.addSecondTo(number, sum));
+    senders.forEach(sender -> sender.samples.addSecondTo(number, sum));
     return sum;
   }
 
   /** Waits for the last answers. */
   RunSamples finish() {
     abandoned.join();
-    lanes.forEach(Arrivals::abandonUnsent);
+    senders.forEach(Arrivals::abandonUnsent);
     return Stream.concat(
-            lanes.stream().map(lane -> lane.samples), viewLanes.stream().map(ViewLoad::finish))
+            senders.stream().map(sender -> sender.samples),
+            viewSenders.stream().map(ViewLoad::finish))
         .reduce(RunSamples::plus)
         .orElseThrow();
   }
@@ -129,7 +133,7 @@ final class OpenLoopLoad {
     return problems;
   }
 
-  /** One lane's requests. */
+  /** One sender's requests. */
   private final class Arrivals implements RequestSource {
     private final RunSamples samples = new RunSamples(stage.seconds());
     private final ArrivalTimes times;

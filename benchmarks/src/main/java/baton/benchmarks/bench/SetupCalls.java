@@ -102,7 +102,8 @@ final class SetupCalls {
                 .map(reading -> new SetupCall(reading, answered, failure))
                 .takeWhile(_ -> failure.get() == null)
                 .iterator());
-    Future<Long> abandoned = driver.start(Collections.nCopies(driver.laneCount(), source), options);
+    Future<Long> abandoned =
+        driver.start(Collections.nCopies(driver.senderCount(), source), options);
     while (true) {
       try {
         if (abandoned.get(REPORT_EVERY_SECONDS, TimeUnit.SECONDS) > 0) {

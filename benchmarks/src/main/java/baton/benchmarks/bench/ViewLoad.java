@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
-/** One lane's reads beside an {@link OpenLoopLoad}. Each is checked to be fresh. */
+/** One sender's reads beside an {@link OpenLoopLoad}. Each is checked to be fresh. */
 final class ViewLoad implements RequestSource {
   private final ArrivalTimes times;
   private final RunSamples samples;
@@ -43,7 +43,7 @@ final class ViewLoad implements RequestSource {
     return times.isExhausted(nowNanos);
   }
 
-  /** Call it once its lane has ended. */
+  /** Call it once its sender has ended. */
   RunSamples finish() {
     while (times.hasMore()) {
       samples.viewUnanswered(times.take());

@@ -70,7 +70,7 @@ final class LocalHost implements Host {
     Facts facts = new Facts(++position, 0, 1, position, Limits.DEFAULT);
     boolean isAborted = runner.start(parking, facts, requestId, call) instanceof Outcome.Aborted;
     if (isAborted) {
-      undo().revert(0, undo().mark());
+      undo().revert(0, undo().savepoint());
     }
     undo().clear();
     return !isAborted;

@@ -39,7 +39,7 @@ public class UndoBenchmark {
   @Benchmark
   public int holdAndUndo() {
     host.commit("order", hold);
-    int entries = host.undo().mark();
+    int entries = host.undo().savepoint();
     host.undo().revert(0, entries);
     host.undo().clear();
     return entries;

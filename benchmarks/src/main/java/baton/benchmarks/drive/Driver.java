@@ -13,38 +13,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The load generator: a few {@link Lane}s, each with its own thread, that send to the same workers.
- * It does one job at a time.
+ * The load generator: a few {@link SendLoop}s, each with its own thread, that send to the same
+ * workers. It does one job at a time.
  */
 public final class Driver implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4_096;
-  private static final int MAX_STREAMS_IN_A_LANE = 16_000;
+  private static final int MAX_STREAMS_IN_A_SENDER = 16_000;
 
   private final EventLoopGroup loops;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<SendLoop> senders = new ArrayList<>();
 
   public Driver(List<URI> workers, int threads) {
     this(workers, threads, false);
   }
 
   public Driver(List<URI> workers, int threads, boolean usesHttp2) {
-    int maxCalls = usesHttp2 ? MAX_STREAMS_IN_A_LANE : MAX_CONNECTIONS / threads;
+    int maxCalls = usesHttp2 ? MAX_STREAMS_IN_A_SENDER : MAX_CONNECTIONS / threads;
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    var daemons = new DefaultThreadFactory("lane", true);
+    var daemons = new DefaultThreadFactory("sender", true);
     loops = new MultiThreadIoEventLoopGroup(threads, daemons, NioIoHandler.newFactory());
-    loops.forEach(loop -> lanes.add(new Lane((EventLoop) loop, workers, maxCalls, usesHttp2)));
+    loops.forEach(
+        loop -> senders.add(new SendLoop((EventLoop) loop, workers, maxCalls, usesHttp2)));
   }
 
-  public int laneCount() {
-    return lanes.size();
+  public int senderCount() {
+    return senders.size();
   }
 
-  /** Gives each source a lane. The result is how many requests were abandoned without an answer. */
+  /**
+   * Gives each source a sender. The result is how many requests were abandoned without an answer.
+   */
   public CompletableFuture<Long> start(List<? extends RequestSource> sources, SendOptions options) {
     CompletableFuture<Long> abandoned = CompletableFuture.completedFuture(0L);
     for (int i = 0; i < sources.size(); i++) {
-      var lane = lanes.get(i).start(sources.get(i), options.sharedBy(sources.size()));
-      abandoned = abandoned.thenCombine(lane, Long::sum);
+      var sender = senders.get(i).start(sources.get(i), options.sharedBy(sources.size()));
+      abandoned = abandoned.thenCombine(sender, Long::sum);
     }
     return abandoned;
   }

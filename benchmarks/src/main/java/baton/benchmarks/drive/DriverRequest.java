@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 
-/** One request that wants a final answer. Its methods are called on its lane's thread. */
+/** One request that wants a final answer. Its methods are called on its sender's thread. */
 public interface DriverRequest {
   WorkloadCall call();
 

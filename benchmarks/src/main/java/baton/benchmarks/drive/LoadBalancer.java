@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One lane's view of the workers, doing what a load balancer would. It takes turns among them, and
- * leaves out one that fails or falls silent until its {@code /readyz} says yes.
+ * One sender's view of the workers, doing what a load balancer would. It takes turns among them,
+ * and leaves out one that fails or falls silent until its {@code /readyz} says yes.
  */
 final class LoadBalancer {
   interface Listener {

@@ -2,14 +2,14 @@ package baton.benchmarks.drive;
 
 import java.util.Iterator;
 
-/** Where a lane gets its requests. */
+/** Where a sender gets its requests. */
 public interface RequestSource {
   /** Returns a request that is due, or null. */
   DriverRequest next(long nowNanos);
 
   boolean isExhausted(long nowNanos);
 
-  /** Everything is due at once. Lanes may share it. */
+  /** Everything is due at once. Senders may share it. */
   static RequestSource of(Iterator<? extends DriverRequest> requests) {
     return new RequestSource() {
       @Override

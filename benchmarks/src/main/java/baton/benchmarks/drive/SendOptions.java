@@ -3,7 +3,7 @@ package baton.benchmarks.drive;
 import java.time.Duration;
 
 /**
- * How a lane sends.
+ * How a sender sends.
  *
  * @param batchSize the most requests in one HTTP call; 1 uses {@code /v1/call}
  * @param linger how long a request may wait for others to share its call
@@ -14,7 +14,7 @@ import java.time.Duration;
 public record SendOptions(int batchSize, Duration linger, int inFlight, Duration timeout) {
   public static final int LARGEST_BATCH = 100;
 
-  SendOptions sharedBy(int lanes) {
-    return new SendOptions(batchSize, linger, Math.ceilDiv(inFlight, lanes), timeout);
+  SendOptions sharedBy(int senders) {
+    return new SendOptions(batchSize, linger, Math.ceilDiv(inFlight, senders), timeout);
   }
 }

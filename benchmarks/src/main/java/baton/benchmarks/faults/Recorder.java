@@ -40,7 +40,7 @@ final class Recorder implements AutoCloseable {
 
   Recorder(List<URI> workers, Path file, int batchSize, long seed) throws IOException {
     history = Files.newBufferedWriter(file);
-    // One lane, so that one thread orders every event.
+    // One sender, so that one thread orders every event.
     driver = new Driver(workers, 1);
     this.batchSize = batchSize;
     random = new SplittableRandom(seed);

@@ -109,7 +109,7 @@ public final class RunSamples {
     }
   }
 
-  /** For watching while a lane still writes. */
+  /** For watching while a sender still writes. */
   public synchronized void addSecondTo(int number, Second sum) {
     sum.add(seconds[number]);
   }

@@ -127,7 +127,7 @@ public interface Runner {
    * so that the host can tell them from real ones. Returns null if the state cannot be decoded that
    * way.
    */
-  default Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+  default Entity decodePlaceholder(EntityType type, String key, byte[] state, String referenceKey) {
     return decode(type, key, state);
   }
 

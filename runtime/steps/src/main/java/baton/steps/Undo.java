@@ -3,7 +3,7 @@ package baton.steps;
 /** The journal of changes to entities, as the engine sees it. */
 public interface Undo {
   /** The number of entries so far. It only grows, until {@link #clear}. */
-  int mark();
+  int savepoint();
 
   /**
    * Undoes the entries between two marks, newest first, and journals nothing. The host undoes the

@@ -68,7 +68,7 @@ final class InProcessWorker implements Host {
 
   @Override
   public void reenter(Cell cell) {
-    int mark = runner.undo().mark();
+    int mark = runner.undo().savepoint();
     if (current != null && mark > currentSinceMark) {
       current.stretches.add(new Stretch(currentSinceMark, mark));
     }

@@ -26,7 +26,7 @@ final class NextRelease {
   private final Map<String, String> patched = new HashMap<>();
 
   private NextRelease() throws IOException {
-    for (String module : List.of("steps", "engine", "server")) {
+    for (String module : List.of("steps", "review", "engine", "server")) {
       Path root = Path.of(System.getProperty("baton.home"), "runtime", module, "src/main/java");
       try (Stream<Path> files = Files.walk(root)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {

@@ -3,15 +3,15 @@ package baton.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.conformance.corpus.LargeApplication;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import baton.testkit.Call;
 import baton.testkit.CompiledTestkit;
 import baton.testkit.Mode;

@@ -1,6 +1,5 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.async.AsyncScheduler;
 import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Checkpoint;
@@ -15,8 +14,8 @@ import baton.engine.cluster.membership.LeaderElect.InitialState;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
-import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.ClusterClock;
@@ -29,8 +28,8 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.cluster.wire.RoundTrips;
-import baton.engine.cluster.wire.WireFrame;
 import baton.engine.run.VisitFailure;
 import java.util.BitSet;
 import java.util.List;
@@ -101,7 +100,7 @@ final class Generation implements MemberChannel {
             clock,
             telemetry,
             services.ports().log(),
-            services.frameSender(),
+            services.peerSender(),
             jobs,
             services.membership(),
             roster,
@@ -113,14 +112,14 @@ final class Generation implements MemberChannel {
             clock,
             telemetry,
             platform,
-            services.frameSender(),
+            services.peerSender(),
             roster,
             self,
             services.membership().silenceLimit(),
             this::timeForChildren,
             failover);
     scheduler =
-        new AsyncScheduler(
+        new Scheduler(
             new SchedulerContext(
                 settings,
                 clock,
@@ -143,7 +142,7 @@ final class Generation implements MemberChannel {
             clusterClock,
             platform,
             services.ports().log(),
-            services.frameSender(),
+            services.peerSender(),
             jobs,
             this);
   }
@@ -152,10 +151,10 @@ final class Generation implements MemberChannel {
     children.forEach(
         child ->
             services
-                .frameSender()
+                .peerSender()
                 .send(
                     roster.member(child),
-                    new WireFrame.EnterGeneration(
+                    new PeerMessage.EnterGeneration(
                         roster, agreedSettings, memberRole.latestSnapshot())));
     services.admission().generationBegan(settings.admission(), roster.size());
     services.localStore().suspendOthers();
@@ -234,60 +233,61 @@ final class Generation implements MemberChannel {
     failover.tick();
   }
 
-  void receive(WireFrame.InGeneration frame) {
-    switch (frame) {
-      case WireFrame.Numbered numbered -> {
+  void receive(PeerMessage.InGeneration peerMessage) {
+    switch (peerMessage) {
+      case PeerMessage.Numbered numbered -> {
         if (links.accept(numbered)) {
           handle(numbered.from(), numbered.message());
         }
       }
-      case WireFrame.Relayed relayed ->
+      case PeerMessage.Relayed relayed ->
           links.relayed(relayed).ifPresent(next -> handle(next.from(), next.message()));
-      case WireFrame.RelayProbe _, WireFrame.RelayProbeReply _ -> {}
-      case WireFrame.Ping ping -> {
+      case PeerMessage.RelayProbe _, PeerMessage.RelayProbeReply _ -> {}
+      case PeerMessage.Ping ping -> {
         links.pinged(ping);
         if (ping.clusterMillis() != 0) {
           clusterClock.announced(ping.clusterMillis());
         }
       }
-      case WireFrame.Received blobRef -> links.confirmed(blobRef);
-      case WireFrame.NotAMember(_, int worker) when worker == BroadcastTree.LEADER ->
+      case PeerMessage.Received blobRef -> links.confirmed(blobRef);
+      case PeerMessage.NotAMember(_, int worker) when worker == BroadcastTree.LEADER ->
           failover.suspect(worker, LifecycleEvent.LEADER_MOVED_ON);
-      case WireFrame.NotAMember(_, int worker)
+      case PeerMessage.NotAMember(_, int worker)
           when children.contains(worker) && !enteredChildren.get(worker) ->
           failover.lost(worker, roster.member(worker).name() + " did not get the roster");
-      case WireFrame.NotAMember(_, int worker) ->
+      case PeerMessage.NotAMember(_, int worker) ->
           failover.broken(roster.member(worker).name() + " is not in this generation");
-      case WireFrame.Suspect report -> asLeader(_ -> failover.told(report));
-      case WireFrame.HealthUpdate healthUpdate -> {
+      case PeerMessage.Suspect report -> asLeader(_ -> failover.told(report));
+      case PeerMessage.HealthUpdate healthUpdate -> {
         enteredChildren.set(healthUpdate.from());
         monitor.told(healthUpdate.health());
         clusterClock.heard(
             new ClusterClock.Reading(healthUpdate.from(), healthUpdate.wallMillis()));
         healthUpdate.clocksBelow().forEach(clusterClock::heard);
       }
-      case WireFrame.StandbyDelta copy -> services.localStore().hold(heldFormOf(copy));
-      case WireFrame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
-      case WireFrame.Leave(_, int from) ->
+      case PeerMessage.StandbyDelta copy -> services.localStore().hold(heldFormOf(copy));
+      case PeerMessage.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
+      case PeerMessage.Leave(_, int from) ->
           asLeader(
               leader -> {
                 if (leader.reconfigurator().leaving(from)) {
                   send(self, new Message.Leaving(from));
                 }
               });
-      case WireFrame.Deploy request -> asLeader(leader -> leader.reconfigurator().deploy(request));
-      case WireFrame.RaiseVersion _ -> asLeader(leader -> leader.reconfigurator().raiseVersion());
-      case WireFrame.WarmedUp report -> asLeader(leader -> leader.warmed(report));
-      case WireFrame.Handover(_, Roster plan) -> failover.takeOver(plan);
-      case WireFrame.DiskQuery(long generation, int from) -> {
+      case PeerMessage.Deploy request ->
+          asLeader(leader -> leader.reconfigurator().deploy(request));
+      case PeerMessage.RaiseVersion _ -> asLeader(leader -> leader.reconfigurator().raiseVersion());
+      case PeerMessage.WarmedUp report -> asLeader(leader -> leader.warmed(report));
+      case PeerMessage.Handover(_, Roster plan) -> failover.takeOver(plan);
+      case PeerMessage.DiskQuery(long generation, int from) -> {
         if (!services.localStore().isOpening()) {
           BitSet onDisk = services.localStore().recoverable();
           services
-              .frameSender()
-              .send(roster.member(from), new WireFrame.OnDisk(generation, self, onDisk));
+              .peerSender()
+              .send(roster.member(from), new PeerMessage.OnDisk(generation, self, onDisk));
         }
       }
-      case WireFrame.OnDisk onDisk -> {
+      case PeerMessage.OnDisk onDisk -> {
         failover.told(onDisk);
         asLeader(leader -> leader.told(onDisk));
       }
@@ -302,7 +302,7 @@ final class Generation implements MemberChannel {
     asLeader(leader -> leader.startFeedAt(start));
   }
 
-  void answered(WireFrame.Pong pong) {
+  void answered(PeerMessage.Pong pong) {
     links.answered(pong);
     services.crashes().heard(pong.incarnation(), pong.stuck());
     monitor.answered(pong);
@@ -454,7 +454,7 @@ final class Generation implements MemberChannel {
     if (!pathChecks.isDue(Timeouts.of(settings.membership(), roster.size()).silenceMillis())) {
       return;
     }
-    boolean hasAskedLeader = services.frameSender().takeHasAskedLeader();
+    boolean hasAskedLeader = services.peerSender().takeHasAskedLeader();
     if (leaderRole != null) {
       leaderRole.reconfigurator().awaitedMembers().stream()
           .filter(worker -> worker != self)
@@ -476,7 +476,7 @@ final class Generation implements MemberChannel {
     return Math.min(Math.max(shared, own), clock.now() - enteredAt);
   }
 
-  static HeldDelta heldFormOf(WireFrame.StandbyDelta copy) {
+  static HeldDelta heldFormOf(PeerMessage.StandbyDelta copy) {
     return new HeldDelta(copy.generation(), copy.number(), copy.partitions(), copy.chunks());
   }
 

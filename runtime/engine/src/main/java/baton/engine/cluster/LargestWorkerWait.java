@@ -2,7 +2,7 @@ package baton.engine.cluster;
 
 import baton.engine.cluster.control.LargestWorker;
 import baton.engine.cluster.control.Roster;
-import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.serving.Ordering;
 
 /**
  * Decides, on the leader, when the {@link LargestWorker} has gone for good, so that the calls which

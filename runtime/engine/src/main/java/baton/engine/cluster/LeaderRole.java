@@ -13,8 +13,8 @@ import baton.engine.cluster.membership.Reconfigurator;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineCoordinator;
 import baton.engine.cluster.scheduling.OrderProgress;
-import baton.engine.cluster.scheduling.Ordering;
-import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.serving.Ordering;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.SnapshotCoordinator;
 import baton.engine.cluster.storage.LossWatch;
@@ -24,10 +24,10 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
 final class LeaderRole {
   private final Settings settings;
   private final WorkerClock clock;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final MemberChannel channel;
   private final ControlLogWriter controlLog;
   private final Ordering ordering;
@@ -71,7 +71,7 @@ final class LeaderRole {
     settings = services.settings().current();
     clock = services.clock();
     Telemetry telemetry = services.telemetry();
-    frameSender = services.frameSender();
+    peerSender = services.peerSender();
     this.channel = channel;
     controlLog = initialState.controlLog();
     firstPosition = initialState.snapshot().position();
@@ -105,14 +105,12 @@ final class LeaderRole {
             settings.membership(),
             clock,
             telemetry,
-            frameSender,
+            peerSender,
             services.membership().joinBans(),
             initialState.roster());
     coverage =
         new StandbyCoverage(
-            frameSender,
-            channel.roster(),
-            () -> going && snapshotCoordinator.latest().number() > 0);
+            peerSender, channel.roster(), () -> going && snapshotCoordinator.latest().number() > 0);
     stragglerDetector =
         new StragglerDetector(
             settings.membership(),
@@ -151,12 +149,12 @@ final class LeaderRole {
     }
   }
 
-  void told(WireFrame.OnDisk answer) {
+  void told(PeerMessage.OnDisk answer) {
     reconfigurator.told(answer);
     coverage.told(answer);
   }
 
-  void warmed(WireFrame.WarmedUp report) {
+  void warmed(PeerMessage.WarmedUp report) {
     reconfigurator.warmed(report, snapshotCoordinator.latest());
     drainForPlan();
   }
@@ -255,9 +253,9 @@ final class LeaderRole {
   }
 
   private void handOver(Roster plan) {
-    frameSender.send(
+    peerSender.send(
         plan.member(BroadcastTree.LEADER),
-        new WireFrame.Handover(channel.roster().generation(), plan));
+        new PeerMessage.Handover(channel.roster().generation(), plan));
   }
 
   private void go() {

@@ -14,7 +14,7 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineView;
 import baton.engine.cluster.scheduling.Ready;
-import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.BaseWriter;
 import baton.engine.cluster.snapshot.DeltaWriter;

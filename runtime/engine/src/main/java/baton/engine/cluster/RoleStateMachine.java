@@ -15,7 +15,7 @@ import baton.engine.cluster.membership.WonClaim;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.wire.EarlyMessages;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.waits.PauseStage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,9 +24,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Moves a worker between its three roles, and routes incoming frames to the current one. It is an
- * outsider that is trying to join ({@code Joiner}), the winner of an election whose roster is not
- * yet committed ({@code LeaderElect}), or a member of a {@link Generation}.
+ * Moves a worker between its three roles, and routes incoming peer messages to the current one. It
+ * is an outsider that is trying to join ({@code Joiner}), the winner of an election whose roster is
+ * not yet committed ({@code LeaderElect}), or a member of a {@link Generation}.
  */
 final class RoleStateMachine implements FailoverHandler.Outcomes {
   private final WorkerServices services;
@@ -93,35 +93,38 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     }
   }
 
-  void receive(String from, WireFrame frame) {
+  void receive(String from, PeerMessage peerMessage) {
     if (hasRetired()) {
       return;
     }
-    switch (frame) {
-      case WireFrame.Deploy request when isIn(request.generation()) ->
+    switch (peerMessage) {
+      case PeerMessage.Deploy request when isIn(request.generation()) ->
           deployAskedFor(from, request);
-      case WireFrame.InGeneration inner when isIn(inner.generation()) -> generation.receive(inner);
-      case WireFrame.Ping ping
+      case PeerMessage.InGeneration inner when isIn(inner.generation()) ->
+          generation.receive(inner);
+      case PeerMessage.Ping ping
           when ping.generation() >= 0 && leaderElect == null && !isEarly(ping) ->
-          services.frameSender().send(from, new WireFrame.NotAMember(ping.generation(), ping.to()));
-      case WireFrame.StandbyDelta copy when mayWarmUpIn(copy.generation()) ->
+          services
+              .peerSender()
+              .send(from, new PeerMessage.NotAMember(ping.generation(), ping.to()));
+      case PeerMessage.StandbyDelta copy when mayWarmUpIn(copy.generation()) ->
           services.localStore().hold(Generation.heldFormOf(copy));
-      case WireFrame.Numbered early when membership.isNew(early.generation()) ->
+      case PeerMessage.Numbered early when membership.isNew(early.generation()) ->
           earlyMessages.keep(early);
-      case WireFrame.InGeneration _ -> {}
-      case WireFrame.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
-      case WireFrame.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
-      case WireFrame.EnterGeneration entry -> entered(entry);
-      case WireFrame.NewLeader(long itsGeneration, ClusterMember leader) ->
+      case PeerMessage.InGeneration _ -> {}
+      case PeerMessage.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
+      case PeerMessage.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
+      case PeerMessage.EnterGeneration entry -> entered(entry);
+      case PeerMessage.NewLeader(long itsGeneration, ClusterMember leader) ->
           follow(itsGeneration, leader);
-      case WireFrame.Join join -> joined(join);
-      case WireFrame.NotLeading(long itsGeneration) ->
+      case PeerMessage.Join join -> joined(join);
+      case PeerMessage.NotLeading(long itsGeneration) ->
           asOutsider(outsider -> outsider.notLeading(itsGeneration));
-      case WireFrame.WarmUp warm -> warm(from, warm);
-      case WireFrame.Fill fill -> services.localStore().receive(from, fill.message());
-      case WireFrame.FinishSearch question -> deployer.finishSearch(from, question);
-      case WireFrame.SearchReport report when leaderElect != null -> leaderElect.told(report);
-      case WireFrame.SearchReport _ -> {}
+      case PeerMessage.WarmUp warm -> warm(from, warm);
+      case PeerMessage.Fill fill -> services.localStore().receive(from, fill.message());
+      case PeerMessage.FinishSearch question -> deployer.finishSearch(from, question);
+      case PeerMessage.SearchReport report when leaderElect != null -> leaderElect.told(report);
+      case PeerMessage.SearchReport _ -> {}
     }
   }
 
@@ -146,7 +149,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.newJobs(),
             services.ports().log(),
             services.ports().platform()::secretRandom,
-            services.frameSender(),
+            services.peerSender(),
             services.localStore(),
             wonClaim,
             askedFor,
@@ -179,7 +182,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    * answered with a refusal. A parent's ping cannot, since it follows the roster on the same
    * connection.
    */
-  private boolean isEarly(WireFrame.Ping ping) {
+  private boolean isEarly(PeerMessage.Ping ping) {
     return membership.isNew(ping.generation()) && !ping.toChild();
   }
 
@@ -194,13 +197,13 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       if (roster.assignments().stream()
           .noneMatch(assignment -> assignment.member().address().equals(last.address()))) {
         services
-            .frameSender()
-            .send(last, new WireFrame.NewLeader(roster.generation(), services.self()));
+            .peerSender()
+            .send(last, new PeerMessage.NewLeader(roster.generation(), services.self()));
       }
     }
   }
 
-  private void entered(WireFrame.EnterGeneration entry) {
+  private void entered(PeerMessage.EnterGeneration entry) {
     Roster roster = entry.roster();
     if (membership.isNew(roster.generation())
         && roster.indexOf(services.self()) > BroadcastTree.LEADER) {
@@ -244,7 +247,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    * Handles a request to join. This worker may have won that generation without knowing it yet, so
    * it denies being the leader only when it is sure.
    */
-  private void joined(WireFrame.Join join) {
+  private void joined(PeerMessage.Join join) {
     if (leaderElect != null && leaderElect.generation() == join.generation()) {
       leaderElect.joined(join);
     } else if (isIn(join.generation())) {
@@ -254,8 +257,8 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     } else if (!membership.isNew(join.generation())
         || (joiner != null && joiner.declinesToLead())) {
       services
-          .frameSender()
-          .send(join.candidate().member(), new WireFrame.NotLeading(join.generation()));
+          .peerSender()
+          .send(join.candidate().member(), new PeerMessage.NotLeading(join.generation()));
     }
   }
 
@@ -263,7 +266,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     return joiner != null && membership.hasAcceptedLog() && membership.isNew(itsGeneration);
   }
 
-  private void warm(String leaderAddress, WireFrame.WarmUp warm) {
+  private void warm(String leaderAddress, PeerMessage.WarmUp warm) {
     if (isIn(warm.generation())) {
       generation.memberRole().awaitCode(warm.code());
       BitSet others = (BitSet) warm.partitions().clone();
@@ -284,18 +287,18 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     if (next.isPresent() && watermark >= 0) {
       long reached = Math.min(watermark, deployer.searchAhead(warm.code().hash(), warm.snapshot()));
       services
-          .frameSender()
+          .peerSender()
           .send(
               leaderAddress,
-              new WireFrame.WarmedUp(warm.generation(), warm.plan(), services.self(), reached));
+              new PeerMessage.WarmedUp(warm.generation(), warm.plan(), services.self(), reached));
     }
   }
 
   /** The leader of a deploy also leads the next generation, and must then know whom to ask. */
-  private void deployAskedFor(String from, WireFrame.Deploy request) {
+  private void deployAskedFor(String from, PeerMessage.Deploy request) {
     approvals.put(
         request.code().hash(),
-        new SwitchApproval(services.clock(), services.frameSender(), from, request));
+        new SwitchApproval(services.clock(), services.peerSender(), from, request));
     generation.receive(request);
   }
 
@@ -330,7 +333,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.newJobs(),
             services.ports().platform(),
             services.ports().log(),
-            services.frameSender(),
+            services.peerSender(),
             membership,
             services.localStore(),
             services.programCache(),

@@ -31,9 +31,9 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.PacketFrames;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PacketEncoding;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
@@ -46,8 +46,8 @@ import java.util.function.Supplier;
 
 /**
  * The engine's entry point: one worker as a state machine with no threads, clocks or I/O of its
- * own. The server, or the simulator, feeds it ticks, frames and clients' submissions, and provides
- * its {@code port}s.
+ * own. The server, or the simulator, feeds it ticks, peer messages and clients' submissions, and
+ * provides its {@code port}s.
  *
  * <p>One thread must call every method, run the events that jobs return, and take every callback.
  * If any of that throws, the process must stop.
@@ -58,7 +58,7 @@ public final class Worker {
   private final Telemetry telemetry;
   private final DeferredEvents deferred = new DeferredEvents();
   private final SettingsInForce settings;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final AdmissionQueue admission;
   private final LocalSnapshotStore localStore;
   private final ReplyGate replyGate;
@@ -81,7 +81,8 @@ public final class Worker {
     telemetry = new Telemetry(platform, ownSettings.process().delayMillis());
     settings = new SettingsInForce(ownSettings, ports.platform().heapBytes(), telemetry);
     Supplier<Jobs> newJobs = () -> new Jobs(clock, telemetry, platform);
-    frameSender = new FrameSender(self, deferred, platform, frame -> route(self.address(), frame));
+    peerSender =
+        new PeerSender(self, deferred, platform, peerMessage -> route(self.address(), peerMessage));
     admission = new AdmissionQueue(clock, telemetry, ownSettings.admission());
     localStore =
         new LocalSnapshotStore(
@@ -92,7 +93,7 @@ public final class Worker {
             ports.log(),
             ports.disk(),
             new FillLink(
-                (address, message) -> frameSender.send(address, new WireFrame.Fill(message)),
+                (address, message) -> peerSender.send(address, new PeerMessage.Fill(message)),
                 platform::secretRandom),
             this::progressed);
     replyGate = new ReplyGate(ownSettings, clock, telemetry, newJobs.get(), localStore.witness());
@@ -104,9 +105,9 @@ public final class Worker {
             newJobs,
             ports.log(),
             ports.programLoader(),
-            frameSender,
+            peerSender,
             this::passReadBarrier);
-    versionRaiser = new VersionRaiser(clock, frameSender);
+    versionRaiser = new VersionRaiser(clock, peerSender);
     MembershipState membership = new MembershipState(self, clock);
     WorkerServices services =
         new WorkerServices(
@@ -118,7 +119,7 @@ public final class Worker {
             deferred,
             newJobs,
             ports,
-            frameSender,
+            peerSender,
             admission,
             localStore,
             replyGate,
@@ -133,7 +134,9 @@ public final class Worker {
     leaveReminder = new Periodic(clock);
   }
 
-  /** Call it every {@link Settings#TICK_MILLIS}, in turn with the frames that have arrived. */
+  /**
+   * Call it every {@link Settings#TICK_MILLIS}, in turn with the peer messages that have arrived.
+   */
   public void tick() {
     clock.tick();
     admission.tick();
@@ -162,10 +165,10 @@ public final class Worker {
     } while (!deferred.isEmpty());
   }
 
-  public void receive(String fromAddress, byte[] frame) {
-    WireFrame decoded;
+  public void receive(String fromAddress, byte[] peerMessage) {
+    PeerMessage decoded;
     try {
-      decoded = PacketFrames.decode(frame);
+      decoded = PacketEncoding.decode(peerMessage);
     } catch (MalformedBytes e) {
       telemetry.notice(LifecycleEvent.BAD_FRAME, "from " + fromAddress + ": " + e.getMessage());
       return;
@@ -254,9 +257,9 @@ public final class Worker {
         .map(Generation::roster)
         .ifPresent(
             roster ->
-                frameSender.send(
+                peerSender.send(
                     roster.member(BroadcastTree.LEADER),
-                    new WireFrame.Purge(roster.generation(), number)));
+                    new PeerMessage.Purge(roster.generation(), number)));
   }
 
   /**
@@ -314,8 +317,8 @@ public final class Worker {
         : 0;
   }
 
-  private void route(String fromAddress, WireFrame frame) {
-    roles.receive(fromAddress, frame);
+  private void route(String fromAddress, PeerMessage peerMessage) {
+    roles.receive(fromAddress, peerMessage);
   }
 
   private void progressed() {
@@ -364,9 +367,9 @@ public final class Worker {
     } else if (generation.isPresent()
         && leaveReminder.isDue(settings.current().membership().heartbeatMillis())) {
       Roster roster = generation.get().roster();
-      frameSender.send(
+      peerSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Leave(roster.generation(), generation.get().self()));
+          new PeerMessage.Leave(roster.generation(), generation.get().self()));
     }
   }
 }

@@ -15,7 +15,7 @@ import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.function.Supplier;
 
 /**
@@ -32,7 +32,7 @@ record WorkerServices(
     DeferredEvents deferred,
     Supplier<Jobs> newJobs,
     WorkerPorts ports,
-    FrameSender frameSender,
+    PeerSender peerSender,
     AdmissionQueue admission,
     LocalSnapshotStore localStore,
     ReplyGate replyGate,

@@ -193,7 +193,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   @Override
-  public void wrote(ReplaySlot slot, int fromMark, int toMark) {
+  public void wrote(ReplaySlot slot, int fromSavepoint, int toSavepoint) {
     written.add(slot);
     if (!originals.containsKey(slot)) {
       originals.put(slot, slot.storedOrNull());
@@ -263,7 +263,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     // What it has allocated may now be part of an object.
     heldBytes += written.isEmpty() ? 0 : executor.usage().allocatedBytes();
     if (waiting != null && executor.needsOneStack(outcome)) {
-      executor.undo().revert(0, executor.undo().mark());
+      executor.undo().revert(0, executor.undo().savepoint());
       forgetRun();
       return proceed(); // All its objects are here now, so it will not wait again.
     }
@@ -287,7 +287,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
     if (hasCommitted) {
       written.forEach(slot -> writes.keep(batch, slot));
     } else {
-      undo.revert(0, undo.mark());
+      undo.revert(0, undo.savepoint());
     }
     forgetRun();
     scout.noteEnd();

@@ -148,7 +148,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
   }
 
   @Override
-  public void wrote(Copy copy, int fromMark, int toMark) {
+  public void wrote(Copy copy, int fromSavepoint, int toSavepoint) {
     written.add(copy);
   }
 
@@ -232,7 +232,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     if (outcome instanceof Outcome.Committed) {
       written.forEach(this::keepWrites);
     } else {
-      executor.undo().revert(0, executor.undo().mark());
+      executor.undo().revert(0, executor.undo().savepoint());
     }
     executor.undo().clear();
     written.clear();

@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /**
  * Guesses which objects a {@link ReplayHost} will need next, so that it does not wait a round trip
- * for each. It runs the next calls ahead on scratch copies and stand-ins, and throws the results
+ * for each. It runs the next calls ahead on scratch copies and placeholders, and throws the results
  * away. It looks further ahead the more use its last guesses were.
  */
 final class ReplayScout {
@@ -110,7 +110,7 @@ final class ReplayScout {
           continue;
         }
         guesser.runWhole(this, within(facts.apply(calls.get(i)), turnsLeft), calls.get(i).call());
-        guesser.undo().revert(0, guesser.undo().mark());
+        guesser.undo().revert(0, guesser.undo().savepoint());
         guesser.undo().clear();
         turnsLeft -= guesser.usage().turns();
         runAhead.finish(
@@ -143,7 +143,7 @@ final class ReplayScout {
         heldBytes += ValueSlot.memoryBytesOf(stored);
         return scratch.add(new ReplaySlot(type, key, stored));
       }
-      return runAhead.standIn(type, key, creates, scratch.size(), guesser);
+      return runAhead.placeholder(type, key, creates, scratch.size(), guesser);
     }
 
     @Override
@@ -152,6 +152,6 @@ final class ReplayScout {
     }
 
     @Override
-    public void wrote(ReplaySlot slot, int fromMark, int toMark) {}
+    public void wrote(ReplaySlot slot, int fromSavepoint, int toSavepoint) {}
   }
 }

@@ -5,7 +5,7 @@ import java.util.function.BiFunction;
 
 /**
  * Predicts a transaction's keys without using the network. When the transaction needs an object
- * that is on another worker, it is given a stand-in: a copy of another object of that class that
+ * that is on another worker, it is given a placeholder: a copy of another object of that class that
  * this worker has seen lately. So it finds all its remaining keys at once, instead of one after
  * another. Most keys do not depend on the values in those objects. Such a run is always undone, so
  * a wrong guess costs only a deferral.
@@ -25,7 +25,7 @@ public final class RunAhead<S extends ValueSlot> {
   private static final int MAX_STAND_IN_HEAP_BYTES = 256 << 10;
 
   /**
-   * A stand-in's references are not those of the real object, so they all get a key that begins
+   * A placeholder's references are not those of the real object, so they all get a key that begins
    * with this character, which Unicode never assigns. Nobody is asked for such an object.
    */
   private static final char UNKNOWN = '\uFFFF';
@@ -36,7 +36,7 @@ public final class RunAhead<S extends ValueSlot> {
   private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
 
   /**
-   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may
+   * A loop that searches for a key, free or taken, may never end among placeholders. So a run may
    * guess at this many objects, and at one more for each call that it makes meanwhile.
    */
   private static final int FIRST_GUESSES = 256;
@@ -49,7 +49,7 @@ public final class RunAhead<S extends ValueSlot> {
   private final BiFunction<EntityType, String, S> newSlot;
   private final byte[][][] samples;
   private final int[] sampleCounts;
-  private final SlotTable<S> standIns = new SlotTable<>();
+  private final SlotTable<S> placeholders = new SlotTable<>();
   private int turn;
   private int guessCount;
   private long callsAtFirstGuess;
@@ -75,7 +75,7 @@ public final class RunAhead<S extends ValueSlot> {
     return count == 0 ? null : samples[type.number()][Math.floorMod(turn++, count)];
   }
 
-  /** Whether the key came out of a stand-in, and so names nothing. */
+  /** Whether the key came out of a placeholder, and so names nothing. */
   public static boolean isUnknown(String key) {
     return !key.isEmpty() && key.charAt(0) == UNKNOWN;
   }
@@ -89,20 +89,20 @@ public final class RunAhead<S extends ValueSlot> {
    * With no sample, or after too many guesses, the object seems not to exist, which usually ends
    * the run. {@code realCount} is the number of real objects that the run has used so far.
    */
-  public S standIn(
+  public S placeholder(
       EntityType type, String key, boolean creates, int realCount, StepExecutor executor) {
-    if (!creates && standIns.find(type, key) == null && !mayGuess(realCount, executor)) {
+    if (!creates && placeholders.find(type, key) == null && !mayGuess(realCount, executor)) {
       return absent(type, key);
     }
-    S slot = standIns.findOrAdd(type, key, newSlot);
+    S slot = placeholders.findOrAdd(type, key, newSlot);
     if (!slot.hasValue()) {
 
       if (creates || sampleCounts[type.number()] == 0 || key.startsWith(LAST_KEY)) {
-        slot.standIn(null);
+        slot.holdPlaceholder(null);
       } else {
         byte[] sample = nextSample(type);
-        slot.standIn(
-            executor.decodeStandIn(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
+        slot.holdPlaceholder(
+            executor.decodePlaceholder(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
         if (slot.entity != null && executor.lastHeapBytes() > MAX_STAND_IN_HEAP_BYTES) {
           sampleCounts[type.number()] = 0;
         }
@@ -121,20 +121,20 @@ public final class RunAhead<S extends ValueSlot> {
 
   private S absent(EntityType type, String key) {
     S slot = newSlot.apply(type, key);
-    slot.standIn(null);
+    slot.holdPlaceholder(null);
     return slot;
   }
 
   /** Ends a run, and names the objects that it lacked, in the order that it came to them. */
   public void finish(Finding finding) {
-    for (int i = 0; i < standIns.size(); i++) {
-      S slot = standIns.get(i);
+    for (int i = 0; i < placeholders.size(); i++) {
+      S slot = placeholders.get(i);
       // The first is never the result of a guess, whatever its key looks like.
       if (i == 0 || !isUnknown(slot.key)) {
         finding.accept(slot.type, slot.key, slot.isChanged());
       }
     }
-    standIns.clear();
+    placeholders.clear();
     guessCount = 0;
   }
 }

@@ -23,8 +23,8 @@ public final class StepExecutor {
     /** Returns a slot that has a value, or null to make the transaction go on elsewhere. */
     S enter(EntityType type, String key, boolean creates);
 
-    /** The entries of the undo log between the two marks are changes to that slot. */
-    void wrote(S slot, int fromMark, int toMark);
+    /** The entries of the undo log between the two savepoints are changes to that slot. */
+    void wrote(S slot, int fromSavepoint, int toSavepoint);
 
     /** The transaction goes on in a slot that it entered before, maybe in an earlier visit. */
     default void returnedTo(S slot) {}
@@ -80,7 +80,7 @@ public final class StepExecutor {
   private Scope<ValueSlot> scope;
   private boolean ignoresGrowth;
   private ValueSlot current;
-  private int fromMark;
+  private int fromSavepoint;
   private CrashMarker marker = CrashMarker.NONE;
 
   // Of the visit in progress, or else the last.
@@ -237,8 +237,8 @@ public final class StepExecutor {
     return types.get(in.readBelow(types.size()));
   }
 
-  public Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
-    return runner.decodeStandIn(type, key, state, referenceKey);
+  public Entity decodePlaceholder(EntityType type, String key, byte[] state, String referenceKey) {
+    return runner.decodePlaceholder(type, key, state, referenceKey);
   }
 
   public void measureGrowth(ValueSlot slot) {
@@ -279,12 +279,12 @@ public final class StepExecutor {
     if (next == current) {
       return;
     }
-    int toMark = undo.mark();
-    if (current != null && toMark != fromMark) {
-      scope.wrote(current, fromMark, toMark);
+    int toSavepoint = undo.savepoint();
+    if (current != null && toSavepoint != fromSavepoint) {
+      scope.wrote(current, fromSavepoint, toSavepoint);
     }
     current = next;
-    fromMark = toMark;
+    fromSavepoint = toSavepoint;
   }
 
   private final class Tracker implements Host {

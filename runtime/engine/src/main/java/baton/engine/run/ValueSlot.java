@@ -140,7 +140,7 @@ public class ValueSlot extends Cell {
     return entity == null ? 0 : Math.clamp(runner.sizeBoundOf(entity), 0, Integer.MAX_VALUE / 4);
   }
 
-  public void standIn(Entity substitute) {
+  public void holdPlaceholder(Entity substitute) {
     entity = substitute;
     isDecoded = true;
   }

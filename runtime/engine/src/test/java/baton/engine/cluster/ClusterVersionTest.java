@@ -14,7 +14,7 @@ import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
+import baton.engine.cluster.wire.PeerSender;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -81,7 +81,7 @@ class ClusterVersionTest {
             MembershipSettings.DEFAULT,
             clock,
             new Telemetry(platform, 0),
-            new FrameSender(roster.member(0), new DeferredEvents(), platform, _ -> {}),
+            new PeerSender(roster.member(0), new DeferredEvents(), platform, _ -> {}),
             new JoinBans(clock),
             roster);
     for (int i = 0; i < 200; i++) {

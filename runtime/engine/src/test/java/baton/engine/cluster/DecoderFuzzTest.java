@@ -3,7 +3,6 @@ package baton.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.BatchPart;
-import baton.engine.cluster.async.AsyncControl;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
@@ -12,6 +11,7 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.StoredCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.serving.SchedulerControl;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.FillMessage;
@@ -21,7 +21,7 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.Message;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.state.Change;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
@@ -46,32 +46,32 @@ class DecoderFuzzTest {
       List.of(new SnapshotPart(PARTITIONS, Samples.BLOB_REF, 900));
 
   @Test
-  void frames() throws Exception {
-    WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000, 9, new byte[2]);
-    Stream<WireFrame> numbered =
+  void peerMessages() throws Exception {
+    PeerMessage.Ping ping = new PeerMessage.Ping(3, 1, 2, true, 40, 39, 500, 7_000, 9, new byte[2]);
+    Stream<PeerMessage> numbered =
         Stream.of(
                 new Message.Packet(1, new byte[20]),
                 new Message.Report(Message.Task.DELTA, 4, PARTS))
-            .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));
-    Stream<WireFrame> others =
+            .map(message -> new PeerMessage.Numbered(3, 1, 17, 500, message));
+    Stream<PeerMessage> others =
         Stream.of(
             ping,
-            new WireFrame.Pong(ping, 8, 250),
-            new WireFrame.Join(
+            new PeerMessage.Pong(ping, 8, 250),
+            new PeerMessage.Join(
                 3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
-            new WireFrame.Suspect(3, 1, List.of(0, 2), true, List.of(2)),
-            new WireFrame.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
-            new WireFrame.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),
-            new WireFrame.Fill(new FillMessage.Part(7, 8, 2, 3, 4, List.of(new byte[9]), true)),
-            new WireFrame.EnterGeneration(
+            new PeerMessage.Suspect(3, 1, List.of(0, 2), true, List.of(2)),
+            new PeerMessage.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
+            new PeerMessage.Fill(new FillMessage.Request(9, 7, PARTITIONS, 2)),
+            new PeerMessage.Fill(new FillMessage.Part(7, 8, 2, 3, 4, List.of(new byte[9]), true)),
+            new PeerMessage.EnterGeneration(
                 Samples.roster(3, 2),
                 new AgreedSettings(List.of(new AgreedSettings.Value("a", "1"))),
                 Snapshot.first(9, 3)));
     fuzz(
-        Stream.concat(numbered, others).map(WireFrame.CODEC::encode).toList(),
+        Stream.concat(numbered, others).map(PeerMessage.CODEC::encode).toList(),
         bytes -> {
           HeartbeatResponder.answer(Samples.member(0), bytes);
-          WireFrame.CODEC.decode(bytes);
+          PeerMessage.CODEC.decode(bytes);
         });
   }
 
@@ -83,38 +83,38 @@ class DecoderFuzzTest {
             new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250, 80, 3),
             new HealthReport.LogReachability(true, 0, 900),
             40);
-    Stream<WireFrame> numbered =
+    Stream<PeerMessage> numbered =
         Stream.of(new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))
-            .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));
-    Stream<WireFrame> others =
+            .map(message -> new PeerMessage.Numbered(3, 1, 17, 500, message));
+    Stream<PeerMessage> others =
         Stream.of(
-            new WireFrame.Relayed(
-                3, 2, 0, WireFrame.CODEC.encode(new WireFrame.RelayProbe(3, 1, 500))),
-            new WireFrame.RelayProbeReply(3, 1, 500, 17),
-            new WireFrame.HealthUpdate(
+            new PeerMessage.Relayed(
+                3, 2, 0, PeerMessage.CODEC.encode(new PeerMessage.RelayProbe(3, 1, 500))),
+            new PeerMessage.RelayProbeReply(3, 1, 500, 17),
+            new PeerMessage.HealthUpdate(
                 3,
                 1,
                 1_700_000_000_000L,
                 List.of(health),
                 List.of(new ClusterClock.Reading(2, 9))));
     fuzz(
-        Stream.concat(numbered, others).map(WireFrame.CODEC::encode).toList(),
-        WireFrame.CODEC::decode);
+        Stream.concat(numbered, others).map(PeerMessage.CODEC::encode).toList(),
+        PeerMessage.CODEC::decode);
   }
 
   @Test
   void schedulerMessages() throws Exception {
-    Stream<AsyncControl> messages =
+    Stream<SchedulerControl> messages =
         Stream.of(
-            new AsyncControl.Serve(
+            new SchedulerControl.Serve(
                 Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true, 9_000),
-            new AsyncControl.ReplayBatches(
+            new SchedulerControl.ReplayBatches(
                 List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
-            new AsyncControl.Replayed(9, 1_000, 5, 7, true, false),
-            new AsyncControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20),
-            new AsyncControl.Closed(
+            new SchedulerControl.Replayed(9, 1_000, 5, 7, true, false),
+            new SchedulerControl.Closed(5, List.of(3L), List.of(Samples.BLOB_REF), 7, 20),
+            new SchedulerControl.Closed(
                 5, List.of(), List.of(new Payload.InlinePayload(new byte[20])), 7, 20));
-    fuzz(messages.map(AsyncControl.CODEC::encode).toList(), AsyncControl.CODEC::decode);
+    fuzz(messages.map(SchedulerControl.CODEC::encode).toList(), SchedulerControl.CODEC::decode);
   }
 
   @Test

@@ -12,10 +12,10 @@ import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
+import baton.review.upgrade.CodeGraph.Kind;
+import baton.review.upgrade.CodeGraph.Ref;
+import baton.review.upgrade.SearchPlan;
 import baton.steps.program.Program;
-import baton.steps.upgrade.CodeGraph.Kind;
-import baton.steps.upgrade.CodeGraph.Ref;
-import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -92,7 +92,7 @@ class TrailingSearchTest {
                     method.getName().equals("resource")
                         ? Map.of(SearchPlan.RESOURCE, plan.toBytes()).get(arguments[0])
                         : reader);
-    return new StateSearch(log, next, next).allowsSwitchAt(0, latest);
+    return new StateSearch(log, next, () -> (Program.StateCheck) reader).allowsSwitchAt(0, latest);
   }
 
   /** It has one entity, and claims to be of that size. */

@@ -66,9 +66,9 @@ public final class ClusterAborts {
                     present.isEmpty() ? List.of(UNKNOWN_MEMBERS) : all.silentWorkers()));
   }
 
-  /** Returns false if the frame is neither a question about aborts nor an answer. */
-  public boolean receive(String fromAddress, byte[] frame) {
-    return query.receive(fromAddress, frame);
+  /** Returns false if the peer message is neither a question about aborts nor an answer. */
+  public boolean receive(String fromAddress, byte[] peerMessage) {
+    return query.receive(fromAddress, peerMessage);
   }
 
   private void respond(AbortFilter filter, Consumer<List<AbortGroup>> answer) {

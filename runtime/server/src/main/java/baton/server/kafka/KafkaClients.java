@@ -26,7 +26,7 @@ final class KafkaClients implements AutoCloseable {
    * A broker serves one request of a connection at a time, fsync and replication included. So a
    * manifest must not share one with the next batch, nor either with a snapshot.
    */
-  private record Lanes(KafkaAppender control, KafkaAppender input, KafkaAppender bulk) {
+  private record Appenders(KafkaAppender control, KafkaAppender input, KafkaAppender bulk) {
     List<KafkaAppender> all() {
       return List.of(control, input, bulk);
     }
@@ -39,8 +39,8 @@ final class KafkaClients implements AutoCloseable {
       new LinkedBlockingDeque<>(MAX_IDLE_READERS);
   private final Set<KafkaReader> busyReaders = ConcurrentHashMap.newKeySet();
   private final Patience patience = new Patience();
-  private final Lanes usual;
-  private final Lanes patient;
+  private final Appenders usual;
+  private final Appenders patient;
   private volatile boolean isLinkSlow;
   private volatile boolean closed;
 
@@ -49,9 +49,9 @@ final class KafkaClients implements AutoCloseable {
     this.replicas = replicas;
     this.settings = settings;
     this.late = late;
-    usual = lanes(ProducerProfile.URGENT, ProducerProfile.BULK, late);
+    usual = appenders(ProducerProfile.URGENT, ProducerProfile.BULK, late);
     patient =
-        lanes(
+        appenders(
             ProducerProfile.URGENT.patient(),
             ProducerProfile.BULK.patient(),
             () -> {
@@ -60,8 +60,8 @@ final class KafkaClients implements AutoCloseable {
             });
   }
 
-  private Lanes lanes(ProducerProfile urgent, ProducerProfile bulk, Runnable slow) {
-    return new Lanes(
+  private Appenders appenders(ProducerProfile urgent, ProducerProfile bulk, Runnable slow) {
+    return new Appenders(
         new KafkaAppender(settings, urgent, slow),
         new KafkaAppender(settings, urgent.lingering(), slow),
         new KafkaAppender(settings, bulk, slow));
@@ -72,10 +72,10 @@ final class KafkaClients implements AutoCloseable {
   }
 
   KafkaAppender appenderFor(int stream) {
-    Lanes lanes = patience.isNeeded() ? patient : usual;
+    Appenders appenders = patience.isNeeded() ? patient : usual;
     return stream == Streams.CONTROL
-        ? lanes.control()
-        : Streams.isReplayed(stream) ? lanes.input() : lanes.bulk();
+        ? appenders.control()
+        : Streams.isReplayed(stream) ? appenders.input() : appenders.bulk();
   }
 
   /** The usual ones. The others connect only if they are needed. */

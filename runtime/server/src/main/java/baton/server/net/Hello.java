@@ -10,9 +10,9 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The first frame on a connection: the address of the worker that made it, and proof that it can
- * read this cluster's log. That keeps out strays and other clusters. Only TLS keeps out someone who
- * can watch the network.
+ * The first peer message on a connection: the address of the worker that made it, and proof that it
+ * can read this cluster's log. That keeps out strays and other clusters. Only TLS keeps out someone
+ * who can watch the network.
  */
 record Hello(String from) {
   static final int MAX_BYTES = 512;
@@ -26,8 +26,8 @@ record Hello(String from) {
     return CODEC.encode(new Signed(from, proof(to, clusterKey)));
   }
 
-  static Hello decode(byte[] frame, String to, String clusterKey) {
-    Signed signed = CODEC.decode(frame);
+  static Hello decode(byte[] peerMessage, String to, String clusterKey) {
+    Signed signed = CODEC.decode(peerMessage);
     Hello hello = new Hello(signed.from());
     if (!MessageDigest.isEqual(signed.proof(), hello.proof(to, clusterKey))) {
       throw new MalformedBytes("it is no worker of this cluster");

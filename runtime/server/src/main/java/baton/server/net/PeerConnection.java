@@ -9,15 +9,15 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decodes the frames of one TCP connection between workers. An incoming one belongs to no {@link
- * PeerLink} until its {@link Hello} has been checked.
+ * Decodes the peer messages of one TCP connection between workers. An incoming one belongs to no
+ * {@link PeerLink} until its {@link Hello} has been checked.
  */
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final int HELLO_SECONDS = 20;
 
   private final PeerTransport transport;
-  private final FrameDecoder frames = new FrameDecoder();
+  private final PeerMessageDecoder peerMessages = new PeerMessageDecoder();
   private PeerLink link;
 
   /** {@code link} is null if the other side called. */
@@ -40,14 +40,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     while (context.channel().isOpen()) {
-      byte[] frame = frames.next(bytes, link == null ? Hello.MAX_BYTES : MAX_FRAME_BYTES);
-      if (frame == null) {
+      byte[] peerMessage =
+          peerMessages.next(bytes, link == null ? Hello.MAX_BYTES : MAX_FRAME_BYTES);
+      if (peerMessage == null) {
         return;
       } else if (link == null) {
-        link = transport.linkFor(context.channel(), frame);
+        link = transport.linkFor(context.channel(), peerMessage);
         link.calledOn(context.channel());
       } else {
-        link.received(context.channel(), frame);
+        link.received(context.channel(), peerMessage);
       }
     }
   }

@@ -12,7 +12,7 @@ import java.util.OptionalInt;
  */
 public record PeerIdentity(
     Address address, String clusterKey, Optional<PeerTls> tls, OptionalInt logUser) {
-  /** A worker listens on its address for frames, and on the next port for pings. */
+  /** A worker listens on its address for peer messages, and on the next port for pings. */
   public static final int PORT_COUNT = 2;
 
   public PeerIdentity(Address address, String clusterKey, Optional<PeerTls> tls) {

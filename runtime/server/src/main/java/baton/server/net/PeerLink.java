@@ -7,10 +7,10 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connection to one other worker, and the frames that wait for it to be made. Both directions
- * share it, so that TCP's acknowledgments ride on the answers. The worker with the lower address
- * makes it. The other connects only to send a {@link Hello} and close, which asks the first to
- * connect.
+ * The connection to one other worker, and the peer messages that wait for it to be made. Both
+ * directions share it, so that TCP's acknowledgments ride on the answers. The worker with the lower
+ * address makes it. The other connects only to send a {@link Hello} and close, which asks the first
+ * to connect.
  */
 final class PeerLink {
   private static final byte[] PROBE = {};
@@ -21,9 +21,9 @@ final class PeerLink {
   /** One attempt may time out just because this thread was busy. */
   private static final int FAILURES_UNTIL_UNREACHABLE = 2;
 
-  private record Waiting(byte[] frame, long sinceNanos) {
+  private record Waiting(byte[] peerMessage, long sinceNanos) {
     long sizeBytes() {
-      return (long) FrameDecoder.HEADER_BYTES + frame.length;
+      return (long) PeerMessageDecoder.HEADER_BYTES + peerMessage.length;
     }
   }
 
@@ -46,13 +46,13 @@ final class PeerLink {
     this.makesConnection = makesConnection;
   }
 
-  void send(byte[] frame) {
+  void send(byte[] peerMessage) {
     idleSweeps = 0;
     if (channel != null) {
-      write(frame);
+      write(peerMessage);
       return;
     }
-    Waiting next = new Waiting(frame, System.nanoTime());
+    Waiting next = new Waiting(peerMessage, System.nanoTime());
     while (!waiting.isEmpty()
         && next.sinceNanos - waiting.element().sinceNanos
             > Math.max(WANTED_NANOS, transport.maxWaitNanos())) {
@@ -80,12 +80,12 @@ final class PeerLink {
     }
   }
 
-  void received(Channel from, byte[] frame) {
+  void received(Channel from, byte[] peerMessage) {
     idleSweeps = 0;
     if (from == channel) {
       heardOnChannel = true;
-      if (frame.length > 0) {
-        transport.listener().received(peer, frame);
+      if (peerMessage.length > 0) {
+        transport.listener().received(peer, peerMessage);
       }
     }
   }
@@ -128,9 +128,10 @@ final class PeerLink {
     return true;
   }
 
-  private void write(byte[] frame) {
+  private void write(byte[] peerMessage) {
     if (channel.isWritable()) {
-      channel.writeAndFlush(FrameDecoder.encode(channel.alloc(), frame), channel.voidPromise());
+      channel.writeAndFlush(
+          PeerMessageDecoder.encode(channel.alloc(), peerMessage), channel.voidPromise());
     } else {
       channel.close();
     }
@@ -158,7 +159,7 @@ final class PeerLink {
       forgetFailures();
       Channel made = attempt.channel();
       ChannelFuture hello =
-          made.writeAndFlush(FrameDecoder.encode(made.alloc(), transport.hello(peer)));
+          made.writeAndFlush(PeerMessageDecoder.encode(made.alloc(), transport.hello(peer)));
       if (makesConnection) {
         adopt(made);
       } else {
@@ -185,7 +186,9 @@ final class PeerLink {
       previous.close();
     }
     waiting.forEach(
-        each -> next.write(FrameDecoder.encode(next.alloc(), each.frame), next.voidPromise()));
+        each ->
+            next.write(
+                PeerMessageDecoder.encode(next.alloc(), each.peerMessage), next.voidPromise()));
     next.flush();
     giveUp();
   }

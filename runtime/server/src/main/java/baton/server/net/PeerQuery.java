@@ -23,9 +23,9 @@ public final class PeerQuery<Q, T> {
   private static final long TIMEOUT_MILLIS = 2_000;
 
   /**
-   * The form of the frames.
+   * The form of the peer messages.
    *
-   * @param questionTag a magic number that begins a question, and no frame of the engine
+   * @param questionTag a magic number that begins a question, and no peer message of the engine
    * @param answerTag the same for an answer
    */
   public record Format<Q, T>(
@@ -66,21 +66,21 @@ public final class PeerQuery<Q, T> {
   public CompletableFuture<Answers<T>> ask(List<ClusterMember> members, Q question) {
     long number = numbers.incrementAndGet();
     ByteWriter out = new ByteWriter().writeLong(format.questionTag).writeLong(number);
-    byte[] frame = out.writeBytes(format.question.encode(question)).toByteArray();
+    byte[] peerMessage = out.writeBytes(format.question.encode(question)).toByteArray();
     Map<String, CompletableFuture<List<T>>> answersByName = new LinkedHashMap<>();
     for (ClusterMember member : members) {
       answersByName.put(member.name(), expect(new OpenQuery(number, member.address())));
-      send(member.address(), frame);
+      send(member.address(), peerMessage);
     }
     // The last answer comes on the thread that answers pings, which must not do the merging.
     return CompletableFuture.allOf(answersByName.values().toArray(CompletableFuture[]::new))
         .thenApplyAsync(_ -> merge(answersByName));
   }
 
-  /** Returns false if the frame is neither a question of this kind nor an answer to one. */
-  public boolean receive(String fromAddress, byte[] frame) {
-    ByteReader in = new ByteReader(frame);
-    long tag = frame.length < 2 * Long.BYTES ? 0 : in.readLong();
+  /** Returns false if the peer message is neither a question of this kind nor an answer to one. */
+  public boolean receive(String fromAddress, byte[] peerMessage) {
+    ByteReader in = new ByteReader(peerMessage);
+    long tag = peerMessage.length < 2 * Long.BYTES ? 0 : in.readLong();
     if (tag == format.questionTag) {
       long number = in.readLong();
       responder.respond(
@@ -107,11 +107,11 @@ public final class PeerQuery<Q, T> {
         .whenComplete((_, _) -> open.remove(query));
   }
 
-  private void send(String address, byte[] frame) {
+  private void send(String address, byte[] peerMessage) {
     if (address.equals(self.address())) {
-      receive(address, frame);
+      receive(address, peerMessage);
     } else {
-      sender.accept(address, frame);
+      sender.accept(address, peerMessage);
     }
   }
 

@@ -28,12 +28,12 @@ public final class PeerTransport {
   /** What may wait to be sent to all workers together. */
   private static final long BUDGET_BYTES = 2L * Sockets.MAX_UNSENT_BYTES;
 
-  /** Adding up all links for each frame would cost more than sending it. */
+  /** Adding up all links for each peer message would cost more than sending it. */
   private static final int CHECKS_IN_A_BUDGET = 256;
 
   /** Called on the event loop, perhaps from within {@link #send}. */
   public interface Listener {
-    void received(String fromAddress, byte[] frame);
+    void received(String fromAddress, byte[] peerMessage);
 
     /** Nothing listens at that address. */
     void refused(String address);
@@ -74,13 +74,13 @@ public final class PeerTransport {
         .bind(identity.address().plusPorts(portOffset).resolve());
   }
 
-  /** The frame must not be empty. */
-  public void send(String address, byte[] frame) {
+  /** The peer message must not be empty. */
+  public void send(String address, byte[] peerMessage) {
     if (address.equals(self)) {
-      listener.received(self, frame);
+      listener.received(self, peerMessage);
     } else {
-      linkTo(address).send(frame);
-      uncheckedBytes += frame.length;
+      linkTo(address).send(peerMessage);
+      uncheckedBytes += peerMessage.length;
       if (uncheckedBytes >= BUDGET_BYTES / CHECKS_IN_A_BUDGET) {
         uncheckedBytes = 0;
         keepWithinBudget();
@@ -95,7 +95,9 @@ public final class PeerTransport {
     }
   }
 
-  /** How long a frame may wait for its connection. A member would be suspected well before. */
+  /**
+   * How long a peer message may wait for its connection. A member would be suspected well before.
+   */
   long maxWaitNanos() {
     return TimeUnit.MILLISECONDS.toNanos(SILENCES_IN_A_WAIT * silenceMillis);
   }

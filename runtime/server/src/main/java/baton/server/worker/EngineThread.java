@@ -31,8 +31,8 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  * The thread that runs a {@link Worker}. It reads and writes the sockets to other workers itself,
  * so a hop costs one wake-up where a network thread would make it three.
  *
- * <p>The inbox is bounded at its sources: frames are read only after those before them have been
- * handled, jobs are few, and {@link WorkerBackend} counts what clients put in.
+ * <p>The inbox is bounded at its sources: peer messages are read only after those before them have
+ * been handled, jobs are few, and {@link WorkerBackend} counts what clients put in.
  */
 final class EngineThread {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.TICK_MILLIS);
@@ -91,7 +91,7 @@ final class EngineThread {
     return delays;
   }
 
-  /** Only on the engine thread: how long the frame at hand may have waited for it. */
+  /** Only on the engine thread: how long the peer message at hand may have waited for it. */
   long awayMillis() {
     return watchdog.awayMillis();
   }
@@ -154,7 +154,8 @@ final class EngineThread {
     long tickDueNanos = System.nanoTime();
     while (!end.isDone()) {
       pollSockets(tickDueNanos);
-      // Read before the events run, so that a tick never passes over frames that came before it.
+      // Read before the events run, so that a tick never passes over peer messages that came before
+      // it.
       long polledNanos = System.nanoTime();
       watchdog.leftSockets();
       drainInbox(worker);
@@ -188,7 +189,9 @@ final class EngineThread {
     }
   }
 
-  /** Takes all that was there, or frames would pile up on a worker that passes on a flood. */
+  /**
+   * Takes all that was there, or peer messages would pile up on a worker that passes on a flood.
+   */
   private void drainInbox(Worker worker) {
     int maxEvents = Math.max(inbox.size(), MAX_EVENTS_BETWEEN_FLUSHES);
     for (int done = 1;

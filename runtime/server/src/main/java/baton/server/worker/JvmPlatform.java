@@ -2,7 +2,7 @@ package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
 import baton.engine.batch.RequestAnswer;
-import baton.engine.cluster.port.CodecLane;
+import baton.engine.cluster.port.CodecThread;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.EffectReceivers;
@@ -10,7 +10,7 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
-import baton.engine.run.RehearsalLane;
+import baton.engine.run.HostKind;
 import baton.server.effects.Webhooks;
 import baton.server.memory.HeapPressure;
 import baton.server.spans.Spans;
@@ -43,9 +43,9 @@ final class JvmPlatform implements Platform {
   private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
   private final SleepMeter sleepMeter = SleepMeter.ofThisMachine();
   private final Executor jobs;
-  private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
-  private final Map<CodecLane, Executor> codecLanes = new EnumMap<>(CodecLane.class);
-  private final Executor replays = newLane("replay");
+  private final Map<HostKind, Executor> hostThreads = new EnumMap<>(HostKind.class);
+  private final Map<CodecThread, Executor> codecThreads = new EnumMap<>(CodecThread.class);
+  private final Executor replays = newSerialExecutor("replay");
   private final Schedstat hostTimes = new Schedstat();
   private final CrashMarkers markers;
   private final EffectReceivers receivers;
@@ -72,12 +72,12 @@ final class JvmPlatform implements Platform {
                 .daemon()
                 .uncaughtExceptionHandler((_, problem) -> engine.fail(problem))
                 .factory());
-    for (RehearsalLane lane : RehearsalLane.values()) {
-      lanes.put(lane, newLane("rehearsal"));
+    for (HostKind kind : HostKind.values()) {
+      hostThreads.put(kind, newSerialExecutor(kind == HostKind.FAST ? "host" : "slow-host"));
     }
-    lanes.get(RehearsalLane.PLAIN).execute(hostTimes::attach);
-    for (CodecLane lane : CodecLane.values()) {
-      codecLanes.put(lane, newLane("encoder"));
+    hostThreads.get(HostKind.FAST).execute(hostTimes::attach);
+    for (CodecThread thread : CodecThread.values()) {
+      codecThreads.put(thread, newSerialExecutor("encoder"));
     }
   }
 
@@ -86,8 +86,8 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
-  public void send(String address, byte[] frame) {
-    sender.accept(address, frame);
+  public void send(String address, byte[] peerMessage) {
+    sender.accept(address, peerMessage);
   }
 
   @Override
@@ -96,16 +96,17 @@ final class JvmPlatform implements Platform {
   }
 
   /**
-   * A lane has a few jobs at a time, and as many more for each generation that has ended meanwhile.
+   * A host's thread has a few jobs at a time, and as many more for each generation that has ended
+   * meanwhile.
    */
   @Override
-  public void rehearse(RehearsalLane lane, Job job) {
-    run(job, lanes.get(lane));
+  public void host(HostKind kind, Job job) {
+    run(job, hostThreads.get(kind));
   }
 
   @Override
-  public void convert(CodecLane lane, Job job) {
-    run(job, codecLanes.get(lane));
+  public void convert(CodecThread thread, Job job) {
+    run(job, codecThreads.get(thread));
   }
 
   @Override
@@ -114,7 +115,7 @@ final class JvmPlatform implements Platform {
   }
 
   /** Its thread starts with its first job. */
-  private Executor newLane(String name) {
+  private Executor newSerialExecutor(String name) {
     return Executors.newSingleThreadExecutor(task -> newRunnerThread(name, task));
   }
 

@@ -27,7 +27,10 @@ import java.util.stream.Collectors;
  * part.
  */
 final class LoadPoller {
-  /** Magic numbers that begin the query and its answer. No frame of the engine begins with them. */
+  /**
+   * Magic numbers that begin the query and its answer. No peer message of the engine begins with
+   * them.
+   */
   private static final long QUESTION = 0x3F79_6576_7275_73FFL;
 
   private static final long ANSWER = 0x2179_6576_7275_73FFL;
@@ -112,10 +115,10 @@ final class LoadPoller {
     return isRecent(received) ? received.report : null;
   }
 
-  /** Returns false if the frame is neither a query about load nor its answer. */
-  boolean receive(String fromAddress, byte[] frame) {
-    ByteReader in = new ByteReader(frame);
-    long kind = frame.length < Long.BYTES ? 0 : in.readLong();
+  /** Returns false if the peer message is neither a query about load nor its answer. */
+  boolean receive(String fromAddress, byte[] peerMessage) {
+    ByteReader in = new ByteReader(peerMessage);
+    long kind = peerMessage.length < Long.BYTES ? 0 : in.readLong();
     if (kind == QUESTION && status.get() != null) {
       send(fromAddress, answer(status.get()));
     } else if (kind == ANSWER) {
@@ -124,11 +127,11 @@ final class LoadPoller {
     return kind == QUESTION || kind == ANSWER;
   }
 
-  private void send(String address, byte[] frame) {
+  private void send(String address, byte[] peerMessage) {
     if (address.equals(self.address())) {
-      receive(address, frame);
+      receive(address, peerMessage);
     } else {
-      sender.accept(address, frame);
+      sender.accept(address, peerMessage);
     }
   }
 

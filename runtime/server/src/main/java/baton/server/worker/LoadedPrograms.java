@@ -2,12 +2,13 @@ package baton.server.worker;
 
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
-import baton.abi.run.Compatibility;
 import baton.engine.cluster.port.ProgramLoader;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.LastDeploy;
+import baton.review.upgrade.Review;
+import baton.review.upgrade.StoredFormCheck;
 import baton.steps.program.Program;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.LastDeploy;
-import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -44,5 +45,10 @@ final class LoadedPrograms implements ProgramLoader {
       byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
     JarLoader.requireRoomToDeploy(nextCode);
     return Compatibility.review(presentCode, nextCode, storedKinds, consent);
+  }
+
+  @Override
+  public Program.StateCheck newKeyCheck(Program present, Program next) {
+    return new StoredFormCheck(present, next);
   }
 }

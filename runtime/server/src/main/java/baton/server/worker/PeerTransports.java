@@ -15,10 +15,10 @@ import java.io.IOException;
 import java.util.function.BiConsumer;
 
 /**
- * This worker's two transports to the others. Every frame goes between the engine threads. A ping
- * is also sent to the next port, where a dedicated thread answers it, so that a busy engine thread
- * is not taken for a dead worker. No ping or pong goes to a worker whose first port cannot be
- * reached, or a cut of that port alone would pass for a busy thread.
+ * This worker's two transports to the others. Every peer message goes between the engine threads. A
+ * ping is also sent to the next port, where a dedicated thread answers it, so that a busy engine
+ * thread is not taken for a dead worker. No ping or pong goes to a worker whose first port cannot
+ * be reached, or a cut of that port alone would pass for a busy thread.
  */
 final class PeerTransports {
   private final EngineThread engine;
@@ -28,7 +28,7 @@ final class PeerTransports {
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("heartbeat", true), Sockets.ioHandler())
           .next();
-  private final PeerTransport frames;
+  private final PeerTransport peerMessages;
   private final PeerTransport heartbeat;
   private final LoadPoller loadPoller;
   private final ClusterAborts aborts;
@@ -44,10 +44,10 @@ final class PeerTransports {
     this.markers = markers;
     this.engine = engine;
     this.self = self;
-    frames = new PeerTransport(engine.sockets(), identity, 0, silenceMillis, new ToEngine());
+    peerMessages = new PeerTransport(engine.sockets(), identity, 0, silenceMillis, new ToEngine());
     heartbeat = new PeerTransport(heartbeatLoop, identity, 1, silenceMillis, new Answering());
     BiConsumer<String, byte[]> aside =
-        (address, frame) -> heartbeatLoop.execute(() -> heartbeat.send(address, frame));
+        (address, peerMessage) -> heartbeatLoop.execute(() -> heartbeat.send(address, peerMessage));
     loadPoller = new LoadPoller(engine::status, self, aside);
     collector = new PendingCollector(engine, self, aside);
     aborts = new ClusterAborts(self, engine::members, aside);
@@ -71,16 +71,17 @@ final class PeerTransports {
   }
 
   void listen() {
-    frames.listen().addListener(this::requireBound);
+    peerMessages.listen().addListener(this::requireBound);
     heartbeat.listen().addListener(this::requireBound).awaitUninterruptibly();
   }
 
   /** Only on the engine thread. */
-  void send(String address, byte[] frame) {
-    boolean isPing = HeartbeatResponder.isPing(frame);
-    frames.send(address, isPing ? HeartbeatResponder.withoutPadding(frame) : frame);
-    if (isPing && !frames.isUnreachable(address)) {
-      heartbeatLoop.execute(() -> heartbeat.send(address, frame));
+  void send(String address, byte[] peerMessage) {
+    boolean isPing = HeartbeatResponder.isPing(peerMessage);
+    peerMessages.send(
+        address, isPing ? HeartbeatResponder.withoutPadding(peerMessage) : peerMessage);
+    if (isPing && !peerMessages.isUnreachable(address)) {
+      heartbeatLoop.execute(() -> heartbeat.send(address, peerMessage));
     }
   }
 
@@ -95,8 +96,8 @@ final class PeerTransports {
 
   private class ToEngine implements PeerTransport.Listener {
     @Override
-    public void received(String fromAddress, byte[] frame) {
-      engine.post(worker -> worker.receive(fromAddress, frame));
+    public void received(String fromAddress, byte[] peerMessage) {
+      engine.post(worker -> worker.receive(fromAddress, peerMessage));
     }
 
     @Override
@@ -112,17 +113,17 @@ final class PeerTransports {
 
   private final class Answering extends ToEngine {
     @Override
-    public void received(String fromAddress, byte[] frame) {
-      if (loadPoller.receive(fromAddress, frame)
-          || traceContexts.receive(frame)
-          || aborts.receive(fromAddress, frame)
-          || collector.receive(fromAddress, frame)) {
+    public void received(String fromAddress, byte[] peerMessage) {
+      if (loadPoller.receive(fromAddress, peerMessage)
+          || traceContexts.receive(peerMessage)
+          || aborts.receive(fromAddress, peerMessage)
+          || collector.receive(fromAddress, peerMessage)) {
         return;
       }
-      byte[] answer = HeartbeatResponder.answer(self, frame, markers.stuck());
+      byte[] answer = HeartbeatResponder.answer(self, peerMessage, markers.stuck());
       if (answer == null) {
-        super.received(fromAddress, HeartbeatResponder.timed(frame, System.nanoTime()));
-      } else if (!frames.isUnreachable(fromAddress)) {
+        super.received(fromAddress, HeartbeatResponder.timed(peerMessage, System.nanoTime()));
+      } else if (!peerMessages.isUnreachable(fromAddress)) {
         heartbeat.send(fromAddress, answer);
       }
     }

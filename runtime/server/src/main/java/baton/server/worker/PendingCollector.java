@@ -88,9 +88,9 @@ final class PendingCollector {
                     all.silentWorkers()));
   }
 
-  /** Returns false if the frame is neither such a query nor its answer. */
-  boolean receive(String fromAddress, byte[] frame) {
-    return query.receive(fromAddress, frame);
+  /** Returns false if the peer message is neither such a query nor its answer. */
+  boolean receive(String fromAddress, byte[] peerMessage) {
+    return query.receive(fromAddress, peerMessage);
   }
 
   private static List<OverdueWork> oldest(List<Share> all, int limit) {

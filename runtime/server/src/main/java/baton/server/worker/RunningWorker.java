@@ -7,7 +7,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.server.aborts.AbortTracer;
 import baton.server.aborts.ClusterAborts;
 import baton.server.disk.HashDisk;
@@ -99,11 +99,14 @@ public final class RunningWorker {
     engine.start(() -> new Worker(self, parts.settings(), ports, codeVersions::changed));
   }
 
-  /** Does the slow class initialisation that a worker in a cluster needs for its first frames. */
+  /**
+   * Does the slow class initialisation that a worker in a cluster needs for its first peer
+   * messages.
+   */
   public static void preload() {
     Sockets.ioHandler();
     DefaultChannelId.newInstance();
-    WireFrame.CODEC.encode(new WireFrame.NotLeading(0));
+    PeerMessage.CODEC.encode(new PeerMessage.NotLeading(0));
   }
 
   public static RunningWorker inCluster(

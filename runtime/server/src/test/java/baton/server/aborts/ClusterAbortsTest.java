@@ -112,9 +112,9 @@ class ClusterAbortsTest {
         new ClusterAborts(
             self,
             () -> MEMBERS,
-            (address, frame) -> {
+            (address, peerMessage) -> {
               if (workers.containsKey(address)) {
-                workers.get(address).receive(self.address(), frame);
+                workers.get(address).receive(self.address(), peerMessage);
               }
             });
     workers.put(self.address(), worker);

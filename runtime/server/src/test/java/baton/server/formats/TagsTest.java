@@ -2,14 +2,14 @@ package baton.server.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.cluster.async.AsyncControl;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.serving.SchedulerControl;
 import baton.engine.cluster.storage.DeployStamp;
 import baton.engine.cluster.storage.DiskMetadata;
 import baton.engine.cluster.storage.HeldState;
 import baton.engine.cluster.storage.LossStamp;
 import baton.engine.cluster.storage.SnapshotIndex;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.server.aborts.AbortFilter;
 import baton.server.aborts.AbortGroup;
 import baton.server.backup.BackupRecord;
@@ -27,9 +27,9 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /**
- * Pins the number and the type of everything that is stored or sent, in {@code tags.txt}. A new
- * field adds a line. Once released, a line changes only if a name does. The line of a field that is
- * removed gets a {@code #} before it, so that its number is not used again.
+ * PermanentFreezes the number and the type of everything that is stored or sent, in {@code
+ * tags.txt}. A new field adds a line. Once released, a line changes only if a name does. The line
+ * of a field that is removed gets a {@code #} before it, so that its number is not used again.
  */
 class TagsTest {
   private static final Path PINNED = Path.of("src/test/resources/formats/tags.txt");
@@ -43,8 +43,8 @@ class TagsTest {
           HeldState.class,
           LossStamp.class,
           BackupRecord.class,
-          WireFrame.class,
-          AsyncControl.class,
+          PeerMessage.class,
+          SchedulerControl.class,
           AbortFilter.class,
           AbortGroup.class,
           hidden("net.Hello$Signed"),

@@ -65,8 +65,8 @@ class PeerTransportTest {
     }
 
     @Override
-    public void received(String fromAddress, byte[] frame) {
-      heard.add(fromAddress + " " + new String(frame, UTF_8));
+    public void received(String fromAddress, byte[] peerMessage) {
+      heard.add(fromAddress + " " + new String(peerMessage, UTF_8));
     }
 
     @Override
@@ -88,12 +88,12 @@ class PeerTransportTest {
   @Test
   void theFramesForAllAbsentPeersShareOneBudget() throws Exception {
     Party caller = new Party();
-    byte[] frame = new byte[1 << 20];
+    byte[] peerMessage = new byte[1 << 20];
     List<Address> absent = List.of(freeAddress(), freeAddress(), freeAddress(), freeAddress());
     Callable<Long> flood =
         () -> {
-          for (long bytes = 0; bytes < Sockets.MAX_UNSENT_BYTES; bytes += frame.length) {
-            absent.forEach(address -> caller.transport.send(address.toString(), frame));
+          for (long bytes = 0; bytes < Sockets.MAX_UNSENT_BYTES; bytes += peerMessage.length) {
+            absent.forEach(address -> caller.transport.send(address.toString(), peerMessage));
           }
           return caller.transport.unsentBytes();
         };
@@ -190,8 +190,10 @@ class PeerTransportTest {
     }
 
     for (int i = 0; i < 48; i++) {
-      String frame = b.heard.poll(30, TimeUnit.SECONDS);
-      assertThat(frame != null && frame.startsWith(a.address + " " + i + " ")).as("%d", i).isTrue();
+      String peerMessage = b.heard.poll(30, TimeUnit.SECONDS);
+      assertThat(peerMessage != null && peerMessage.startsWith(a.address + " " + i + " "))
+          .as("%d", i)
+          .isTrue();
     }
   }
 

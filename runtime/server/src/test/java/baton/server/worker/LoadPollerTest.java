@@ -30,9 +30,10 @@ class LoadPollerTest {
             deferrals,
             List.of());
     List<byte[]> questions = new ArrayList<>();
-    LoadPoller asking = new LoadPoller(() -> status, asker, (_, frame) -> questions.add(frame));
+    LoadPoller asking =
+        new LoadPoller(() -> status, asker, (_, peerMessage) -> questions.add(peerMessage));
     LoadPoller answering =
-        new LoadPoller(() -> status, other, (_, frame) -> asking.receive("b", frame));
+        new LoadPoller(() -> status, other, (_, peerMessage) -> asking.receive("b", peerMessage));
 
     asking.ask(List.of(other));
     answering.receive("a", questions.getFirst());

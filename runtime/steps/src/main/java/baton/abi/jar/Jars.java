@@ -14,6 +14,9 @@ public final class Jars {
   /** The inner jar in which a compiled one carries the class files that it was made from. */
   public static final String INPUT = "META-INF/baton/input.jar";
 
+  /** What a collection can call, for reviews. The jars of 0.2 lack this entry. */
+  public static final String CODE_GRAPH = "META-INF/baton/code-graph";
+
   private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   private Jars() {}

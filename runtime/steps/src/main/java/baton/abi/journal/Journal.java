@@ -264,7 +264,7 @@ public final class Journal implements Undo {
   }
 
   @Override
-  public int mark() {
+  public int savepoint() {
     return size;
   }
 

@@ -13,6 +13,7 @@ import baton.abi.codec.RetiredFields;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
+import baton.abi.jar.Jars;
 import baton.abi.jar.Loading;
 import baton.abi.jar.ProgramIndex;
 import baton.abi.journal.Restorable;
@@ -29,15 +30,9 @@ import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
+import baton.steps.program.DeployHistory;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
-import baton.steps.upgrade.CodeGraph;
-import baton.steps.upgrade.DeployHistory;
-import baton.steps.upgrade.EndedCaches;
-import baton.steps.upgrade.IdentityChanges;
-import baton.steps.upgrade.KeyCheck;
-import baton.steps.upgrade.LargeInitialValues;
-import baton.steps.upgrade.SearchPlan;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -88,7 +83,7 @@ public final class CompiledProgram implements Program {
   }
 
   /** The loader must have loaded no class yet. */
-  static CompiledProgram load(JarLoader loader, boolean isTracing) {
+  public static CompiledProgram load(JarLoader loader, boolean isTracing) {
     return FunctionCaptures.recording(() -> new CompiledProgram(loader, isTracing));
   }
 
@@ -111,7 +106,7 @@ public final class CompiledProgram implements Program {
           Loading.of(loader, () -> InitialiserWatch.initialise(index.classes(), this::initialise));
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
       TypeDictionary dictionary = TypeDictionary.fromBytes(loader.entry(TypeDictionary.RESOURCE));
-      Set<Class<?>> hashes = loader.entry(CodeGraph.RESOURCE) == null ? null : escapedHashes;
+      Set<Class<?>> hashes = loader.entry(Jars.CODE_GRAPH) == null ? null : escapedHashes;
       codecs =
           new CodecTable(
               classes, entityTypes, retired, dictionary, lazyConstants, hashes, compiler);
@@ -294,25 +289,21 @@ public final class CompiledProgram implements Program {
     return (typeName, key, state) -> reader.liveKindsIn(types.get(typeName), key, state);
   }
 
-  @Override
-  public StateCheck newKeyCheck(Program replaced) {
-    ProgramSandbox was = ((CompiledProgram) replaced).newSandbox();
-    ProgramSandbox now = newSandbox();
-    KeyCheck keys = new KeyCheck(was, now, SearchPlan.fromBytes(loader.entry(SearchPlan.RESOURCE)));
-    EndedCaches caches = new EndedCaches(was.codecs(), now.codecs());
-    IdentityChanges identities = new IdentityChanges(was.codecs(), now.codecs());
-    LargeInitialValues large =
-        LargeInitialValues.fromBytes(loader.entry(LargeInitialValues.RESOURCE));
-    return (type, key, state) ->
-        large
-            .obstacleIn(was, type, key, state)
-            .or(() -> keys.obstacleIn(type, key, state))
-            .or(() -> caches.obstacleIn(was, now, type, key, state))
-            .or(() -> identities.obstacleIn(now, type, key, state));
+  public Sandbox newSandbox() {
+    return new ProgramSandbox(this, typesByName());
   }
 
-  ProgramSandbox newSandbox() {
-    return new ProgramSandbox(this, typesByName());
+  /**
+   * Runs the application's code within the limits of one request. It has no host and no request, so
+   * it fails if it reaches for either.
+   */
+  public <T> T metered(Supplier<T> work) {
+    return inspect(
+        () -> {
+          Execution.current().journal.beginEpoch();
+          Execution.current().meter.begin(Limits.DEFAULT);
+          return work.get();
+        });
   }
 
   private Map<String, EntityType> typesByName() {
@@ -371,7 +362,7 @@ public final class CompiledProgram implements Program {
     return steps;
   }
 
-  CodecTable codecs() {
+  public CodecTable codecs() {
     return codecs;
   }
 

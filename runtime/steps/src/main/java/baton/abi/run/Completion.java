@@ -3,7 +3,7 @@ package baton.abi.run;
 import baton.Abort;
 import baton.NotFound;
 import baton.abi.values.Borrows;
-import baton.abi.values.Pins;
+import baton.abi.values.PermanentFreezes;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.UnreadableState;
@@ -11,8 +11,8 @@ import baton.steps.UnreadableState;
 /**
  * The last part of a transaction, after its workflow has ended. It may need more hops. It checks
  * that the entities among the arguments exist, if the workflow never called them ({@link
- * UnverifiedArguments}), and pins or thaws the borrowed objects whose copies were stored ({@link
- * Pins}). On the way it fills the caches that copies have filled.
+ * UnverifiedArguments}), and freezes for good or thaws the borrowed objects whose copies were
+ * stored ({@link PermanentFreezes}). On the way it fills the caches that copies have filled.
  */
 record Completion(Execution execution, Messages messages) {
   /** Returns the transaction's outcome, or the message that takes this one to the next worker. */
@@ -35,7 +35,7 @@ record Completion(Execution execution, Messages messages) {
     if (ending instanceof Outcome.Committed && whatIsUnfinished() instanceof String problem) {
       return withLog(OutcomeFrame.aborted(execution, execution.meter.unsupported(problem)));
     }
-    return withLog(ending instanceof Outcome.Committed ? pin(ending) : ending);
+    return withLog(ending instanceof Outcome.Committed ? freezeForGood(ending) : ending);
   }
 
   /** What would give a later request a wrong answer if this one committed, or null. */
@@ -62,10 +62,10 @@ record Completion(Execution execution, Messages messages) {
     };
   }
 
-  private Outcome pin(Outcome committed) {
-    Pins pins = execution.values.borrows.pins;
+  private Outcome freezeForGood(Outcome committed) {
+    PermanentFreezes freezes = execution.values.borrows.freezes;
     try {
-      if (!pins.settleHere(execution::reenter)) {
+      if (!freezes.settleHere(execution::reenter)) {
         return new Outcome.Stranded();
       }
     } catch (Abort abort) {
@@ -73,7 +73,7 @@ record Completion(Execution execution, Messages messages) {
     }
     if (execution.meter.pending() instanceof Abort abort) {
       return OutcomeFrame.aborted(execution, abort);
-    } else if (pins.foundOutdatedCopy()) {
+    } else if (freezes.foundOutdatedCopy()) {
       return OutcomeFrame.aborted(
           execution,
           execution.meter.unsupported(
@@ -81,7 +81,7 @@ record Completion(Execution execution, Messages messages) {
                   + " sender still held it, and the receiver has stored it."
                   + " Pass a copy, or change a copy"));
     }
-    int worker = pins.nextWorker();
+    int worker = freezes.nextWorker();
     return worker == Borrows.NOBODY
         ? committed
         : new Outcome.Return(worker, messages.ending(committed));

@@ -30,7 +30,7 @@ public final class Conditions {
     Journal journal = guard.execution.journal;
     journal.beginEpoch();
     journal.recordEveryAssignment();
-    guard.journalMark = journal.mark();
+    guard.journalMark = journal.savepoint();
     guard.isTesting = true;
   }
 
@@ -38,7 +38,9 @@ public final class Conditions {
     Conditions guard = Execution.current().conditions;
     Journal journal = guard.execution.journal;
     guard.writtenArrays =
-        journal.mark() > guard.journalMark ? journal.targetsSince(guard.journalMark) : Set.of();
+        journal.savepoint() > guard.journalMark
+            ? journal.targetsSince(guard.journalMark)
+            : Set.of();
     if (guard.writtenArrays.stream().anyMatch(written -> !written.getClass().isArray())) {
       throw guard.refusal();
     }

@@ -6,7 +6,6 @@ import baton.abi.codec.CodecTable;
 import baton.abi.codec.KindCensus;
 import baton.abi.values.Context;
 import baton.steps.Limits;
-import baton.steps.upgrade.Sandbox;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;

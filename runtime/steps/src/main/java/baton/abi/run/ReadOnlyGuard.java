@@ -23,7 +23,7 @@ final class ReadOnlyGuard {
 
   void beginVisit() {
     isOn = false;
-    checkedMark = execution.journal.mark();
+    checkedMark = execution.journal.savepoint();
   }
 
   /** A call with no ID was taken as a read, though a deploy may have changed its workflow since. */
@@ -43,9 +43,9 @@ final class ReadOnlyGuard {
 
   /** Call it whenever control leaves an entity or the workflow. */
   void leave(Entity current) {
-    if (isOn && execution.journal.mark() > checkedMark) {
+    if (isOn && execution.journal.savepoint() > checkedMark) {
       int fromMark = checkedMark;
-      checkedMark = execution.journal.mark();
+      checkedMark = execution.journal.savepoint();
       if (current != null && hasChanged(current, execution.journal.targetsSince(fromMark))) {
         refuseIfReading();
       }

@@ -407,7 +407,7 @@ final class StepRunner implements Runner {
   }
 
   @Override
-  public Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+  public Entity decodePlaceholder(EntityType type, String key, byte[] state, String referenceKey) {
     try {
       return decode(type, key, state, referenceKey);
     } catch (RuntimeException duplicateKeys) {

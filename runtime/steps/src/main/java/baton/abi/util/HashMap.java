@@ -202,7 +202,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         new Keys<>(this)
             .stream().mapToInt(isFree ? TableKeys::unchargedHashOf : TableKeys::hashOf).toArray();
     Journal journal = Barriers.journal();
-    int mark = journal.mark();
+    int mark = journal.savepoint();
     if (!isFree) {
       table.saveWhole(journal);
     }

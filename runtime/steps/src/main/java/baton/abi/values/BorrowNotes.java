@@ -169,13 +169,13 @@ public final class BorrowNotes {
     Journal journal = context.journal;
     journal.freeze(part, borrows.nameOf(number));
     journal.keepFrozen(part, 0);
-    journal.markInvisible(journal.mark() - 1);
+    journal.markInvisible(journal.savepoint() - 1);
   }
 
   private void add(Note note) {
     notes.add(note);
     index(note);
-    borrows.pins.doubt(); // Only a search finds the stored copies that lack this note.
+    borrows.freezes.doubt(); // Only a search finds the stored copies that lack this note.
     context.meter.allocate(NOTE_BYTES);
   }
 

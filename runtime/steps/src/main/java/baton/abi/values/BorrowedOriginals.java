@@ -10,13 +10,14 @@ import java.util.Set;
 /**
  * The originals of the objects that were borrowed from this worker's entities in one transaction.
  * Only copies leave the worker, so these stay with the transaction's parked frames. They are needed
- * to freeze them again when it comes back, and to pin them before it commits. See {@link Borrows}.
+ * to freeze them again when it comes back, and to freeze them for good before it commits. See
+ * {@link Borrows}.
  */
 public final class BorrowedOriginals {
   /**
    * The previous worker in the transaction's list of those that hold originals, or {@link
-   * Borrows#NOBODY}. Before the commit, the transaction follows this list to pin them. Null until
-   * something is borrowed from an entity on this worker.
+   * Borrows#NOBODY}. Before the commit, the transaction follows this list to freeze them for good.
+   * Null until something is borrowed from an entity on this worker.
    */
   Integer earlierWorker;
 
@@ -35,7 +36,7 @@ public final class BorrowedOriginals {
   Integer earlierHolder;
 
   /** When that list last led here. A message of another run may have made it a circle. */
-  Pins.Phase lastPhase;
+  PermanentFreezes.Phase lastPhase;
 
   /** These are null until they are needed, which in most transactions is never. */
   private NoteQueues noteQueues;

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  *
  * <ul>
  *   <li>An entity stores a copy. If the sharing then outlasts the transaction, the original is
- *       <em>pinned</em>: frozen permanently, just before the commit. See {@link Pins}.
+ *       frozen for good, just before the commit. See {@link PermanentFreezes}.
  *   <li>The owner changes a borrowed collection or plain object, which <em>revokes</em> the borrow.
  *       The copies are then <em>outdated</em>, and reading one aborts. So does a commit while an
  *       entity holds one.
@@ -44,7 +44,7 @@ public final class Borrows {
    */
   private static final int MOST_RUNS = 2_048;
 
-  public final Pins pins;
+  public final PermanentFreezes freezes;
   public final BorrowNotes notes;
 
   private final Context context;
@@ -73,7 +73,7 @@ public final class Borrows {
 
   Borrows(Context context) {
     this.context = context;
-    pins = new Pins(context, this);
+    freezes = new PermanentFreezes(context, this);
     notes = new BorrowNotes(context, this);
   }
 
@@ -95,7 +95,7 @@ public final class Borrows {
       count = 0;
       ownerBits = 0;
       newestWorker = NOBODY;
-      pins.clear();
+      freezes.clear();
       outdated.clear();
       notes.clear();
     }
@@ -106,9 +106,9 @@ public final class Borrows {
     out.writeUnsigned(count);
     if (count != 0) {
       out.writeLong(ownerBits).writeSigned(newestWorker);
-      pins.save(out);
+      freezes.save(out);
       outdated.write(out);
-      if (pins.isInDoubt()) {
+      if (freezes.isInDoubt()) {
         notes.save(out); // Every note raises the doubt.
       }
     }
@@ -119,9 +119,9 @@ public final class Borrows {
     if (count != 0) {
       ownerBits = in.readLong();
       newestWorker = (int) in.readSigned();
-      pins.restore(in);
+      freezes.restore(in);
       outdated.read(in);
-      if (pins.isInDoubt()) {
+      if (freezes.isInDoubt()) {
         notes.restore(in);
       }
     }
@@ -153,7 +153,7 @@ public final class Borrows {
 
   /**
    * Freezes an original until the end of this visit. It is frozen already only in a speculative
-   * run, where a later transaction may have pinned it meanwhile.
+   * run, where a later transaction may have frozen it for good meanwhile.
    */
   private void freeze(long number, Object value) {
     if (!MarkWord.isFrozen(MarkWord.of(value))) {
@@ -172,7 +172,7 @@ public final class Borrows {
     if (!SizeAccounting.canStore(value)) {
       MapEntry entry = (MapEntry) value;
       HasEntries map = mapOf(entry);
-      pins.borrowedEntry(entry, count);
+      freezes.borrowedEntry(entry, count);
       if (isBorrowed(MarkWord.of(map)) && !context.isLegacy() && notes.lendEntry(map, entry)) {
         return;
       }
@@ -227,14 +227,14 @@ public final class Borrows {
   /** Notes that a hash table may go by that name, and so must be built again if the key thaws. */
   public void noteFiledBy(long name) {
     if (isBorrowed(name)) {
-      pins.doubt();
+      freezes.doubt();
     }
   }
 
   /** Notes that something new, which may hold copies, has been frozen permanently. */
   void noteFrozenForGood() {
     if (count != 0) {
-      pins.doubt();
+      freezes.doubt();
     }
   }
 
@@ -330,7 +330,7 @@ public final class Borrows {
     return host.worker();
   }
 
-  /** The next worker that has originals and has yet to pin them, or {@link #NOBODY}. */
+  /** The next worker that has originals and has yet to freeze them for good, or {@link #NOBODY}. */
   int nextOwner() {
     return newestWorker;
   }
@@ -367,7 +367,7 @@ public final class Borrows {
   }
 
   /** Keeps one of the current entity's originals frozen after this transaction. */
-  void pin(Object original) {
+  void freezeForGood(Object original) {
     if (frozenNow.remove(original)) {
       context.journal.keepFrozen(original, thawedMarkOf(original));
     }

@@ -160,7 +160,7 @@ public final class CloneSources {
       journal.beginEpoch();
       journal.recordEveryAssignment();
     }
-    values.watch = new Watch(owner, number, inputs, journal.mark(), isInner, outer);
+    values.watch = new Watch(owner, number, inputs, journal.savepoint(), isInner, outer);
   }
 
   /** Null if the method has written something, or has outlasted its visit. */

@@ -120,7 +120,8 @@ final class SizeAccounting implements ObjectVisitor {
    */
   void storeAdditions() {
     if (!additions.values().isEmpty()) {
-      // Which objects a walk skips depends on the placement, so it is for Pins to refuse those.
+      // Which objects a walk skips depends on the placement, so it is for PermanentFreezes to
+      // refuse those.
       context.values.borrows.allowingOutdatedReads(this::walkAdditions);
     }
   }
@@ -186,13 +187,13 @@ final class SizeAccounting implements ObjectVisitor {
       joined.accept(value);
     }
     if (MarkWord.isFrozen(mark)) {
-      context.values.borrows.pins.added(value, mark, isCertain);
+      context.values.borrows.freezes.added(value, mark, isCertain);
       inDoubt |= isOwnLiveEntry(value);
     } else if (value.getClass().isArray()) {
       journal.arrays().forgetNewborn(value);
     } else if (canStore(value)) {
       MarkWord.setInState(value);
-      context.values.borrows.pins.addedWithEntries(value, isCertain);
+      context.values.borrows.freezes.addedWithEntries(value, isCertain);
       if (isCertain) {
         journal.uncertainMarks().confirm(value);
       } else {

@@ -141,7 +141,7 @@ final class ValueTransfer implements ObjectVisitor {
       context.values.borrows.borrow(value);
     } else if (value instanceof EntryMap<?, ?> map) {
       movedMaps.add(map.batonOwnerOfEntries());
-      context.values.borrows.pins.moved(map);
+      context.values.borrows.freezes.moved(map);
     }
     return true;
   }

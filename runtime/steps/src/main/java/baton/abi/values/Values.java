@@ -334,7 +334,7 @@ public final class Values {
         throw abort(problem, current + " would hold");
       }
     }
-    borrows.pins.leave();
+    borrows.freezes.leave();
   }
 
   /**

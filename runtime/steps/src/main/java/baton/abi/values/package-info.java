@@ -12,7 +12,7 @@
  *   <li>{@link baton.abi.values.Barriers} runs before each write.
  *   <li>{@code ValueTransfer} makes the copies, and decides what moves.
  *   <li>{@link baton.abi.values.Borrows} decides how long the rest stays frozen, and {@link
- *       baton.abi.values.Pins} what stays so for good.
+ *       baton.abi.values.PermanentFreezes} what stays so for good.
  *   <li>{@code SizeAccounting} holds each entity to its size limit.
  * </ul>
  */

@@ -124,14 +124,6 @@ public interface Program {
   }
 
   /**
-   * Finds the stored collections that work under the program which this one is to replace, and not
-   * under this one. The check throws if only this one cannot decode the state.
-   */
-  default StateCheck newKeyCheck(Program replaced) {
-    return (_, _, _) -> Optional.empty();
-  }
-
-  /**
    * The classes and constants that this program's runners have encoded into stored forms so far,
    * and the hash codes that have escaped, by numbers that later versions keep. Any thread may call
    * it.

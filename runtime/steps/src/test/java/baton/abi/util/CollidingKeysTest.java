@@ -55,7 +55,7 @@ class CollidingKeysTest {
     for (int round = 0; round < 500; round++) {
       scratch.journal.clear();
       edit(actual, random.nextLong(), random.nextInt(10) == 0 ? 600 : 10);
-      scratch.journal.revert(0, scratch.journal.mark());
+      scratch.journal.revert(0, scratch.journal.savepoint());
       actual = random.nextInt(8) == 0 ? scratch.copy(actual) : actual;
 
       long seed = random.nextLong();

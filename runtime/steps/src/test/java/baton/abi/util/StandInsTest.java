@@ -92,7 +92,7 @@ class StandInsTest {
         RandomCalls.transcript(actual, pair.api, random.nextLong(), count, pair.usesEnums());
         scratch.journal.beginEpoch();
       }
-      scratch.journal.revert(0, scratch.journal.mark());
+      scratch.journal.revert(0, scratch.journal.savepoint());
       assertThat(scratch.encode(actual)).isEqualTo(before);
       actual = random.nextInt(4) == 0 ? scratch.copy(actual) : actual;
 
@@ -161,7 +161,7 @@ class StandInsTest {
     map.put(2, 5);
     assertThatThrownBy(elements::next).isInstanceOf(ConcurrentModificationException.class);
     assertThatThrownBy(keys::next).isInstanceOf(ConcurrentModificationException.class);
-    scratch.journal.revert(0, scratch.journal.mark());
+    scratch.journal.revert(0, scratch.journal.savepoint());
 
     assertThat(elements).toIterable().containsExactly(2, 3);
     assertThat(keys).toIterable().containsExactly(2, 3);
@@ -175,19 +175,19 @@ class StandInsTest {
       list.add(i);
       map.put(i, i);
     }
-    assertThat(scratch.journal.mark()).as("entries for newborn collections").isZero();
+    assertThat(scratch.journal.savepoint()).as("entries for newborn collections").isZero();
 
     scratch.journal.clear();
     list.set(7, -1);
     map.remove(7);
-    assertThat(scratch.journal.mark()).isEqualTo(2);
+    assertThat(scratch.journal.savepoint()).isEqualTo(2);
 
     for (int i = 0; i < 1_000_000; i++) {
       list.set(7, i);
       map.put(8, i);
     }
-    assertThat(scratch.journal.mark()).isLessThan(101_000);
-    scratch.journal.revert(0, scratch.journal.mark());
+    assertThat(scratch.journal.savepoint()).isLessThan(101_000);
+    scratch.journal.revert(0, scratch.journal.savepoint());
     assertThat(List.of(list.get(7), map.get(7), map.get(8))).containsExactly(7, 7, 8);
   }
 }

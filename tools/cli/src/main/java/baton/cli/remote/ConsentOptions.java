@@ -1,6 +1,6 @@
 package baton.cli.remote;
 
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.upgrade.AcceptedLosses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

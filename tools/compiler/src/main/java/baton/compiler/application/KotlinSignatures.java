@@ -1,6 +1,6 @@
 package baton.compiler.application;
 
-import baton.steps.kotlin.KotlinMetadata;
+import baton.review.kotlin.KotlinMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

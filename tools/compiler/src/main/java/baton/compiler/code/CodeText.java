@@ -1,6 +1,6 @@
 package baton.compiler.code;
 
-import baton.steps.upgrade.StoredCode.Body;
+import baton.review.upgrade.StoredCode.Body;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

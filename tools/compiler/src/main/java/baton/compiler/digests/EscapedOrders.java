@@ -6,7 +6,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
-import baton.steps.upgrade.CodeGraph;
+import baton.review.upgrade.CodeGraph;
 import java.util.*;
 import java.util.stream.Stream;
 import org.objectweb.asm.tree.*;

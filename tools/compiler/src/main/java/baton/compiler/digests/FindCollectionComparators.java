@@ -5,7 +5,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.lower.LowerLambdas;
-import baton.steps.upgrade.CollectionComparators;
+import baton.review.upgrade.CollectionComparators;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

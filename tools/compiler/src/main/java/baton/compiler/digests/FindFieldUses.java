@@ -4,7 +4,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
-import baton.steps.upgrade.FieldUses;
+import baton.review.upgrade.FieldUses;
 import java.util.HashSet;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;

@@ -18,7 +18,7 @@ import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.ReachingDefinitions;
 import baton.compiler.code.Slot;
-import baton.steps.upgrade.IndexUse;
+import baton.review.upgrade.IndexUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

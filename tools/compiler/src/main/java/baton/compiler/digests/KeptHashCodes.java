@@ -6,7 +6,7 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
-import baton.steps.upgrade.CodeGraph;
+import baton.review.upgrade.CodeGraph;
 import java.util.*;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;

@@ -12,7 +12,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.compiler.application.Hierarchy;
-import baton.steps.upgrade.FieldUses;
+import baton.review.upgrade.FieldUses;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
-import baton.steps.upgrade.CodeGraph.Kind;
-import baton.steps.upgrade.CodeGraph.Ref;
+import baton.review.upgrade.CodeGraph.Kind;
+import baton.review.upgrade.CodeGraph.Ref;
 import java.util.*;
 import org.objectweb.asm.tree.*;
 

@@ -5,7 +5,7 @@ import baton.compiler.application.Method;
 import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
-import baton.steps.upgrade.InferredType;
+import baton.review.upgrade.InferredType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

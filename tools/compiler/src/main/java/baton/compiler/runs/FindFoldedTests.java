@@ -8,7 +8,7 @@ import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.ReachingDefinitions;
-import baton.steps.upgrade.FoldedTests;
+import baton.review.upgrade.FoldedTests;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

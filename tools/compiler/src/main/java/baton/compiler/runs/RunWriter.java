@@ -25,7 +25,7 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
-import baton.steps.upgrade.Literals.Literal;
+import baton.review.upgrade.Literals.Literal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

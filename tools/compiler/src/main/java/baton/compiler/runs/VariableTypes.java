@@ -12,7 +12,7 @@ import baton.compiler.runs.WaitingMethod.Call;
 import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
-import baton.steps.upgrade.InferredType;
+import baton.review.upgrade.InferredType;
 import java.lang.classfile.Signature;
 import java.util.ArrayList;
 import java.util.Collections;

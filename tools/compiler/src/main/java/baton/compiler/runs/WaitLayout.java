@@ -3,8 +3,8 @@ package baton.compiler.runs;
 import baton.compiler.application.Method;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
+import baton.review.upgrade.Literals.Literal;
 import baton.steps.calls.WaitName;
-import baton.steps.upgrade.Literals.Literal;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package baton.compiler.runs;
 
 import baton.compiler.application.Method;
-import baton.steps.upgrade.Literals.Literal;
+import baton.review.upgrade.Literals.Literal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -4,7 +4,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
-import baton.steps.upgrade.FieldUses;
+import baton.review.upgrade.FieldUses;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;

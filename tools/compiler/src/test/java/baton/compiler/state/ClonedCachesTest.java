@@ -3,7 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.upgrade.AcceptedLosses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -2,11 +2,11 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -4,14 +4,15 @@ import baton.abi.EntityType;
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.Jars;
-import baton.abi.run.Compatibility;
 import baton.compiler.diagnostics.CompileFailed;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
+import baton.review.upgrade.StoredFormCheck;
 import baton.steps.PendingEffect;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -159,7 +160,7 @@ final class Deploys {
     earlier.forEach(version -> obstacles.addAll(Compatibility.checkEarlier(version, next)));
     hasSearched = obstacles.isEmpty() && !review.search().isEmpty();
     if (hasSearched) {
-      Program.StateCheck keys = next.newKeyCheck(present);
+      Program.StateCheck keys = new StoredFormCheck(present, next);
       Program.KindReader reader = next.newLiveKindReader();
       state.forEach(
           (entity, bytes) -> {

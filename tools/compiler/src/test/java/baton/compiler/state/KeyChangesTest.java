@@ -2,7 +2,7 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.steps.upgrade.CodeGraph;
+import baton.review.upgrade.CodeGraph;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

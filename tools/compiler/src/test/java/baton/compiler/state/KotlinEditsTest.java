@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import baton.compiler.state.EditMatrix.Cell;
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.upgrade.AcceptedLosses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

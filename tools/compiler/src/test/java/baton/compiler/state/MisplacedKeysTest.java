@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.abi.run.Compatibility;
-import baton.steps.differential.MisplacedKeys;
+import baton.review.Compatibility;
+import baton.review.differential.MisplacedKeys;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.BitSet;

@@ -2,11 +2,11 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.CompileFailed;
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -59,7 +59,7 @@ final class OneWorker implements Host {
   String run(byte[] call) {
     Facts facts = new Facts(++position, 0, 1, 2, limits);
     Outcome outcome = runner.start(runner.newParking(), facts, requestId, call);
-    entries = runner.undo().mark();
+    entries = runner.undo().savepoint();
     if (outcome instanceof Outcome.Aborted) {
       runner.undo().revert(0, entries);
     }

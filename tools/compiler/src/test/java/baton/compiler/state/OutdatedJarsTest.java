@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.application.CarriedInput;
 import baton.compiler.application.ClassPath;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.StoredCode;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.StoredCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
-import baton.steps.upgrade.CodeGraph;
+import baton.review.upgrade.CodeGraph;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;

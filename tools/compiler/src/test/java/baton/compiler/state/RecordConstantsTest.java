@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.upgrade.AcceptedLosses;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

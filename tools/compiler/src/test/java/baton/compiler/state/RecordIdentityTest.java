@@ -2,7 +2,7 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
+import baton.review.Compatibility;
 import baton.steps.run.Programs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

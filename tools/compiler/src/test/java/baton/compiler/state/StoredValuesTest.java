@@ -3,12 +3,12 @@ package baton.compiler.state;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.review.Compatibility;
+import baton.review.upgrade.StoredCode;
 import baton.steps.program.Program;
-import baton.steps.upgrade.StoredCode;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -2,10 +2,10 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

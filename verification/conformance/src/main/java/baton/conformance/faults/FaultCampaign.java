@@ -4,10 +4,10 @@ import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
 import baton.engine.settings.SettingsTable;
-import baton.simulator.async.RandomAsyncTuning;
 import baton.simulator.cluster.FaultSimulation;
 import baton.simulator.cluster.LastingFault;
 import baton.simulator.cluster.LastingFaultSimulation;
+import baton.simulator.scheduler.RandomSchedulerTuning;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -167,7 +167,7 @@ public final class FaultCampaign implements Callable<Integer> {
             simulation.leaveRoomForLargeEntities();
           }
           if (eager) {
-            simulation.makeEager(random -> SettingsTable.all(RandomAsyncTuning.next(random)));
+            simulation.makeEager(random -> SettingsTable.all(RandomSchedulerTuning.next(random)));
           }
           Map<String, Long> counters = simulation.run();
           // Raising a budget restarts every worker, which could hide a hang, so it must be rare.

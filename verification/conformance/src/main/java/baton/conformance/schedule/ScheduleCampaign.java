@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs an {@link AsyncSeededRun} for each of many seeds. */
+/** Runs an {@link SchedulerSeededRun} for each of many seeds. */
 @Command(
     name = "schedule",
     description = "Compares the scheduler with the serial run, on 1 to 64 simulated workers.")
@@ -74,31 +74,31 @@ public final class ScheduleCampaign implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
   private boolean isTracing;
 
-  private AsyncCampaign asyncCampaign() {
+  private SchedulerCampaign asyncCampaign() {
     return Stream.of(
-            Map.entry(isStorm, AsyncCampaign.STORM),
-            Map.entry(hasSizes, AsyncCampaign.SIZES),
-            Map.entry(hasPatterns, AsyncCampaign.PATTERNS),
-            Map.entry(hasReads, AsyncCampaign.READS),
-            Map.entry(hasCallbacks, AsyncCampaign.CALLBACKS),
-            Map.entry(hasRuns, AsyncCampaign.RUNS),
-            Map.entry(hasIndexes, AsyncCampaign.INDEXES),
-            Map.entry(hasPending, AsyncCampaign.PENDING),
-            Map.entry(hasRaces, AsyncCampaign.RACES),
-            Map.entry(hasReceipts, AsyncCampaign.RECEIPTS),
-            Map.entry(isSteady, AsyncCampaign.STEADY))
+            Map.entry(isStorm, SchedulerCampaign.STORM),
+            Map.entry(hasSizes, SchedulerCampaign.SIZES),
+            Map.entry(hasPatterns, SchedulerCampaign.PATTERNS),
+            Map.entry(hasReads, SchedulerCampaign.READS),
+            Map.entry(hasCallbacks, SchedulerCampaign.CALLBACKS),
+            Map.entry(hasRuns, SchedulerCampaign.RUNS),
+            Map.entry(hasIndexes, SchedulerCampaign.INDEXES),
+            Map.entry(hasPending, SchedulerCampaign.PENDING),
+            Map.entry(hasRaces, SchedulerCampaign.RACES),
+            Map.entry(hasReceipts, SchedulerCampaign.RECEIPTS),
+            Map.entry(isSteady, SchedulerCampaign.STEADY))
         .filter(Map.Entry::getKey)
         .map(Map.Entry::getValue)
         .findFirst()
-        .orElse(AsyncCampaign.MIXED);
+        .orElse(SchedulerCampaign.MIXED);
   }
 
   @Override
   public Integer call() {
     Consumer<String> trace = isTracing ? System.out::println : null;
-    AsyncCampaign campaign = asyncCampaign();
+    SchedulerCampaign campaign = asyncCampaign();
     String flag =
-        campaign == AsyncCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);
+        campaign == SchedulerCampaign.MIXED ? "" : " --" + campaign.name().toLowerCase(Locale.ROOT);
     return seeds
         .run(seed -> isAimed ? campaign.runAimed(seed, trace) : campaign.run(seed, trace))
         .print(

@@ -4,7 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.simulator.async.AsyncSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.PendingEffect;
@@ -74,22 +74,22 @@ public final class SerialRun {
   }
 
   /** Runs the calls that the next batch logged, and checks every answer that it gave. */
-  public void check(AsyncSimulator.Result result) {
+  public void check(SchedulerSimulator.Result result) {
     run(result);
     checkPositions(result);
   }
 
   /** Only runs the calls that the next batch logged, for a caller that wants the state. */
-  public void follow(AsyncSimulator.Logged logged) {
-    run(new AsyncSimulator.Result(logged, List.of()));
+  public void follow(SchedulerSimulator.Logged logged) {
+    run(new SchedulerSimulator.Result(logged, List.of()));
   }
 
-  private void run(AsyncSimulator.Result result) {
+  private void run(SchedulerSimulator.Result result) {
     Batch batch = result.logged().batch();
     require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
     timeMillis = batch.timeMillis();
-    Deque<AsyncSimulator.Answer> reads = readsInOrder(result);
+    Deque<SchedulerSimulator.Answer> reads = readsInOrder(result);
     for (BatchPart.LoggedCall logged : result.logged().callsInOrder()) {
       require(!logged.call().isRead(), "a read was logged");
       checkReadsBefore(logged.position(), reads, batch);
@@ -123,7 +123,7 @@ public final class SerialRun {
     return call instanceof InternalCall.Wake && oracle.isRun(call.entity());
   }
 
-  private static Deque<AsyncSimulator.Answer> readsInOrder(AsyncSimulator.Result result) {
+  private static Deque<SchedulerSimulator.Answer> readsInOrder(SchedulerSimulator.Result result) {
     return result.answers().stream()
         .filter(answer -> answer.submission().isRead())
         .sorted(Comparator.comparingLong(answer -> answer.reply().position()))
@@ -131,9 +131,9 @@ public final class SerialRun {
   }
 
   /** All that was acknowledged before a read was sent lies in earlier batches. */
-  private void checkReadsBefore(long end, Deque<AsyncSimulator.Answer> reads, Batch batch) {
+  private void checkReadsBefore(long end, Deque<SchedulerSimulator.Answer> reads, Batch batch) {
     while (!reads.isEmpty() && reads.peek().reply().position() < end) {
-      AsyncSimulator.Answer answer = reads.remove();
+      SchedulerSimulator.Answer answer = reads.remove();
       SubmissionReply reply = answer.reply();
       Call call = sent.get(new Sent((Submission.Call) answer.submission()));
       require(reply.position() >= batch.firstPosition() - 1, call + " is as of an earlier batch");
@@ -162,16 +162,16 @@ public final class SerialRun {
    * A call that took effect is answered by the same batch. A refusal or an empty look-up has a
    * position of its own in that batch, without which it could claim to precede anything.
    */
-  private static void checkPositions(AsyncSimulator.Result result) {
+  private static void checkPositions(SchedulerSimulator.Result result) {
     Batch batch = result.logged().batch();
     Set<Long> taken = new HashSet<>();
     Set<Long> answered = new HashSet<>();
     result.logged().callsInOrder().forEach(logged -> taken.add(logged.position()));
-    List<AsyncSimulator.Answer> replied =
+    List<SchedulerSimulator.Answer> replied =
         result.answers().stream().filter(answer -> answer.reply() != null).toList();
     replied.forEach(answer -> answered.add(answer.reply().position()));
     require(answered.containsAll(taken), "a call was logged, but not answered");
-    for (AsyncSimulator.Answer answer : replied) {
+    for (SchedulerSimulator.Answer answer : replied) {
       SubmissionReply reply = answer.reply();
       if (reply.status() == SubmissionReply.Status.UNKNOWN
           || reply.status() == SubmissionReply.Status.CONFLICT) {
@@ -185,7 +185,7 @@ public final class SerialRun {
     }
   }
 
-  private void check(AsyncSimulator.Answer answer) {
+  private void check(SchedulerSimulator.Answer answer) {
     SubmissionReply reply = answer.reply();
     require(reply != null, answer.submission().name() + " was refused");
     switch (answer.submission()) {

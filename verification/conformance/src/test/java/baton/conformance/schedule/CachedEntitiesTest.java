@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ class CachedEntitiesTest {
               }
               """));
 
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   /** Alone it runs on a host. With a second worker it could stand after one visit. */
@@ -186,13 +186,13 @@ class CachedEntitiesTest {
 
   private void start(Program program, Placement placement, Tuning tuning) {
     cluster =
-        new AsyncSimulator(
+        new SchedulerSimulator(
             program,
             placement,
             tuning,
             new HashMap<>(),
             new SplittableRandom(1),
-            new AsyncSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 

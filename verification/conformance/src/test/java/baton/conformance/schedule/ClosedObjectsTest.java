@@ -6,8 +6,8 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Outcome;
 import baton.steps.program.Program;
 import baton.testkit.Call;
@@ -64,14 +64,14 @@ class ClosedObjectsTest {
   @ParameterizedTest
   @CsvSource({"look, change", "rework, change", "changeLater, look", "changeLater, rework"})
   void neitherSeesTheOther(String first, String second) {
-    AsyncSimulator cluster =
-        new AsyncSimulator(
+    SchedulerSimulator cluster =
+        new SchedulerSimulator(
             notingAborts(SHELVES.program(), aborts),
             new Placement(2, partition -> partition == Partitions.of("far") ? 1 : 0),
             Tuning.DEFAULT,
             new HashMap<>(),
             new SplittableRandom(1),
-            new AsyncSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
     run(cluster, Call.of("Shelf", "open"));
     aborts.clear();
@@ -81,7 +81,7 @@ class ClosedObjectsTest {
     assertThat(aborts).isEmpty();
   }
 
-  private void run(AsyncSimulator cluster, Call... calls) {
+  private void run(SchedulerSimulator cluster, Call... calls) {
     for (Call call : calls) {
       cluster.submit(0, serial.submissionOf(new Scenario.Request(call.method(), call)));
     }

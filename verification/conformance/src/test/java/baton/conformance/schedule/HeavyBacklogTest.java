@@ -2,20 +2,20 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.async.Shard;
-import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.AsyncTuning;
-import baton.engine.async.host.BatchHost;
-import baton.engine.async.host.HostDecoder;
-import baton.engine.async.host.HostEncoder;
-import baton.engine.async.order.PositionSequencer;
-import baton.engine.async.wire.Envelope;
-import baton.engine.async.wire.Topology;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
+import baton.engine.scheduler.Shard;
+import baton.engine.scheduler.common.ActorContext;
+import baton.engine.scheduler.common.SchedulerTuning;
+import baton.engine.scheduler.host.BatchHost;
+import baton.engine.scheduler.host.HostDecoder;
+import baton.engine.scheduler.host.HostEncoder;
+import baton.engine.scheduler.order.PositionSequencer;
+import baton.engine.scheduler.wire.Envelope;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
@@ -30,11 +30,11 @@ class HeavyBacklogTest {
   private static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Storm.java");
 
   private final Topology topology = new Topology(Placement.even(1), 1, 1);
-  private final AsyncContext context =
-      new AsyncContext(
+  private final ActorContext context =
+      new ActorContext(
           FORMS.program(),
           topology,
-          AsyncTuning.DEFAULT.with("sealMicros", 0),
+          SchedulerTuning.DEFAULT.with("sealMicros", 0),
           Tuning.DEFAULT.with("budgetCalls", 1),
           new Batch(0, 0, 0, 0, Limits.DEFAULT),
           0);

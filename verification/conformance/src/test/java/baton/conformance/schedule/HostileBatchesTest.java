@@ -9,9 +9,9 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.Arrays;
@@ -50,10 +50,10 @@ class HostileBatchesTest {
               """));
 
   private Tuning tuning = Tuning.DEFAULT.with("budgetBytes", BUDGET_BYTES);
-  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(HEAPS);
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
 
   @Test
   void retriesOfALargeReplyAreAnsweredAFewInEachBatch() {
@@ -203,9 +203,9 @@ class HostileBatchesTest {
     Submission heavy = call("heavy", Call.of("Heap", "churn", "h", garbage));
     cluster.submit(0, heavy);
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       assertThat(result.answers()).allMatch(answer -> answer.reply() == null);
-      serial.check(new AsyncSimulator.Result(result.logged(), List.of()));
+      serial.check(new SchedulerSimulator.Result(result.logged(), List.of()));
     }
 
     cluster.allowHeavyRequests(true);
@@ -233,7 +233,7 @@ class HostileBatchesTest {
 
   private void start(Program program, int workerCount) {
     cluster =
-        new AsyncSimulator(
+        new SchedulerSimulator(
             program, Placement.even(workerCount), tuning, stored, new SplittableRandom(1), options);
     cluster.serve(SerialRun.FIRST_BATCH);
   }
@@ -266,8 +266,8 @@ class HostileBatchesTest {
   }
 
   private List<SubmissionReply> runBatch() {
-    AsyncSimulator.Result result = cluster.runBatch(0);
+    SchedulerSimulator.Result result = cluster.runBatch(0);
     serial.check(result);
-    return result.answers().stream().map(AsyncSimulator.Answer::reply).toList();
+    return result.answers().stream().map(SchedulerSimulator.Answer::reply).toList();
   }
 }

@@ -3,23 +3,23 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.abi.EntityType;
-import baton.engine.async.common.AsyncContext;
-import baton.engine.async.common.AsyncTuning;
-import baton.engine.async.common.RequestRules;
-import baton.engine.async.host.BatchHost;
-import baton.engine.async.host.HostDecoder;
-import baton.engine.async.host.HostEncoder;
-import baton.engine.async.wire.AsyncCodec;
-import baton.engine.async.wire.AsyncMessage;
-import baton.engine.async.wire.AsyncOutbox;
-import baton.engine.async.wire.Loan;
-import baton.engine.async.wire.Need;
-import baton.engine.async.wire.Topology;
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.ValueSlot;
+import baton.engine.scheduler.common.ActorContext;
+import baton.engine.scheduler.common.RequestRules;
+import baton.engine.scheduler.common.SchedulerTuning;
+import baton.engine.scheduler.host.BatchHost;
+import baton.engine.scheduler.host.HostDecoder;
+import baton.engine.scheduler.host.HostEncoder;
+import baton.engine.scheduler.wire.ActorCodec;
+import baton.engine.scheduler.wire.ActorMessage;
+import baton.engine.scheduler.wire.ActorOutbox;
+import baton.engine.scheduler.wire.Loan;
+import baton.engine.scheduler.wire.Need;
+import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.steps.Limits;
@@ -39,11 +39,11 @@ class LaggingEncoderTest {
   private static final int LAST_HANDLE = 2;
 
   private final Topology topology = new Topology(Placement.even(1), 1, 1);
-  private final AsyncContext context =
-      new AsyncContext(
+  private final ActorContext context =
+      new ActorContext(
           FORMS.program(),
           topology,
-          AsyncTuning.DEFAULT.with("sealMicros", 0),
+          SchedulerTuning.DEFAULT.with("sealMicros", 0),
           Tuning.DEFAULT,
           new Batch(0, 0, 0, 0, Limits.DEFAULT),
           0);
@@ -58,27 +58,27 @@ class LaggingEncoderTest {
   void anObjectThatIsCreatedAgainJustBeforeACutIsNotReturnedWithoutItsValue() {
     join(10, tally("first"), KEY);
     grantAbsent(KEY, 0, /* isBusy= */ true);
-    deliver(new AsyncMessage.Placed(0, 0, 0, IdRules.NONE, 0));
+    deliver(new ActorMessage.Placed(0, 0, 0, IdRules.NONE, 0));
     // A wrong guess pins it while an older request has it recalled, and deletes it elsewhere.
     join(30, new Submission.Lookup("guess"), KEY, "other");
-    deliver(new AsyncMessage.Recall(20, dial, KEY));
+    deliver(new ActorMessage.Recall(20, dial, KEY));
     grantAbsent(KEY, LAST_HANDLE, /* isBusy= */ false);
     grantAbsent("other", 1, /* isBusy= */ false);
     join(40, tally("again"), KEY);
-    deliver(new AsyncMessage.Placed(1, 2, 0, IdRules.NONE, 0));
-    deliver(new AsyncMessage.Placed(2, 3, 0, IdRules.NONE, 0));
-    deliver(new AsyncMessage.Cut(1));
-    deliver(new AsyncMessage.Recall(50, dial, KEY));
+    deliver(new ActorMessage.Placed(1, 2, 0, IdRules.NONE, 0));
+    deliver(new ActorMessage.Placed(2, 3, 0, IdRules.NONE, 0));
+    deliver(new ActorMessage.Cut(1));
+    deliver(new ActorMessage.Recall(50, dial, KEY));
 
     assertThat(encodeAll().flatMap(LaggingEncoderTest::newsOfLastLoan))
         .containsExactly("written at 3", "returned");
   }
 
-  private static Stream<String> newsOfLastLoan(AsyncMessage message) {
+  private static Stream<String> newsOfLastLoan(ActorMessage message) {
     return switch (message) {
-      case AsyncMessage.Saved saved when saved.handle() == LAST_HANDLE ->
+      case ActorMessage.Saved saved when saved.handle() == LAST_HANDLE ->
           Stream.of("written at " + saved.version().position());
-      case AsyncMessage.Returned back when back.handle() == LAST_HANDLE ->
+      case ActorMessage.Returned back when back.handle() == LAST_HANDLE ->
           back.version() == null
               ? Stream.of("returned")
               : Stream.of("written at " + back.version().position(), "returned");
@@ -95,29 +95,29 @@ class LaggingEncoderTest {
     Need id = RequestRules.firstKeyOf(submission, context.types());
     List<Need> needs = Stream.of(keys).map(key -> new Need(dial, key, true)).toList();
     deliver(
-        new AsyncMessage.Join(
+        new ActorMessage.Join(
             age, submission, 0, true, 0, List.of(absent(id.type(), id.key(), age)), needs));
   }
 
   private void grantAbsent(String key, int handle, boolean isBusy) {
-    deliver(new AsyncMessage.Granted(absent(dial, key, handle), false, isBusy, /* weight= */ 0));
+    deliver(new ActorMessage.Granted(absent(dial, key, handle), false, isBusy, /* weight= */ 0));
   }
 
   private static Loan absent(EntityType type, String key, int handle) {
     return new Loan(type, key, handle, Loan.NO_STAMP, Loan.NO_STAMP, ValueSlot.ABSENT);
   }
 
-  private void deliver(AsyncMessage message) {
-    AsyncOutbox outbox = new AsyncOutbox(topology, 0);
+  private void deliver(ActorMessage message) {
+    ActorOutbox outbox = new ActorOutbox(topology, 0);
     outbox.send(topology.host(0), message);
     host.receive(new HostDecoder(context).decode(outbox.take().getFirst()));
     unencoded.add(host.advance(0));
   }
 
-  private Stream<AsyncMessage> encodeAll() {
+  private Stream<ActorMessage> encodeAll() {
     HostEncoder encoder = new HostEncoder(context, topology.host(0));
     return unencoded.stream()
         .flatMap(output -> encoder.encode(output).envelopes().stream())
-        .flatMap(envelope -> new AsyncCodec(context.types()).decode(envelope).stream());
+        .flatMap(envelope -> new ActorCodec(context.types()).decode(envelope).stream());
   }
 }

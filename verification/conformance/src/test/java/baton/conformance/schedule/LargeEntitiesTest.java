@@ -9,8 +9,8 @@ import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
@@ -103,7 +103,7 @@ class LargeEntitiesTest {
               }
               """));
 
-  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private int shelvesRead;
   private final Map<StateKey, byte[]> stored =
       new HashMap<>() {
@@ -116,7 +116,7 @@ class LargeEntitiesTest {
       };
   private final SerialRun serial = new SerialRun(SHELVES);
   private Tuning tuning = Tuning.DEFAULT;
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   /** A lone worker runs it on a host, and each of two runs many shelves in one visit. */
@@ -193,7 +193,7 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
     cluster.snapshot();
-    List<AsyncSimulator.Logged> log = new ArrayList<>();
+    List<SchedulerSimulator.Logged> log = new ArrayList<>();
 
     assertThat(abortOf(Call.of("Shelf", "loans", 500), log))
         .contains("LimitExceeded", "state to be searched");
@@ -218,8 +218,8 @@ class LargeEntitiesTest {
 
     List<SubmissionReply> replies = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
-      for (AsyncSimulator.Answer answer : result.answers()) {
+      SchedulerSimulator.Result result = cluster.runBatch(0);
+      for (SchedulerSimulator.Answer answer : result.answers()) {
         if (answer.reply() instanceof SubmissionReply reply) {
           replies.add(reply);
           if (reply.status() == SubmissionReply.Status.ABORTED) {
@@ -235,11 +235,11 @@ class LargeEntitiesTest {
     assertThat(replies).filteredOn(it -> it.status() != SubmissionReply.Status.ABORTED).hasSize(3);
   }
 
-  private String abortOf(Call call, List<AsyncSimulator.Logged> log) {
+  private String abortOf(Call call, List<SchedulerSimulator.Logged> log) {
     cluster.submit(0, serial.submissionOf(new Scenario.Request("aborts", call)));
-    List<AsyncSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
@@ -338,7 +338,7 @@ class LargeEntitiesTest {
 
   private void start(int workerCount) {
     cluster =
-        new AsyncSimulator(
+        new SchedulerSimulator(
             SHELVES.program(),
             Placement.even(workerCount),
             tuning,

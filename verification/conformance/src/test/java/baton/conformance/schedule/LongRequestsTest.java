@@ -13,8 +13,8 @@ import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.waits.HostWait;
 import baton.engine.waits.RequestTimes;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -106,9 +106,9 @@ class LongRequestsTest {
     }
   }
 
-  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private SerialRun serial;
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private long timeMillis;
   private int requestCount;
   private boolean mayRefuse;
@@ -127,7 +127,7 @@ class LongRequestsTest {
   private void start(Tuning tuning, int workerCount) {
     serial = new SerialRun(PAYROLLS);
     cluster =
-        new AsyncSimulator(
+        new SchedulerSimulator(
             PAYROLLS.program(),
             Placement.even(workerCount),
             tuning,
@@ -449,7 +449,7 @@ class LongRequestsTest {
         submit(Call.of("Stone", "turn", turnCount++));
       }
       assertThat(turnCount).isLessThan(maxTurns);
-      for (AsyncSimulator.Answer answer : runBatch()) {
+      for (SchedulerSimulator.Answer answer : runBatch()) {
         walksLeft -= new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
       }
     }
@@ -463,7 +463,7 @@ class LongRequestsTest {
   private SubmissionReply runUntilAnswered(String id, int maxBatches, IntConsumer beforeBatch) {
     for (int batch = 0; batch < maxBatches; batch++) {
       beforeBatch.accept(batch);
-      for (AsyncSimulator.Answer answer : runBatch()) {
+      for (SchedulerSimulator.Answer answer : runBatch()) {
         if (answer.submission().name().equals(id)) {
           return answer.reply();
         }
@@ -500,11 +500,11 @@ class LongRequestsTest {
     return replies;
   }
 
-  private List<AsyncSimulator.Answer> runBatch() {
-    AsyncSimulator.Result result = cluster.runBatch(++timeMillis);
-    List<AsyncSimulator.Answer> judged =
+  private List<SchedulerSimulator.Answer> runBatch() {
+    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
+    List<SchedulerSimulator.Answer> judged =
         result.answers().stream().filter(answer -> !mayRefuse || answer.reply() != null).toList();
-    serial.check(new AsyncSimulator.Result(result.logged(), judged));
+    serial.check(new SchedulerSimulator.Result(result.logged(), judged));
     return result.answers();
   }
 }

@@ -42,7 +42,7 @@ class MovedObjectsTest {
                 "r" + number, Call.on("Shop", shop, workflow, "s" + random.nextInt(shops))));
       }
     }
-    var _ = AsyncSeededRun.run(new Scenario("quotes", COPIES, requests), seed, null);
+    var _ = SchedulerSeededRun.run(new Scenario("quotes", COPIES, requests), seed, null);
   }
 
   @ParameterizedTest
@@ -62,6 +62,6 @@ class MovedObjectsTest {
         requests.add(new Request("r" + number, call));
       }
     }
-    var _ = AsyncSeededRun.run(new Scenario("freight", FREIGHT, requests), seed, null);
+    var _ = SchedulerSeededRun.run(new Scenario("freight", FREIGHT, requests), seed, null);
   }
 }

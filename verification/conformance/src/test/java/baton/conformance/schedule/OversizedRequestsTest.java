@@ -10,7 +10,7 @@ import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.nio.ByteBuffer;
@@ -132,9 +132,9 @@ class OversizedRequestsTest {
               }
               """));
 
-  private final List<AsyncSimulator.Logged> log = new ArrayList<>();
-  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
-  private AsyncSimulator cluster;
+  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
+  private SchedulerSimulator cluster;
 
   /** The first kind is large when stored, and the second only when decoded. */
   @ParameterizedTest
@@ -153,7 +153,7 @@ class OversizedRequestsTest {
         .isEqualTo(first);
     assertThat(textOf(run(0, "some", Call.of("Show", "sellAll", 20)))).isEqualTo("20");
     for (Tuning tuning : List.of(Tuning.DEFAULT, SMALL)) {
-      AsyncSimulator other = newCluster(2, tuning);
+      SchedulerSimulator other = newCluster(2, tuning);
       log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
       assertThat(stateOf(other).equals(stateOf(cluster))).as("the same state").isTrue();
     }
@@ -167,7 +167,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "broadcast", 450, 1, isText));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    AsyncSimulator other = newCluster(1, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -179,7 +179,7 @@ class OversizedRequestsTest {
     SubmissionReply reply = run(0, "all", Call.of("Show", "relayed", 50, isInCallback));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
-    AsyncSimulator other = newCluster(1, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(1, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -247,7 +247,7 @@ class OversizedRequestsTest {
       assertThat(reply.status()).isEqualTo(Status.ABORTED);
       assertThat(textOf(reply)).contains("baton.LimitExceeded");
     }
-    AsyncSimulator other = newCluster(2, Tuning.DEFAULT);
+    SchedulerSimulator other = newCluster(2, Tuning.DEFAULT);
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
@@ -258,10 +258,10 @@ class OversizedRequestsTest {
     for (int audit = 0; audit < 10; audit++) {
       Submission call = SHOWS.submission("audit" + audit, Call.of("Show", "audit", SHOW_COUNT));
       cluster.submit(0, call);
-      List<AsyncSimulator.Answer> answers = new ArrayList<>();
+      List<SchedulerSimulator.Answer> answers = new ArrayList<>();
       while (answers.stream().noneMatch(it -> it.submission() == call)) {
         cluster.submit(1, SHOWS.submission("sale" + log.size(), Call.of("Show", "sellAll", 6)));
-        AsyncSimulator.Result result = cluster.runBatch(0);
+        SchedulerSimulator.Result result = cluster.runBatch(0);
         log.add(result.logged());
         answers.addAll(result.answers());
       }
@@ -289,7 +289,7 @@ class OversizedRequestsTest {
       for (String id : List.of("sale" + batch, "resale" + batch)) {
         cluster.submit(1, SHOWS.submission(id, Call.of("Show", "sellAll", 6)));
       }
-      for (AsyncSimulator.Answer answer : cluster.runBatch(0).answers()) {
+      for (SchedulerSimulator.Answer answer : cluster.runBatch(0).answers()) {
         assertThat(answer.reply().status()).isEqualTo(Status.COMMITTED);
         openCount -= answer.submission().name().startsWith("inspect") ? 1 : 0;
       }
@@ -307,7 +307,7 @@ class OversizedRequestsTest {
       Call call = Call.of("Show", "reportBefore", closingMillis, SHOW_COUNT);
       cluster.submit(0, SHOWS.submission("report" + lead, call));
       while (cluster.unansweredCount() > 0) {
-        for (AsyncSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
+        for (SchedulerSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
           reply = answer.reply();
         }
       }
@@ -330,8 +330,8 @@ class OversizedRequestsTest {
     }
   }
 
-  private AsyncSimulator newCluster(int workerCount, Tuning tuning) {
-    return new AsyncSimulator(
+  private SchedulerSimulator newCluster(int workerCount, Tuning tuning) {
+    return new SchedulerSimulator(
         SHOWS.program(),
         Placement.even(workerCount),
         tuning,
@@ -347,16 +347,16 @@ class OversizedRequestsTest {
 
   private SubmissionReply run(int worker, Submission submission) {
     cluster.submit(worker, submission);
-    List<AsyncSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       answers.addAll(result.answers());
     }
     return answers.getFirst().reply();
   }
 
-  private static Map<StateKey, ByteBuffer> stateOf(AsyncSimulator simulator) {
+  private static Map<StateKey, ByteBuffer> stateOf(SchedulerSimulator simulator) {
     Map<StateKey, ByteBuffer> state = new HashMap<>();
     simulator.snapshot().forEach((key, bytes) -> state.put(key, ByteBuffer.wrap(bytes)));
     return state;

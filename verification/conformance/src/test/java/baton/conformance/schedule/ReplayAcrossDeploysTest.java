@@ -3,7 +3,6 @@ package baton.conformance.schedule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
@@ -11,13 +10,14 @@ import baton.engine.batch.Submission;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
-import baton.simulator.async.AsyncSimulator.Logged;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ class ReplayAcrossDeploysTest {
   @MethodSource("seeds")
   void fewSmallWorkersReplayWithinTheirBudgetsAfterEachDeploy(long seed) {
     random = new SplittableRandom(seed);
-    AsyncSimulator first = serving(RELEASES.getFirst());
+    SchedulerSimulator first = serving(RELEASES.getFirst());
     for (int number = 0; number < HALL_COUNT; number++) {
       first.submit(0, call(RELEASES.getFirst(), "open" + number, "open", "[" + number + "]"));
     }
@@ -90,7 +90,7 @@ class ReplayAcrossDeploysTest {
   /** What the replay stores is where the next cluster starts. */
   private void crashAndReplay(Program program) {
     Map<StateKey, byte[]> lastSnapshot = new HashMap<>(stored);
-    AsyncSimulator cluster = serving(program);
+    SchedulerSimulator cluster = serving(program);
     for (int count = 0; count < HALL_COUNT; count++) {
       // A third are only ever read, and so stay in their first layout.
       int[] halls = {random.nextInt(HALL_COUNT * 2 / 3), random.nextInt(HALL_COUNT)};
@@ -105,17 +105,17 @@ class ReplayAcrossDeploysTest {
 
     Tuning small =
         Tuning.DEFAULT.with("budgetBytes", 8_192 << random.nextInt(3)).with("cacheBytes", 0);
-    AsyncSimulator.Options options = new AsyncSimulator.Options();
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.maxUnstoredBytes = 8_192L << random.nextInt(6);
 
-    AsyncSimulator sideBySide =
-        new AsyncSimulator(
+    SchedulerSimulator sideBySide =
+        new SchedulerSimulator(
             program, Placement.even(3), small, new HashMap<>(lastSnapshot), random, options);
     sideBySide.replayAndCheck(log);
     assertThat(sideBySide.snapshot()).usingRecursiveComparison().isEqualTo(expected);
     options.knowsRunners = false;
-    AsyncSimulator survivors =
-        new AsyncSimulator(
+    SchedulerSimulator survivors =
+        new SchedulerSimulator(
             program, Placement.even(1 + random.nextInt(3)), small, lastSnapshot, random, options);
     survivors.replayAndCheck(log);
     stored = survivors.snapshot();
@@ -125,20 +125,20 @@ class ReplayAcrossDeploysTest {
     expected.forEach((key, bytes) -> assertThat(stored.get(key)).as("%s", key).isEqualTo(bytes));
   }
 
-  private AsyncSimulator serving(Program program) {
+  private SchedulerSimulator serving(Program program) {
     Placement placement = Placement.even(4 + random.nextInt(8));
-    AsyncSimulator cluster =
-        new AsyncSimulator(
-            program, placement, Tuning.DEFAULT, stored, random, new AsyncSimulator.Options());
+    SchedulerSimulator cluster =
+        new SchedulerSimulator(
+            program, placement, Tuning.DEFAULT, stored, random, new SchedulerSimulator.Options());
     cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT));
     return cluster;
   }
 
   /** Returns the log, having checked each sale's reply against those before it. */
-  private List<Logged> runAll(AsyncSimulator cluster) {
+  private List<Logged> runAll(SchedulerSimulator cluster) {
     List<Logged> log = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       result.answers().stream()
           .sorted(Comparator.comparingLong(answer -> answer.reply().position()))
@@ -147,7 +147,7 @@ class ReplayAcrossDeploysTest {
     return log;
   }
 
-  private void check(AsyncSimulator.Answer answer) {
+  private void check(SchedulerSimulator.Answer answer) {
     if (sales.get(((Submission.Call) answer.submission()).requestId()) instanceof int[] halls) {
       sold[halls[0]]++;
       assertThat(new String(answer.reply().body(), UTF_8))

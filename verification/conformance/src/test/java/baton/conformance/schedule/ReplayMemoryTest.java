@@ -8,8 +8,8 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -86,10 +86,10 @@ class ReplayMemoryTest {
 
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(SHOWS);
-  private final List<AsyncSimulator.Logged> log = new ArrayList<>();
+  private final List<SchedulerSimulator.Logged> log = new ArrayList<>();
   private final Census census = new Census();
   private final Program counted = new InterceptedProgram(SHOWS.program(), census);
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private int requestCount;
 
   @ParameterizedTest
@@ -118,7 +118,7 @@ class ReplayMemoryTest {
     run(200, _ -> Call.of("Show", "sellTo", 0, buyer));
     assertThat(log).filteredOn(batch -> batch.callsInOrder().size() > 8).isNotEmpty();
 
-    AsyncSimulator other = replayAndCompare(snapshot, workerCount);
+    SchedulerSimulator other = replayAndCompare(snapshot, workerCount);
 
     assertThat(other.acrossWorkers("replay_slices").getMax())
         .isGreaterThanOrEqualTo(200 / 8 / workerCount + 2);
@@ -140,7 +140,7 @@ class ReplayMemoryTest {
       log.add(cluster.runBatch(0).logged());
     }
 
-    AsyncSimulator other =
+    SchedulerSimulator other =
         newCluster(tracing, 1, SMALL.with("budgetBytes", 1_024), new HashMap<>());
     log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
@@ -165,7 +165,7 @@ class ReplayMemoryTest {
     log.clear();
     run(100, _ -> Call.of("Show", "sell", 0));
 
-    AsyncSimulator other = newCluster(counted, 1, SMALL, snapshot);
+    SchedulerSimulator other = newCluster(counted, 1, SMALL, snapshot);
     other.replay(log);
 
     assertThat(census.decodedCount).isOne();
@@ -187,7 +187,7 @@ class ReplayMemoryTest {
       run(showCount, show -> Call.of("Show", "count", show));
     }
 
-    AsyncSimulator other = replayAndCompare(snapshot, 4);
+    SchedulerSimulator other = replayAndCompare(snapshot, 4);
 
     assertThat(other.total("stretches_replayed_again")).isZero();
     assertThat(census.decodedCount).isLessThan(showCount * roundCount * 3 / 4);
@@ -207,12 +207,12 @@ class ReplayMemoryTest {
 
     Scenario.Request all = new Scenario.Request("all", Call.of("Show", "sellBack", links - 1));
     cluster.submit(0, serial.submissionOf(all));
-    List<AsyncSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
       answers.addAll(cluster.runBatch(0).answers());
     }
 
-    assertThat(answers).singleElement().extracting(AsyncSimulator.Answer::reply).isNull();
+    assertThat(answers).singleElement().extracting(SchedulerSimulator.Answer::reply).isNull();
   }
 
   /** Starting the call again at each link would take the square of its length. */
@@ -228,15 +228,15 @@ class ReplayMemoryTest {
     log.clear();
     run(1, _ -> Call.of("Show", "sellBack", links - 1));
 
-    AsyncSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
+    SchedulerSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
     other.replay(log);
 
     assertThat(other.total("entity_calls")).isLessThan(4L * links);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
   }
 
-  private AsyncSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
-    AsyncSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
+  private SchedulerSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
+    SchedulerSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
     other.replayAndCheck(log);
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
     return other;
@@ -248,15 +248,15 @@ class ReplayMemoryTest {
     cluster.serve(SerialRun.FIRST_BATCH.movedTo(position, 0, SerialRun.FIRST_BATCH.idRules()));
   }
 
-  private static AsyncSimulator newCluster(
+  private static SchedulerSimulator newCluster(
       Program program, int workerCount, Tuning tuning, Map<StateKey, byte[]> state) {
-    return new AsyncSimulator(
+    return new SchedulerSimulator(
         program,
         Placement.even(workerCount),
         tuning,
         state,
         new SplittableRandom(1),
-        new AsyncSimulator.Options());
+        new SchedulerSimulator.Options());
   }
 
   private void run(int count, IntFunction<Call> calls) {
@@ -266,7 +266,7 @@ class ReplayMemoryTest {
             .map(serial::submissionOf)
             .toList());
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       serial.check(result);
       log.add(result.logged());
     }

@@ -3,22 +3,22 @@ package baton.conformance.schedule;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.settings.Tuning;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncCluster;
-import baton.simulator.async.AsyncHistory;
-import baton.simulator.async.RandomAsyncTuning;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.RandomTuning;
+import baton.simulator.scheduler.RandomSchedulerTuning;
+import baton.simulator.scheduler.SchedulerCluster;
+import baton.simulator.scheduler.SchedulerHistory;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -66,7 +66,7 @@ class RewriteTest {
     EventLoop loop = new EventLoop(seed, null);
     random = loop.random;
     IntStream.range(0, TILL_COUNT).forEach(till -> unanswered.add(call(FIRST, "open", till)));
-    AsyncHistory history = new AsyncHistory(FIRST);
+    SchedulerHistory history = new SchedulerHistory(FIRST);
     runThroughCrashes(loop, history);
 
     long[] expected = submitRewritesAmongOthers();
@@ -76,14 +76,14 @@ class RewriteTest {
     checkTills(history.snapshot(), expected);
   }
 
-  private void runThroughCrashes(EventLoop loop, AsyncHistory history) {
+  private void runThroughCrashes(EventLoop loop, SchedulerHistory history) {
     for (int life = 1; !unanswered.isEmpty() || !history.isAllInSnapshot(); life++) {
       assertThat(life).isLessThan(1_000);
-      AsyncCluster generation =
-          new AsyncCluster(
+      SchedulerCluster generation =
+          new SchedulerCluster(
               loop,
               history,
-              RandomAsyncTuning.next(random),
+              RandomSchedulerTuning.next(random),
               RandomTuning.tighten(Tuning.DEFAULT, random),
               /* isTracing= */ false,
               answer -> {

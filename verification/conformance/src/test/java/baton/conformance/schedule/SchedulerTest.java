@@ -8,8 +8,8 @@ import baton.engine.batch.SubmissionReply;
 import baton.engine.batch.SubmissionReply.Status;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -100,10 +100,10 @@ class SchedulerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private Tuning tuning = Tuning.DEFAULT;
-  private final AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private final SchedulerSimulator.Options options = new SchedulerSimulator.Options();
   private final SerialRun serial = new SerialRun(RELAYS);
   private int batchCount;
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
@@ -275,7 +275,7 @@ class SchedulerTest {
         fresh(
             Call.of(
                 "Relay", "addToAll", IntStream.range(0, 1_000).mapToObj(n -> "r" + n).toList())));
-    List<AsyncSimulator.Answer> answers = new ArrayList<>();
+    List<SchedulerSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
       answers.addAll(cluster.runBatch(timeMillis).answers());
     }
@@ -299,7 +299,7 @@ class SchedulerTest {
     for (boolean isAnswered = false; !isAnswered; ) {
       cluster.submit(1, fresh(Call.on("Relay", "r0", "add")));
       cluster.submit(2, fresh(Call.of("Relay", "open", "other" + requestCount)));
-      List<AsyncSimulator.Answer> answers = runBatch();
+      List<SchedulerSimulator.Answer> answers = runBatch();
       othersAnswered += answers.size();
       isAnswered = answers.stream().anyMatch(answer -> answer.submission() == chase);
     }
@@ -367,7 +367,7 @@ class SchedulerTest {
 
   private void start(int workerCount) {
     cluster =
-        new AsyncSimulator(
+        new SchedulerSimulator(
             RELAYS.program(),
             Placement.even(workerCount),
             tuning,
@@ -404,9 +404,9 @@ class SchedulerTest {
   }
 
   /** Every answer is checked against the serial run. */
-  private List<AsyncSimulator.Answer> runBatch() {
+  private List<SchedulerSimulator.Answer> runBatch() {
     assertThat(batchCount++).isLessThan(5_000);
-    AsyncSimulator.Result result = cluster.runBatch(++timeMillis);
+    SchedulerSimulator.Result result = cluster.runBatch(++timeMillis);
     serial.check(result);
     return result.answers();
   }

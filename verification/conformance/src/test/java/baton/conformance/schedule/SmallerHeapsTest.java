@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
-import baton.simulator.async.AsyncSimulator;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.testkit.Call;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ class SmallerHeapsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCallThatWouldFillTheHeapWaitsForALargerWorker(boolean isInLanes) {
-    List<AsyncSimulator.Logged> log = logOf(Call.of("Buffers", "take", 20));
+    List<SchedulerSimulator.Logged> log = logOf(Call.of("Buffers", "take", 20));
 
     assertThatThrownBy(() -> smallWorkers(isInLanes).replay(log))
         .hasMessageContaining("does not fit");
@@ -41,35 +41,35 @@ class SmallerHeapsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void smallerCallsAndThoseThatMetOtherLimitsReplayAsTheyRan(boolean isInLanes) {
-    List<AsyncSimulator.Logged> log =
+    List<SchedulerSimulator.Logged> log =
         logOf(Call.of("Buffers", "take", 5), Call.of("Buffers", "descend", 0));
 
     assertThat(smallWorkers(isInLanes).replay(log))
-        .isEqualTo(log.stream().mapToLong(AsyncSimulator.Logged::digest).sum());
+        .isEqualTo(log.stream().mapToLong(SchedulerSimulator.Logged::digest).sum());
   }
 
-  private static List<AsyncSimulator.Logged> logOf(Call... calls) {
-    AsyncSimulator cluster = workers(new AsyncSimulator.Options());
+  private static List<SchedulerSimulator.Logged> logOf(Call... calls) {
+    SchedulerSimulator cluster = workers(new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
     for (int i = 0; i < calls.length; i++) {
       cluster.submit(0, BUFFERS.submission("id" + i, calls[i]));
     }
-    List<AsyncSimulator.Logged> log = new ArrayList<>();
+    List<SchedulerSimulator.Logged> log = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
       log.add(cluster.runBatch(0).logged());
     }
     return log;
   }
 
-  private static AsyncSimulator smallWorkers(boolean isInLanes) {
-    AsyncSimulator.Options options = new AsyncSimulator.Options();
+  private static SchedulerSimulator smallWorkers(boolean isInLanes) {
+    SchedulerSimulator.Options options = new SchedulerSimulator.Options();
     options.knowsRunners = isInLanes;
     options.heapBytes = 10 << 20;
     return workers(options);
   }
 
-  private static AsyncSimulator workers(AsyncSimulator.Options options) {
-    return new AsyncSimulator(
+  private static SchedulerSimulator workers(SchedulerSimulator.Options options) {
+    return new SchedulerSimulator(
         BUFFERS.program(),
         Placement.even(2),
         Tuning.DEFAULT,

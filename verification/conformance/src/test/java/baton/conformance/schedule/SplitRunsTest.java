@@ -3,7 +3,6 @@ package baton.conformance.schedule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
@@ -11,13 +10,14 @@ import baton.engine.batch.Submission;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
-import baton.simulator.async.AsyncSimulator.Logged;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import baton.testkit.Call;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -188,7 +188,7 @@ class SplitRunsTest {
   /** Returns the replies, having checked that replays on two sizes of cluster agree. */
   private List<String> runAndReplay(Program program, int workers, List<Call> calls) {
     Map<StateKey, byte[]> before = new HashMap<>(stored);
-    AsyncSimulator cluster = newCluster(program, workers, stored);
+    SchedulerSimulator cluster = newCluster(program, workers, stored);
     cluster.serve(new Batch(position, 0, 11, 13, limits));
     for (Call call : calls) {
       byte[] bytes =
@@ -200,14 +200,14 @@ class SplitRunsTest {
     List<Logged> log = new ArrayList<>();
     List<String> replies = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       result.answers().forEach(answer -> replies.add(new String(answer.reply().body(), UTF_8)));
     }
     position = log.getLast().endPosition();
     cluster.snapshot();
     for (int replayers : new int[] {1, 3}) {
-      AsyncSimulator other = newCluster(program, replayers, new HashMap<>(before));
+      SchedulerSimulator other = newCluster(program, replayers, new HashMap<>(before));
       log.forEach(logged -> assertThat(other.replay(List.of(logged))).isEqualTo(logged.digest()));
       Map<StateKey, byte[]> replayed = other.snapshot();
       if (comparesBytes) {
@@ -218,14 +218,14 @@ class SplitRunsTest {
     return replies;
   }
 
-  private static AsyncSimulator newCluster(
+  private static SchedulerSimulator newCluster(
       Program program, int workers, Map<StateKey, byte[]> state) {
-    return new AsyncSimulator(
+    return new SchedulerSimulator(
         program,
         Placement.even(workers),
         Tuning.DEFAULT,
         state,
         new SplittableRandom(1),
-        new AsyncSimulator.Options());
+        new SchedulerSimulator.Options());
   }
 }

@@ -15,13 +15,13 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
-import baton.engine.cluster.scheduling.Ordering.CutPoint;
+import baton.engine.cluster.serving.Ordering.CutPoint;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.EventLoop;
 import baton.simulator.cluster.SimulatedReplay;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.Limits;
 import baton.steps.PendingEffect;
 import baton.steps.bytes.ByteWriter;
@@ -100,14 +100,14 @@ class UnparsedAnswersTest {
   /** Returns the next position. */
   private long openSite() {
     stored.clear();
-    AsyncSimulator cluster =
-        new AsyncSimulator(
+    SchedulerSimulator cluster =
+        new SchedulerSimulator(
             OF_0_3_0,
             Placement.even(1),
             Tuning.DEFAULT,
             stored,
             new SplittableRandom(1),
-            new AsyncSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
     cluster.submit(
         0, new Submission.Call("open", OF_0_3_0.catalogue().encode("Site", null, "open", "[]")));

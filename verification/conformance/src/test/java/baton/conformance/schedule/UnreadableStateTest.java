@@ -10,8 +10,8 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
 import baton.simulator.cluster.InterceptedProgram;
+import baton.simulator.scheduler.SchedulerSimulator;
 import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
@@ -53,12 +53,12 @@ class UnreadableStateTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
   void itsRequestsAbortAndItsBytesAreKept(int workerCount) {
-    AsyncSimulator first = start(workerCount);
+    SchedulerSimulator first = start(workerCount);
     run(first, Call.of("Till", "open", "bad"), Call.of("Till", "open", "good"));
     byte[] damaged = Arrays.copyOf(first.snapshot().get(BAD), 8);
     stored.put(BAD, damaged);
 
-    AsyncSimulator cluster = start(workerCount);
+    SchedulerSimulator cluster = start(workerCount);
     for (int i = 0; i < workerCount; i++) {
       assertThat(
               run(
@@ -81,7 +81,7 @@ class UnreadableStateTest {
    */
   @Test
   void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
-    AsyncSimulator cluster = start(1, failingToEncode(TILLS.program()));
+    SchedulerSimulator cluster = start(1, failingToEncode(TILLS.program()));
     assertThat(run(cluster, Call.of("Till", "open", "good"))).containsExactly("null");
 
     assertThatThrownBy(
@@ -110,24 +110,24 @@ class UnreadableStateTest {
         });
   }
 
-  private AsyncSimulator start(int workerCount) {
+  private SchedulerSimulator start(int workerCount) {
     return start(workerCount, TILLS.program());
   }
 
-  private AsyncSimulator start(int workerCount, Program program) {
-    AsyncSimulator cluster =
-        new AsyncSimulator(
+  private SchedulerSimulator start(int workerCount, Program program) {
+    SchedulerSimulator cluster =
+        new SchedulerSimulator(
             program,
             Placement.even(workerCount),
             Tuning.DEFAULT,
             stored,
             new SplittableRandom(1),
-            new AsyncSimulator.Options());
+            new SchedulerSimulator.Options());
     cluster.serve(SerialRun.FIRST_BATCH);
     return cluster;
   }
 
-  private List<String> run(AsyncSimulator cluster, Call... calls) {
+  private List<String> run(SchedulerSimulator cluster, Call... calls) {
     cluster.submitAll(
         Arrays.stream(calls)
             .map(call -> serial.submissionOf(new Scenario.Request("id" + requestCount++, call)))

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.abi.run.Compatibility;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
@@ -13,13 +12,14 @@ import baton.engine.batch.Submission;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
-import baton.simulator.async.AsyncSimulator;
-import baton.simulator.async.AsyncSimulator.Logged;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
+import baton.simulator.scheduler.SchedulerSimulator;
+import baton.simulator.scheduler.SchedulerSimulator.Logged;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -93,7 +93,7 @@ class WriteDigestTest {
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final List<Logged> log = new ArrayList<>();
   private Map<StateKey, byte[]> snapshot;
-  private AsyncSimulator cluster;
+  private SchedulerSimulator cluster;
   private Program program;
   private long position;
   private int requestCount;
@@ -196,7 +196,7 @@ class WriteDigestTest {
     snapshot = new HashMap<>(cluster == null ? stored : cluster.snapshot());
     log.clear();
     program = next;
-    cluster = simulator(next, stored, Tuning.DEFAULT, new AsyncSimulator.Options());
+    cluster = simulator(next, stored, Tuning.DEFAULT, new SchedulerSimulator.Options());
     cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT, IdRules.NONE, "", digestsWrites));
   }
 
@@ -206,7 +206,7 @@ class WriteDigestTest {
       cluster.submitAll(List.of(new Submission.Call("id" + requestCount++, call)));
     }
     while (cluster.unansweredCount() > 0) {
-      AsyncSimulator.Result result = cluster.runBatch(0);
+      SchedulerSimulator.Result result = cluster.runBatch(0);
       log.add(result.logged());
       position = result.logged().endPosition();
       assertThat(result.answers())
@@ -224,7 +224,7 @@ class WriteDigestTest {
     List<Long> digests = new ArrayList<>();
     for (boolean knowsRunners : List.of(true, false)) {
       for (int budgetBytes : List.of(4 << 10, 256 << 10, 64 << 20)) {
-        AsyncSimulator.Options options = new AsyncSimulator.Options();
+        SchedulerSimulator.Options options = new SchedulerSimulator.Options();
         options.knowsRunners = knowsRunners;
         Tuning tuning = Tuning.DEFAULT.with("budgetBytes", budgetBytes);
         digests.add(simulator(replaying, new HashMap<>(snapshot), tuning, options).replay(log));
@@ -233,9 +233,12 @@ class WriteDigestTest {
     return digests;
   }
 
-  private static AsyncSimulator simulator(
-      Program program, Map<StateKey, byte[]> state, Tuning tuning, AsyncSimulator.Options options) {
-    return new AsyncSimulator(
+  private static SchedulerSimulator simulator(
+      Program program,
+      Map<StateKey, byte[]> state,
+      Tuning tuning,
+      SchedulerSimulator.Options options) {
+    return new SchedulerSimulator(
         program, Placement.even(3), tuning, state, new SplittableRandom(1), options);
   }
 

@@ -26,7 +26,7 @@ public final class FleetSimulation {
   /**
    * @param sentMicros for each call, when its post was sent, from the start of the run
    * @param answeredMicros likewise, when the whole post was answered
-   * @param traffic the sizes of the frames that each worker sent or got, the leader first
+   * @param traffic the sizes of the peer messages that each worker sent or got, the leader first
    * @param counters how far the workers' counters rose, in all
    */
   public record Measured(

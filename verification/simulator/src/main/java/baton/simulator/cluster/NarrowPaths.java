@@ -3,15 +3,15 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.wire.HeartbeatResponder;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
 
 /**
- * Paths that drop large packets. Two workers have a TCP connection for frames, and one for copies
- * of pings and their pongs. A large frame holds up all that follow it on its connection until TCP
- * gives up, and they are lost.
+ * Paths that drop large packets. Two workers have a TCP connection for peer messages, and one for
+ * copies of pings and their pongs. A large peer message holds up all that follow it on its
+ * connection until TCP gives up, and they are lost.
  */
 final class NarrowPaths {
   static final NarrowPaths NONE = new NarrowPaths((_, _) -> false, 0, false);
@@ -41,28 +41,29 @@ final class NarrowPaths {
     this.sparesHeartbeats = sparesHeartbeats;
   }
 
-  Arrival send(SimulatedMachine from, SimulatedMachine to, byte[] frame, long now) {
+  Arrival send(SimulatedMachine from, SimulatedMachine to, byte[] peerMessage, long now) {
     if (!isNarrow.test(from, to)) {
       return Arrival.WHOLE;
     }
-    boolean isPong = WireFrame.CODEC.holds(frame, WireFrame.Pong.class);
-    boolean isPing = HeartbeatResponder.isPing(frame);
-    byte[] first = isPing ? HeartbeatResponder.withoutPadding(frame) : frame;
+    boolean isPong = PeerMessage.CODEC.holds(peerMessage, PeerMessage.Pong.class);
+    boolean isPing = HeartbeatResponder.isPing(peerMessage);
+    byte[] first = isPing ? HeartbeatResponder.withoutPadding(peerMessage) : peerMessage;
     boolean arrives = carries(new Direction(from.number, to.number, isPong), first, now);
-    if (isPing && arrives != carries(new Direction(from.number, to.number, true), frame, now)) {
+    if (isPing
+        && arrives != carries(new Direction(from.number, to.number, true), peerMessage, now)) {
       return arrives ? Arrival.PING_TO_WORKER_ONLY : Arrival.PING_TO_RESPONDER_ONLY;
     }
     return arrives ? Arrival.WHOLE : Arrival.NOTHING;
   }
 
-  private boolean carries(Direction direction, byte[] frame, long now) {
+  private boolean carries(Direction direction, byte[] peerMessage, long now) {
     if (direction.isForHeartbeats() && sparesHeartbeats) {
       return true;
     }
     boolean isOpen = now >= blockedUntil.getOrDefault(direction, 0L);
-    if (isOpen && frame.length > maxBytes) {
+    if (isOpen && peerMessage.length > maxBytes) {
       blockedUntil.put(direction, now + TCP_TIMEOUT);
     }
-    return isOpen && frame.length <= maxBytes;
+    return isOpen && peerMessage.length <= maxBytes;
   }
 }

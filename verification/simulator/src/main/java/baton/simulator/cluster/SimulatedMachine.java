@@ -26,7 +26,7 @@ final class SimulatedMachine {
   /** Of each process that starts from now on. */
   String name;
 
-  /** The sizes of the frames that it has sent or been sent. */
+  /** The sizes of the peer messages that it has sent or been sent. */
   LongSummaryStatistics traffic = new LongSummaryStatistics();
 
   /** Added to everything that it sends or gets. */
@@ -112,9 +112,9 @@ final class SimulatedMachine {
    * {@code reachesWorker} is false if only the copy of a ping for the heartbeat responder gets
    * through.
    */
-  void deliver(SimulatedMachine from, byte[] frame, boolean reachesWorker) {
+  void deliver(SimulatedMachine from, byte[] peerMessage, boolean reachesWorker) {
     if (process != null) {
-      process.deliver(from.address(), frame, reachesWorker);
+      process.deliver(from.address(), peerMessage, reachesWorker);
     } else if (isPowered) {
       from.process()
           .ifPresent(

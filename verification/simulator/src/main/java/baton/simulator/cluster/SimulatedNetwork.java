@@ -7,14 +7,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Carries frames in order between machines, unless it is told to misbehave. */
+/** Carries peer messages in order between machines, unless it is told to misbehave. */
 final class SimulatedNetwork {
   /** One direction between two machines. */
   private static final class Path {
     long lastArrival;
     long cutUntil;
 
-    /** Whether a cut only delays frames, as it does while a connection survives it. */
+    /** Whether a cut only delays peer messages, as it does while a connection survives it. */
     boolean holds;
   }
 
@@ -26,12 +26,12 @@ final class SimulatedNetwork {
   long minDelayMicros = 20;
 
   /**
-   * The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is
-   * overtaken.
+   * The chance that a peer message is lost, and that it is repeated (maybe cut short), and that it
+   * is overtaken.
    */
   double flakiness;
 
-  /** Picks frames that never arrive. */
+  /** Picks peer messages that never arrive. */
   Predicate<byte[]> loses = _ -> false;
 
   NarrowPaths narrowPaths = NarrowPaths.NONE;
@@ -73,15 +73,15 @@ final class SimulatedNetwork {
     path(from, to).cutUntil = 0;
   }
 
-  void send(SimulatedMachine from, String address, byte[] frame) {
+  void send(SimulatedMachine from, String address, byte[] peerMessage) {
     SimulatedMachine to = machines.get(address);
     Path path = path(from, to);
-    from.traffic.accept(frame.length);
-    to.traffic.accept(frame.length);
-    if ((eventLoop.now() < path.cutUntil && !path.holds) || loses.test(frame)) {
+    from.traffic.accept(peerMessage.length);
+    to.traffic.accept(peerMessage.length);
+    if ((eventLoop.now() < path.cutUntil && !path.holds) || loses.test(peerMessage)) {
       return;
     }
-    NarrowPaths.Arrival arrival = narrowPaths.send(from, to, frame, eventLoop.now());
+    NarrowPaths.Arrival arrival = narrowPaths.send(from, to, peerMessage, eventLoop.now());
     if (arrival == NarrowPaths.Arrival.NOTHING) {
       return;
     }
@@ -92,8 +92,8 @@ final class SimulatedNetwork {
       eventLoop.count("frames_repeated", 1);
       byte[] again =
           eventLoop.chance(0.2)
-              ? Arrays.copyOf(frame, eventLoop.random.nextInt(frame.length))
-              : frame;
+              ? Arrays.copyOf(peerMessage, eventLoop.random.nextInt(peerMessage.length))
+              : peerMessage;
       eventLoop.at(
           path.lastArrival + eventLoop.span(10, 3_000 * MILLI),
           () -> to.deliver(from, again, true));
@@ -101,19 +101,20 @@ final class SimulatedNetwork {
     if (eventLoop.chance(flakiness)) {
       eventLoop.count("frames_lost", 1);
       if (eventLoop.chance(0.5)) {
-        eventLoop.at(path.lastArrival, () -> to.deliver(from, frame, false));
+        eventLoop.at(path.lastArrival, () -> to.deliver(from, peerMessage, false));
       }
     } else if (arrival == NarrowPaths.Arrival.PING_TO_WORKER_ONLY) {
       eventLoop.at(
           path.lastArrival,
           () ->
               to.process()
-                  .ifPresent(each -> each.post(worker -> worker.receive(from.address(), frame))));
+                  .ifPresent(
+                      each -> each.post(worker -> worker.receive(from.address(), peerMessage))));
     } else {
       long overtaken = eventLoop.chance(flakiness) ? eventLoop.span(10, 50 * MILLI) : 0;
       eventLoop.at(
           path.lastArrival + overtaken,
-          () -> to.deliver(from, frame, arrival == NarrowPaths.Arrival.WHOLE));
+          () -> to.deliver(from, peerMessage, arrival == NarrowPaths.Arrival.WHOLE));
     }
   }
 

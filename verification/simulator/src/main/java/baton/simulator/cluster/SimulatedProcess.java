@@ -5,7 +5,7 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.ClusterMember;
-import baton.engine.cluster.port.CodecLane;
+import baton.engine.cluster.port.CodecThread;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.EffectReceivers;
@@ -17,8 +17,8 @@ import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.wire.HeartbeatResponder;
-import baton.engine.cluster.wire.WireFrame;
-import baton.engine.run.RehearsalLane;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.run.HostKind;
 import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
 import java.util.ArrayDeque;
@@ -51,7 +51,7 @@ final class SimulatedProcess implements Platform {
   private final String environment;
   private long restNanos;
 
-  /** How long the frames of the present run of events have taken so far. */
+  /** How long the peer messages of the present run of events have taken so far. */
   private long sendingMicros;
 
   private long frozenUntil;
@@ -60,8 +60,8 @@ final class SimulatedProcess implements Platform {
   private long heldUpMicros;
   private long hostHeldUpUntil;
   private long hostHeldUpMicros;
-  private final Map<RehearsalLane, Queue<Job>> lanes = new EnumMap<>(RehearsalLane.class);
-  private final Map<CodecLane, Queue<Job>> codecLanes = new EnumMap<>(CodecLane.class);
+  private final Map<HostKind, Queue<Job>> hostJobs = new EnumMap<>(HostKind.class);
+  private final Map<CodecThread, Queue<Job>> codecJobs = new EnumMap<>(CodecThread.class);
   private final Queue<Job> replays = new ArrayDeque<>();
   private boolean tickPending;
   private boolean timedOut;
@@ -136,29 +136,29 @@ final class SimulatedProcess implements Platform {
     drain();
   }
 
-  void deliver(String from, byte[] frame, boolean reachesWorker) {
-    byte[] pong = HeartbeatResponder.answer(member, frame);
+  void deliver(String from, byte[] peerMessage, boolean reachesWorker) {
+    byte[] pong = HeartbeatResponder.answer(member, peerMessage);
     if (pong != null) {
       whenThawed(() -> cluster.network.send(machine, from, pong));
     }
     if (reachesWorker) {
       long frozenNanos = 1_000 * Math.max(0, frozenUntil - eventLoop.now());
-      byte[] timed = HeartbeatResponder.timed(frame, monotonicNanos() + frozenNanos);
+      byte[] timed = HeartbeatResponder.timed(peerMessage, monotonicNanos() + frozenNanos);
       post(target -> target.receive(from, timed));
-      if (WireFrame.CODEC.holds(frame, WireFrame.Numbered.class)) {
+      if (PeerMessage.CODEC.holds(peerMessage, PeerMessage.Numbered.class)) {
         afterMessage.run();
       }
     }
   }
 
   @Override
-  public void send(String address, byte[] frame) {
+  public void send(String address, byte[] peerMessage) {
     if (cluster.isTimed) {
       sendingMicros +=
-          cluster.frameMicros + frame.length * cluster.frameMicros / BYTES_AS_DEAR_AS_A_FRAME;
-      eventLoop.after(sendingMicros, () -> cluster.network.send(machine, address, frame));
+          cluster.frameMicros + peerMessage.length * cluster.frameMicros / BYTES_AS_DEAR_AS_A_FRAME;
+      eventLoop.after(sendingMicros, () -> cluster.network.send(machine, address, peerMessage));
     } else {
-      cluster.network.send(machine, address, frame);
+      cluster.network.send(machine, address, peerMessage);
     }
   }
 
@@ -173,12 +173,12 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
-  public void rehearse(RehearsalLane lane, Job job) {
+  public void host(HostKind kind, Job job) {
     if (cluster.areRehearsalsStuck) {
       return;
     }
-    Queue<Job> waiting = lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
-    if (lane == RehearsalLane.PLAIN && eventLoop.now() < hostHeldUpUntil) {
+    Queue<Job> waiting = hostJobs.computeIfAbsent(kind, _ -> new ArrayDeque<>());
+    if (kind == HostKind.FAST && eventLoop.now() < hostHeldUpUntil) {
       waiting.add(job);
       eventLoop.at(hostHeldUpUntil, () -> start(() -> waiting.remove().run()));
     } else {
@@ -187,8 +187,8 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
-  public void convert(CodecLane lane, Job job) {
-    startInTurn(job, codecLanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
+  public void convert(CodecThread thread, Job job) {
+    startInTurn(job, codecJobs.computeIfAbsent(thread, _ -> new ArrayDeque<>()));
   }
 
   @Override

@@ -1,11 +1,12 @@
 package baton.simulator.cluster;
 
 import baton.engine.cluster.port.ProgramLoader;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.LargeInitialValues;
+import baton.review.upgrade.Review;
+import baton.review.upgrade.SearchPlan;
 import baton.steps.program.Program;
 import baton.steps.release.CompilerRelease;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
-import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -114,5 +116,12 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
     byte[] logged = nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
     return new Review(
         List.of(), obstacles(presentCode, nextCode, storedKinds), logged, SearchPlan.NONE);
+  }
+
+  /** Simulated programs have no collections, and any large initial value is too large. */
+  @Override
+  public Program.StateCheck newKeyCheck(Program present, Program next) {
+    boolean grows = next.resource(LargeInitialValues.RESOURCE) != null;
+    return (_, _, _) -> grows ? Optional.of("Too large.") : Optional.empty();
   }
 }

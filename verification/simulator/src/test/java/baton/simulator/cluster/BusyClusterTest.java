@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.replay.ReplayDrill;
 import baton.engine.waits.PauseStage;
 import baton.steps.Runner;
@@ -82,8 +82,9 @@ class BusyClusterTest {
       throws ReflectiveOperationException {
     if (StackWalker.getInstance()
         .walk(
-            frames ->
-                frames.anyMatch(it -> it.getClassName().equals(ReplayDrill.class.getName())))) {
+            peerMessages ->
+                peerMessages.anyMatch(
+                    it -> it.getClassName().equals(ReplayDrill.class.getName())))) {
       throw new IllegalStateException("planted");
     }
     return method.invoke(runner, arguments);
@@ -113,7 +114,8 @@ class BusyClusterTest {
   @Test
   void aSlowWorkerStaysUntilItsPartitionsHaveStandbysAgain() {
     serveFor(3 * SECOND);
-    cluster.network.loses = frame -> WireFrame.CODEC.holds(frame, WireFrame.Fill.class);
+    cluster.network.loses =
+        peerMessage -> PeerMessage.CODEC.holds(peerMessage, PeerMessage.Fill.class);
     cluster.log.takeDown(Streams.CATALOG, 5 * SECOND); // A restore needs the indexes there.
     cluster.machines.stream()
         .filter(machine -> machine.process().orElseThrow() == member(3))

@@ -133,13 +133,13 @@ record RelayProgram(int release, int paddingBytes) implements Program {
     }
 
     @Override
-    public int mark() {
+    public int savepoint() {
       return journal.size();
     }
 
     @Override
-    public void revert(int fromMark, int toMark) {
-      journal.subList(fromMark, toMark).reversed().forEach(Runnable::run);
+    public void revert(int fromSavepoint, int toSavepoint) {
+      journal.subList(fromSavepoint, toSavepoint).reversed().forEach(Runnable::run);
     }
 
     @Override

@@ -10,10 +10,10 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.review.upgrade.CodeGraph;
+import baton.review.upgrade.LargeInitialValues;
+import baton.review.upgrade.SearchPlan;
 import baton.steps.program.Program;
-import baton.steps.upgrade.CodeGraph;
-import baton.steps.upgrade.LargeInitialValues;
-import baton.steps.upgrade.SearchPlan;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -82,8 +82,6 @@ class StateSearchTest extends ClusterFixture {
           return new BitSet();
         });
     answerInTheNewCode("resource", arguments -> resources.get((String) arguments[0]));
-    answerInTheNewCode(
-        "newKeyCheck", _ -> (Program.StateCheck) (_, _, _) -> Optional.of("Too large."));
     form(3);
     serveFor(5 * SECOND);
     eventLoop.runFor(5 * SECOND);

@@ -1,6 +1,6 @@
 package baton.engine.cluster.code;
 
-import baton.steps.upgrade.AcceptedLosses;
+import baton.review.upgrade.AcceptedLosses;
 import java.util.Optional;
 
 /**

@@ -7,9 +7,9 @@ import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
-import baton.engine.cluster.wire.WireFrame.SearchReport.Finding;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerMessage.SearchReport.Finding;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +27,7 @@ public final class Deployer {
   private final Supplier<Jobs> newJobs;
   private final Log log;
   private final ProgramLoader programLoader;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final ReadBarrier readBarrier;
 
   /** The latest of each, by whether it is a preview. */
@@ -39,14 +39,14 @@ public final class Deployer {
       Supplier<Jobs> newJobs,
       Log log,
       ProgramLoader programLoader,
-      FrameSender frameSender,
+      PeerSender peerSender,
       ReadBarrier readBarrier) {
     this.clock = clock;
     this.telemetry = telemetry;
     this.newJobs = newJobs;
     this.log = log;
     this.programLoader = programLoader;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.readBarrier = readBarrier;
   }
 
@@ -70,7 +70,7 @@ public final class Deployer {
               newJobs,
               log,
               programLoader,
-              frameSender,
+              peerSender,
               readBarrier,
               request,
               caller));
@@ -100,12 +100,12 @@ public final class Deployer {
     return searchFor(codeHash).map(search -> search.advanceTo(latest)).orElse(Long.MAX_VALUE);
   }
 
-  public void finishSearch(String leaderAddress, WireFrame.FinishSearch question) {
+  public void finishSearch(String leaderAddress, PeerMessage.FinishSearch question) {
     Consumer<Finding> report =
         finding ->
-            frameSender.send(
+            peerSender.send(
                 leaderAddress,
-                new WireFrame.SearchReport(
+                new PeerMessage.SearchReport(
                     question.codeHash(), question.snapshot().number(), finding));
     searchFor(question.codeHash())
         .ifPresentOrElse(

@@ -13,8 +13,8 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +57,7 @@ final class Deployment {
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Reviewer reviewer;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final ReadBarrier readBarrier;
   private final Jobs jobs;
   private final Periodic reminder;
@@ -104,13 +104,13 @@ final class Deployment {
       Supplier<Jobs> newJobs,
       Log log,
       ProgramLoader programLoader,
-      FrameSender frameSender,
+      PeerSender peerSender,
       ReadBarrier readBarrier,
       DeployRequest request,
       DeployCaller caller) {
     this.telemetry = telemetry;
     this.clock = clock;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.readBarrier = readBarrier;
     this.request = request;
     callers.add(caller);
@@ -211,9 +211,9 @@ final class Deployment {
       searchAgain(present, presentBytes, latest);
     } else if (reminder.isDue(reminderMillis)) {
       askedIn = roster.generation();
-      frameSender.send(
+      peerSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Deploy(
+          new PeerMessage.Deploy(
               roster.generation(), replaced, accepted.code(), accepted.hasSearched()));
     }
   }

@@ -6,7 +6,8 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
-import baton.steps.upgrade.Review;
+import baton.review.upgrade.Review;
+import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -202,7 +203,9 @@ final class Reviewer {
       return search.between(searchedThrough, latest);
     }
     searchedCode = null;
-    search = new StateSearch(log, programLoader.load(presentBytes), programLoader.load(reviewed));
+    Program present = programLoader.load(presentBytes);
+    Program next = programLoader.load(reviewed);
+    search = new StateSearch(log, next, () -> programLoader.newKeyCheck(present, next));
     return search.through(latest);
   }
 

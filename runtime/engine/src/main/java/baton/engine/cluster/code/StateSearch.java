@@ -12,9 +12,9 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
+import baton.review.upgrade.LargeInitialValues;
+import baton.review.upgrade.SearchPlan;
 import baton.steps.program.Program;
-import baton.steps.upgrade.LargeInitialValues;
-import baton.steps.upgrade.SearchPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Searches the snapshots in the log for an entity that stands in the way of a deploy, by its {@link
@@ -46,10 +47,10 @@ public final class StateSearch {
   private final Program.StateCheck check;
 
   /** The next program is the one that the review gave. */
-  public StateSearch(Log log, Program present, Program next) {
+  public StateSearch(Log log, Program next, Supplier<Program.StateCheck> keyCheck) {
     this.log = log;
     plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
-    check = newCheck(present, next);
+    check = newCheck(next, keyCheck);
   }
 
   /** Over the whole state of that snapshot. */
@@ -143,7 +144,7 @@ public final class StateSearch {
   }
 
   /** Each half decodes the entity, so only those that the plan needs are run. */
-  private Program.StateCheck newCheck(Program present, Program next) {
+  private Program.StateCheck newCheck(Program next, Supplier<Program.StateCheck> keyCheck) {
     List<Program.StateCheck> checks = new ArrayList<>();
     if (!plan.droppedKinds().isEmpty()) {
       Program.KindReader reader = next.newLiveKindReader();
@@ -157,7 +158,7 @@ public final class StateSearch {
           !LargeInitialValues.fromBytes(next.resource(LargeInitialValues.RESOURCE))
               .fields()
               .isEmpty();
-      checks.add(mayGrow ? 0 : checks.size(), next.newKeyCheck(present));
+      checks.add(mayGrow ? 0 : checks.size(), keyCheck.get());
     }
     return (typeName, key, state) ->
         checks.stream().flatMap(each -> each.obstacleIn(typeName, key, state).stream()).findFirst();

@@ -4,9 +4,9 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
-import baton.engine.cluster.wire.WireFrame.SearchReport.Finding;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerMessage.SearchReport.Finding;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.function.Consumer;
 
 /**
@@ -16,13 +16,13 @@ import java.util.function.Consumer;
  */
 public final class SwitchApproval {
   private final WorkerClock clock;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final String reviewerAddress;
-  private final WireFrame.Deploy request;
+  private final PeerMessage.Deploy request;
   private final Periodic reminder;
 
   /** Null unless an answer is awaited. */
-  private WireFrame.FinishSearch question;
+  private PeerMessage.FinishSearch question;
 
   private Consumer<Boolean> decided;
   private Timeouts timeouts;
@@ -30,11 +30,11 @@ public final class SwitchApproval {
 
   public SwitchApproval(
       WorkerClock clock,
-      FrameSender frameSender,
+      PeerSender peerSender,
       String reviewerAddress,
-      WireFrame.Deploy request) {
+      PeerMessage.Deploy request) {
     this.clock = clock;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.reviewerAddress = reviewerAddress;
     this.request = request;
     reminder = new Periodic(clock);
@@ -48,7 +48,7 @@ public final class SwitchApproval {
     }
     this.timeouts = timeouts;
     this.decided = decided;
-    question = new WireFrame.FinishSearch(request.code().hash(), last);
+    question = new PeerMessage.FinishSearch(request.code().hash(), last);
     heardAt = clock.now();
     tick();
   }
@@ -59,11 +59,11 @@ public final class SwitchApproval {
     } else if (clock.now() - heardAt > timeouts.silenceMillis()) {
       decide(false);
     } else if (reminder.isDue(timeouts.heartbeatMillis())) {
-      frameSender.send(reviewerAddress, question);
+      peerSender.send(reviewerAddress, question);
     }
   }
 
-  public void told(WireFrame.SearchReport report) {
+  public void told(PeerMessage.SearchReport report) {
     if (question != null
         && question.codeHash().equals(report.codeHash())
         && question.snapshot().number() == report.snapshotNumber()) {

@@ -3,7 +3,7 @@ package baton.engine.cluster.code;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.WireFrame.SearchReport.Finding;
+import baton.engine.cluster.wire.PeerMessage.SearchReport.Finding;
 import java.util.function.Consumer;
 
 /**

@@ -27,7 +27,7 @@ public final class InputAppends {
   private final SchedulerContext context;
 
   /** Each has one append in flight at most, and begins on another stream. */
-  private final List<HedgedAppends> lanes;
+  private final List<HedgedAppends> appenders;
 
   /** Their requests are still open at their origins, which bounds them. */
   private final Queue<Waiting> waiting = new ArrayDeque<>();
@@ -36,7 +36,7 @@ public final class InputAppends {
 
   public InputAppends(SchedulerContext context, int firstChoice, int maxInFlight) {
     this.context = context;
-    lanes =
+    appenders =
         IntStream.range(0, maxInFlight)
             .mapToObj(i -> new HedgedAppends(context, firstChoice + i))
             .toList();
@@ -49,28 +49,28 @@ public final class InputAppends {
   }
 
   public void tick() {
-    lanes.forEach(HedgedAppends::tick);
+    appenders.forEach(HedgedAppends::tick);
   }
 
   private void appendIfDue() {
-    for (HedgedAppends lane : lanes) {
-      if (lane.isIdle()
+    for (HedgedAppends appender : appenders) {
+      if (appender.isIdle()
           && !waiting.isEmpty()
           && (waitingBytes >= BYTES_FOR_A_FURTHER_APPEND
-              || lanes.stream().allMatch(HedgedAppends::isIdle))) {
-        appendOn(lane);
+              || appenders.stream().allMatch(HedgedAppends::isIdle))) {
+        appendOn(appender);
       }
     }
   }
 
-  private void appendOn(HedgedAppends lane) {
+  private void appendOn(HedgedAppends appender) {
     List<Waiting> taken = new ArrayList<>();
     for (long leftBytes = waitingBytes - FULL_BYTES;
         !waiting.isEmpty() && waitingBytes > leftBytes; ) {
       taken.add(waiting.remove());
       waitingBytes -= taken.getLast().input.length;
     }
-    lane.append(
+    appender.append(
         taken.stream().map(Waiting::input).toList(),
         blobRefs -> {
           long nowNanos = context.clock().monotonicNanos();

@@ -10,11 +10,11 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import baton.engine.cluster.wire.RoundTrips;
-import baton.engine.cluster.wire.WireFrame;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +31,7 @@ public final class HealthMonitor {
   private final WorkerClock clock;
   private final ClusterClock clusterClock;
   private final Platform platform;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final MemberChannel channel;
   private final LogProbe probe;
   private final RoundTrips roundTrips;
@@ -56,14 +56,14 @@ public final class HealthMonitor {
       ClusterClock clusterClock,
       Platform platform,
       Log log,
-      FrameSender frameSender,
+      PeerSender peerSender,
       Jobs jobs,
       MemberChannel channel) {
     this.settings = settings;
     this.clock = clock;
     this.clusterClock = clusterClock;
     this.platform = platform;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.channel = channel;
     probe = new LogProbe(clock, log, jobs);
     roundTrips = new RoundTrips(channel.roster().size() - 1);
@@ -76,7 +76,7 @@ public final class HealthMonitor {
     probe.ask();
   }
 
-  public void answered(WireFrame.Pong pong) {
+  public void answered(PeerMessage.Pong pong) {
     roundTrips.add(channel.roster().member(pong.ping().to()).address(), pong.roundTripMicros());
   }
 
@@ -113,9 +113,9 @@ public final class HealthMonitor {
   public void report() {
     int self = channel.self();
     if (self != BroadcastTree.LEADER) {
-      frameSender.send(
+      peerSender.send(
           channel.roster().member(channel.tree().parentOf(self)),
-          new WireFrame.HealthUpdate(
+          new PeerMessage.HealthUpdate(
               channel.roster().generation(),
               self,
               clock.wallMillis(),

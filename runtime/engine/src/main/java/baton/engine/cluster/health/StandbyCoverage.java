@@ -2,8 +2,8 @@ package baton.engine.cluster.health;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 
@@ -12,20 +12,20 @@ import java.util.function.BooleanSupplier;
  * while after a failover. Without that worker, everybody would wait for a restore from the log.
  */
 public final class StandbyCoverage {
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Roster roster;
   private final BooleanSupplier haveOwnersState;
 
   /** The partitions whose standbys have said that they lack them. */
   private final BitSet lacking = new BitSet();
 
-  public StandbyCoverage(FrameSender frameSender, Roster roster, BooleanSupplier haveOwnersState) {
-    this.frameSender = frameSender;
+  public StandbyCoverage(PeerSender peerSender, Roster roster, BooleanSupplier haveOwnersState) {
+    this.peerSender = peerSender;
     this.roster = roster;
     this.haveOwnersState = haveOwnersState;
   }
 
-  public void told(WireFrame.OnDisk answer) {
+  public void told(PeerMessage.OnDisk answer) {
     BitSet missing = (BitSet) roster.assignments().get(answer.from()).standby().clone();
     lacking.andNot(missing);
     missing.andNot(answer.partitions());
@@ -37,9 +37,9 @@ public final class StandbyCoverage {
         .filter(each -> each.standby().intersects(ownedBy(worker)))
         .forEach(
             each ->
-                frameSender.send(
+                peerSender.send(
                     each.member(),
-                    new WireFrame.DiskQuery(roster.generation(), BroadcastTree.LEADER)));
+                    new PeerMessage.DiskQuery(roster.generation(), BroadcastTree.LEADER)));
   }
 
   boolean hasOnlyCopy(int worker) {

@@ -4,8 +4,8 @@ import java.util.stream.IntStream;
 
 /**
  * The one route from each worker to each other. A small cluster's are direct. A larger one's go
- * along a row and then a column, so a worker has about 2√N neighbours. In a huge one most frames
- * would still be nearly empty, so all routes go through one <em>hub</em> in each row.
+ * along a row and then a column, so a worker has about 2√N neighbours. In a huge one most peer
+ * messages would still be nearly empty, so all routes go through one <em>hub</em> in each row.
  */
 public final class PacketRoutes {
   private final BroadcastTree grid;

@@ -18,9 +18,9 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.Links;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import baton.engine.waits.PauseStage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,7 +67,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Log log;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Jobs jobs;
   private final MembershipState membership;
   private final Roster roster;
@@ -114,7 +114,7 @@ public final class FailoverHandler implements Links.Trouble {
       WorkerClock clock,
       Telemetry telemetry,
       Log log,
-      FrameSender frameSender,
+      PeerSender peerSender,
       Jobs jobs,
       MembershipState membership,
       Roster roster,
@@ -126,7 +126,7 @@ public final class FailoverHandler implements Links.Trouble {
     this.clock = clock;
     this.telemetry = telemetry;
     this.log = log;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.jobs = jobs;
     this.membership = membership;
     this.roster = roster;
@@ -202,7 +202,7 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   /** Another member's report, at the leader. */
-  public void told(WireFrame.Suspect report) {
+  public void told(PeerMessage.Suspect report) {
     report.accused().forEach(worker -> accusations.add(report.from(), worker));
     hasHeardSilence |= report.hasHeardSilence();
     if (report.brokenLinks().stream()
@@ -211,7 +211,7 @@ public final class FailoverHandler implements Links.Trouble {
     }
   }
 
-  public void told(WireFrame.OnDisk answer) {
+  public void told(PeerMessage.OnDisk answer) {
     onDisks.put(roster.member(answer.from()), answer.partitions());
   }
 
@@ -458,9 +458,9 @@ public final class FailoverHandler implements Links.Trouble {
 
   private void report() {
     if (canvassedAt == NEVER && plan == null) {
-      frameSender.send(
+      peerSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Suspect(
+          new PeerMessage.Suspect(
               roster.generation(),
               self,
               List.copyOf(accused),
@@ -491,7 +491,7 @@ public final class FailoverHandler implements Links.Trouble {
     accusations.culprits(self).forEach(worker -> lost.or(roster.assignments().get(worker).owned()));
     for (PartitionAssignment each : roster.assignments()) {
       if (each.standby().intersects(lost) && !each.member().equals(ownMember)) {
-        frameSender.send(each.member(), new WireFrame.DiskQuery(roster.generation(), self));
+        peerSender.send(each.member(), new PeerMessage.DiskQuery(roster.generation(), self));
       }
     }
   }

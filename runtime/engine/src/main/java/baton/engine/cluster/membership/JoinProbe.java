@@ -7,10 +7,10 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.Links;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import baton.engine.cluster.wire.RoundTrips;
-import baton.engine.cluster.wire.WireFrame;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +27,7 @@ final class JoinProbe {
 
   private final WorkerClock clock;
   private final Platform platform;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final List<String> neighbours;
   private final Set<String> unheard;
 
@@ -45,11 +45,11 @@ final class JoinProbe {
       ClusterMember self,
       WorkerClock clock,
       Platform platform,
-      FrameSender frameSender,
+      PeerSender peerSender,
       Roster roster) {
     this.clock = clock;
     this.platform = platform;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     neighbours =
         new BroadcastTree(roster.size() + 1)
             .neighboursOf(roster.size()).stream()
@@ -64,8 +64,8 @@ final class JoinProbe {
     threadTimesAtRoundStart = platform.threadTimes();
   }
 
-  static WireFrame.Ping ping(WorkerClock clock, boolean isFullSize) {
-    return new WireFrame.Ping(
+  static PeerMessage.Ping ping(WorkerClock clock, boolean isFullSize) {
+    return new PeerMessage.Ping(
         ControlLogState.NO_GENERATION,
         0,
         0,
@@ -75,7 +75,7 @@ final class JoinProbe {
         clock.now(),
         clock.monotonicNanos(),
         0,
-        WireFrame.Ping.paddingIf(isFullSize));
+        PeerMessage.Ping.paddingIf(isFullSize));
   }
 
   void nextRound() {
@@ -87,11 +87,10 @@ final class JoinProbe {
     roundStartMillis = clock.realMillis();
     threadTimesAtRoundStart = threadTimes;
     late.addAll(neighbours);
-    neighbours.forEach(
-        address -> frameSender.send(address, ping(clock, unheard.contains(address))));
+    neighbours.forEach(address -> peerSender.send(address, ping(clock, unheard.contains(address))));
   }
 
-  void answered(String address, WireFrame.Pong pong) {
+  void answered(String address, PeerMessage.Pong pong) {
     unheard.remove(address);
     roundTrips.add(address, pong.roundTripMicros());
     if (clock.now() - pong.ping().sentAt() <= Links.PROMPT_MILLIS) {

@@ -19,8 +19,8 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,7 +39,7 @@ public final class Joiner {
   private final Telemetry telemetry;
   private final Platform platform;
   private final Log log;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Jobs jobs;
   private final MembershipState membership;
   private final LocalSnapshotStore localStore;
@@ -84,7 +84,7 @@ public final class Joiner {
       Supplier<Jobs> newJobs,
       Platform platform,
       Log log,
-      FrameSender frameSender,
+      PeerSender peerSender,
       MembershipState membership,
       LocalSnapshotStore localStore,
       ProgramCache programCache,
@@ -97,7 +97,7 @@ public final class Joiner {
     this.telemetry = telemetry;
     this.platform = platform;
     this.log = log;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.membership = membership;
     this.won = won;
     jobs = newJobs.get();
@@ -109,7 +109,7 @@ public final class Joiner {
 
   public void tick() {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
-      frameSender.send(
+      peerSender.send(
           leader, JoinProbe.ping(clock, /* isFullSize= */ joinProbe != null && !hasReachedLeader));
       if (joinProbe != null) {
         if (!isSilent() && !joinProbe.hasReachedAll()) {
@@ -139,7 +139,7 @@ public final class Joiner {
     }
   }
 
-  public void answered(String address, WireFrame.Pong pong) {
+  public void answered(String address, PeerMessage.Pong pong) {
     if (joinProbe != null) {
       joinProbe.answered(address, pong);
     }
@@ -176,7 +176,7 @@ public final class Joiner {
 
   private void apply() {
     if (membership.hasAcceptedLog() && !isDiskStalled()) {
-      frameSender.send(leader, application());
+      peerSender.send(leader, application());
     }
   }
 
@@ -185,9 +185,9 @@ public final class Joiner {
     return 2 * localStore.stalledMillis() >= settings.slownessMillis();
   }
 
-  private WireFrame application() {
+  private PeerMessage application() {
     isEager |= hasPassed();
-    return new WireFrame.Join(
+    return new PeerMessage.Join(
         generation,
         new JoinCandidate(self, localStore.recoverable(), !membership.hasServed()),
         isEager,
@@ -308,7 +308,7 @@ public final class Joiner {
       leadersSettings = itsSettings;
       probedSince = clock.now();
       localStore.heardOf(roster);
-      joinProbe = new JoinProbe(self, clock, platform, frameSender, roster);
+      joinProbe = new JoinProbe(self, clock, platform, peerSender, roster);
       joinProbe.nextRound();
     }
   }

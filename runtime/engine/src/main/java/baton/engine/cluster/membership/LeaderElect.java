@@ -21,8 +21,8 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -60,7 +60,7 @@ public final class LeaderElect {
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final LongSupplier secretRandom;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Jobs jobs;
   private final Log log;
   private final LocalSnapshotStore localStore;
@@ -93,7 +93,7 @@ public final class LeaderElect {
       Supplier<Jobs> newJobs,
       Log log,
       LongSupplier secretRandom,
-      FrameSender frameSender,
+      PeerSender peerSender,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
       Map<String, SwitchApproval> approvalsByHash,
@@ -105,7 +105,7 @@ public final class LeaderElect {
     this.telemetry = telemetry;
     this.log = log;
     this.secretRandom = secretRandom;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.localStore = localStore;
     this.founded = founded;
     jobs = newJobs.get();
@@ -163,7 +163,7 @@ public final class LeaderElect {
         each -> each.ask(last, timeouts, proceed), () -> proceed.accept(false));
   }
 
-  public void told(WireFrame.SearchReport report) {
+  public void told(PeerMessage.SearchReport report) {
     approval.ifPresent(each -> each.told(report));
   }
 
@@ -186,7 +186,7 @@ public final class LeaderElect {
         || Math.max(controlLog.troubleMillis(), jobs.troubleMillis()) > settings.logTimeoutMillis();
   }
 
-  public void joined(WireFrame.Join join) {
+  public void joined(PeerMessage.Join join) {
     ClusterMember member = join.candidate().member();
     if (gathering
         && member.newestVersion() >= logState.version()
@@ -216,7 +216,8 @@ public final class LeaderElect {
     approval.ifPresent(SwitchApproval::tick);
     if (gathering && announcements.isDue(gatheringTimeoutMillis / ANNOUNCEMENT_COUNT)) {
       missing()
-          .forEach(member -> frameSender.send(member, new WireFrame.NewLeader(generation(), self)));
+          .forEach(
+              member -> peerSender.send(member, new PeerMessage.NewLeader(generation(), self)));
     }
     finishGathering();
   }

@@ -15,9 +15,9 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.Message;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ public final class Reconfigurator {
   private final MembershipSettings settings;
   private final WorkerClock clock;
   private final Telemetry telemetry;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Roster roster;
   private final Set<ClusterMember> members;
   private final Set<String> namesAndAddresses = new HashSet<>();
@@ -81,14 +81,14 @@ public final class Reconfigurator {
       MembershipSettings settings,
       WorkerClock clock,
       Telemetry telemetry,
-      FrameSender frameSender,
+      PeerSender peerSender,
       JoinBans bans,
       Roster roster) {
     this.self = self;
     this.settings = settings;
     this.clock = clock;
     this.telemetry = telemetry;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.bans = bans;
     this.roster = roster;
     pendingJoins = new PendingJoins(clock);
@@ -137,7 +137,7 @@ public final class Reconfigurator {
         && (roster.size() == 1 || roster.version() >= ClusterVersion.V0_3_1);
   }
 
-  public void deploy(WireFrame.Deploy request) {
+  public void deploy(PeerMessage.Deploy request) {
     if (nextCode == null && request.replaced().equals(roster.code().blobRef())) {
       nextCode = request.code();
     }
@@ -169,7 +169,7 @@ public final class Reconfigurator {
     }
   }
 
-  public void warmed(WireFrame.WarmedUp report, Snapshot latest) {
+  public void warmed(PeerMessage.WarmedUp report, Snapshot latest) {
     CatchUp catchUp = report.plan() == planNumber ? gains.get(report.member()) : null;
     if (catchUp != null && catchUp.reached(report.snapshotNumber(), latest.number())) {
       cold.remove(report.member());
@@ -213,9 +213,9 @@ public final class Reconfigurator {
   }
 
   private void askToWarmUp(ClusterMember member, Snapshot latest) {
-    frameSender.send(
+    peerSender.send(
         member,
-        new WireFrame.WarmUp(
+        new PeerMessage.WarmUp(
             roster.generation(), planNumber, gains.get(member).partitions(), latest, plan.code()));
   }
 
@@ -228,7 +228,7 @@ public final class Reconfigurator {
     return hasChanged ? Optional.of(new Message.Gains(present)) : Optional.empty();
   }
 
-  public void told(WireFrame.OnDisk answer) {
+  public void told(PeerMessage.OnDisk answer) {
     onDisks.put(roster.member(answer.from()), answer.partitions());
   }
 
@@ -250,8 +250,8 @@ public final class Reconfigurator {
         lacking.or(unconfirmed);
       }
       if (isOffered(unconfirmed)) {
-        frameSender.send(
-            each.member(), new WireFrame.DiskQuery(roster.generation(), roster.indexOf(self)));
+        peerSender.send(
+            each.member(), new PeerMessage.DiskQuery(roster.generation(), roster.indexOf(self)));
       }
     }
     return isOffered(lacking) ? Optional.of(withJoiningDisks()) : Optional.empty();

@@ -5,8 +5,8 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.FrameSender;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
+import baton.engine.cluster.wire.PeerSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,14 +24,14 @@ public final class VersionRaiser {
   public record Result(boolean isDone, String message) {}
 
   private final WorkerClock clock;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Periodic reminder;
   private final List<Consumer<Result>> callbacks = new ArrayList<>();
   private long giveUpAt;
 
-  public VersionRaiser(WorkerClock clock, FrameSender frameSender) {
+  public VersionRaiser(WorkerClock clock, PeerSender peerSender) {
     this.clock = clock;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     reminder = new Periodic(clock);
   }
 
@@ -64,8 +64,8 @@ public final class VersionRaiser {
     } else if (obstacle.isPresent()) {
       finish(false, obstacle.get());
     } else if (reminder.isDue(settings.heartbeatMillis())) {
-      frameSender.send(
-          roster.member(BroadcastTree.LEADER), new WireFrame.RaiseVersion(roster.generation()));
+      peerSender.send(
+          roster.member(BroadcastTree.LEADER), new PeerMessage.RaiseVersion(roster.generation()));
     }
   }
 

@@ -3,7 +3,7 @@ package baton.engine.cluster.pending;
 import baton.EffectIds;
 import baton.abi.EntityType;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.cluster.pending.EffectLane.Delivery;
+import baton.engine.cluster.pending.EffectQueue.Delivery;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.cluster.port.EffectReceivers.Accepted;
 import baton.engine.cluster.port.EffectReceivers.Failed;
@@ -37,7 +37,7 @@ import java.util.function.LongSupplier;
 /**
  * Delivers effects, which are the HTTP requests that transactions ask for, like a transactional
  * outbox. It posts each once its transaction is committed, retries until it gets a response, and
- * submits that as a call. Each class of effect has its own queue (a lane) and its own throttle, so
+ * submits that as a call. Each class of effect has its own queue (a queue) and its own throttle, so
  * a receiver that hangs holds up no other.
  *
  * <p>New effects are noted when their batches have run. Those from before this generation, and
@@ -61,7 +61,7 @@ final class EffectDeliveries {
 
   private record Sender(StateKey name, long position) {}
 
-  private record EffectClass(EffectLane lane, EffectThrottle throttle, boolean hasReceiver) {}
+  private record EffectClass(EffectQueue queue, EffectThrottle throttle, boolean hasReceiver) {}
 
   private final int maxEffectsInFlight;
   private final WorkerClock clock;
@@ -83,7 +83,7 @@ final class EffectDeliveries {
   private final ArrayDeque<Sender> senders = new ArrayDeque<>();
   private final Map<String, EffectClass> classes = new TreeMap<>();
 
-  /** What the lanes hold, by sender and ID. */
+  /** What the queues hold, by sender and ID. */
   private final Map<StateKey, Map<String, Delivery>> held = new HashMap<>();
 
   /** An operator may have answered what is held for these. */
@@ -92,7 +92,7 @@ final class EffectDeliveries {
   /** The effects from this position on have had no try that their deliveries do not count. */
   private long rememberedPosition;
 
-  private boolean lanesHaveReleased;
+  private boolean queuesHaveReleased;
   private long durablePosition;
   private int workLeft;
   private boolean isClosed;
@@ -105,7 +105,7 @@ final class EffectDeliveries {
   private long sweepBeganPosition;
   private long recountMillis = MIN_MILLIS_BETWEEN_SWEEPS;
 
-  /** Whether an effect may be left in the store. A lane's count cannot tell, being an estimate. */
+  /** Whether an effect may be left in the store. A queue's count cannot tell, being an estimate. */
   private boolean hasLeftAny;
 
   EffectDeliveries(
@@ -174,17 +174,17 @@ final class EffectDeliveries {
     }
     sweep();
     for (EffectClass each : classes.values()) {
-      each.lane.tick(clock.now());
+      each.queue.tick(clock.now());
       each.throttle.tick();
       postWhatFits(each);
-      if (sweep == null && each.hasReceiver && each.lane.wantsRefill()) {
+      if (sweep == null && each.hasReceiver && each.queue.wantsRefill()) {
         sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
       }
     }
   }
 
   void flush() {
-    classes.values().forEach(each -> each.throttle.report(each.lane.readyCount()));
+    classes.values().forEach(each -> each.throttle.report(each.queue.readyCount()));
   }
 
   void granted(String effectName, int count) {
@@ -201,7 +201,7 @@ final class EffectDeliveries {
   }
 
   private EffectBacklog backlogOf(String name) {
-    EffectBacklog all = classNamed(name).lane.backlog(name, leaderClock.getAsLong());
+    EffectBacklog all = classNamed(name).queue.backlog(name, leaderClock.getAsLong());
     return receivers.has(name)
         ? all
         : new EffectBacklog(name, all.count(), all.count(), all.ageMillis(), errorOf(name), 0);
@@ -235,7 +235,7 @@ final class EffectDeliveries {
     if (!receivers.has(effectName)) {
       return "its owner was started without --effect " + effectName + "=URL";
     }
-    String error = classNamed(effectName).lane.lastError();
+    String error = classNamed(effectName).queue.lastError();
     return error.isEmpty() ? null : "it waits behind others, which fail: " + error;
   }
 
@@ -244,7 +244,7 @@ final class EffectDeliveries {
         effectName,
         name ->
             new EffectClass(
-                new EffectLane(),
+                new EffectQueue(),
                 new EffectThrottle(
                     name, clock, receivers, permits, maxEffectsInFlight, mostAnswering),
                 receivers.has(name)));
@@ -260,13 +260,13 @@ final class EffectDeliveries {
       sweepAt = WorkerClock.NEVER;
       sweepBeganMillis = clock.realMillis();
       sweepBeganPosition = durablePosition;
-      classes.values().forEach(each -> each.lane.sweepBegan());
+      classes.values().forEach(each -> each.queue.sweepBegan());
     }
     while (sweep != null && workLeft > 0) {
       sweep.step(this::examineSwept);
       if (sweep.isDone()) {
         sweep = null;
-        classes.values().forEach(each -> each.lane.sweepEnded());
+        classes.values().forEach(each -> each.queue.sweepEnded());
         recountMillis =
             Math.clamp(
                 RECOUNT_FACTOR * (clock.realMillis() - sweepBeganMillis),
@@ -284,7 +284,7 @@ final class EffectDeliveries {
     for (PendingEffect effect : unheldEffectsOf(sender.name)) {
       boolean isNew = EffectIds.positionOf(effect.id()) == sender.position;
       if (!hold(sender.name, effect, isNew) && isNew) {
-        classNamed(effect.name()).lane.overflowed(effect);
+        classNamed(effect.name()).queue.overflowed(effect);
       }
     }
   }
@@ -295,14 +295,15 @@ final class EffectDeliveries {
       sent(sender, lastSendPosition);
     }
     List<PendingEffect> effects = new ArrayList<>(unheldEffectsOf(sender));
-    if (effects.size() > 1 && classes.values().stream().anyMatch(each -> each.lane.hasOverflow())) {
+    if (effects.size() > 1
+        && classes.values().stream().anyMatch(each -> each.queue.hasOverflow())) {
       // In a fixed order, those that were evicted for failing would take all the room again.
       Collections.rotate(effects, random.nextInt(effects.size()));
     }
     for (PendingEffect effect : effects) {
       // One that was sent since the sweep began is counted when it is noted.
       if (!hold(sender, effect, false) && EffectIds.positionOf(effect.id()) < sweepBeganPosition) {
-        classNamed(effect.name()).lane.sweepPassed(effect);
+        classNamed(effect.name()).queue.sweepPassed(effect);
       }
     }
   }
@@ -342,12 +343,12 @@ final class EffectDeliveries {
   /** Returns false if the effect is left to a later sweep. */
   private boolean hold(StateKey sender, PendingEffect effect, boolean isNew) {
     EffectClass its = classNamed(effect.name());
-    if (!its.hasReceiver || its.lane.isFull()) {
+    if (!its.hasReceiver || its.queue.isFull()) {
       hasLeftAny = true;
       return false;
     }
     Delivery delivery = new Delivery(sender, effect);
-    its.lane.hold(delivery, isNew);
+    its.queue.hold(delivery, isNew);
     held.computeIfAbsent(sender, _ -> HashMap.newHashMap(1)).put(effect.id(), delivery);
     return true;
   }
@@ -356,7 +357,7 @@ final class EffectDeliveries {
     if (delivery.isReleased) {
       return;
     }
-    classNamed(delivery.effect.name()).lane.release(delivery);
+    classNamed(delivery.effect.name()).queue.release(delivery);
     Map<String, Delivery> deliveries = held.get(delivery.sender);
     deliveries.remove(delivery.effect.id());
     if (deliveries.isEmpty()) {
@@ -370,9 +371,9 @@ final class EffectDeliveries {
     while (workLeft > 0 && !changedSenders.isEmpty()) {
       rereadIfChanged(changedSenders.getFirst());
     }
-    if (lanesHaveReleased) {
-      lanesHaveReleased = false;
-      classes.values().forEach(each -> each.lane.dropReleased());
+    if (queuesHaveReleased) {
+      queuesHaveReleased = false;
+      classes.values().forEach(each -> each.queue.dropReleased());
     }
   }
 
@@ -385,12 +386,12 @@ final class EffectDeliveries {
       Map<String, Delivery> answered = new HashMap<>(heldOf(sender));
       readableEffectsOf(sender).forEach(effect -> answered.remove(effect.id()));
       answered.values().forEach(this::release);
-      lanesHaveReleased |= !answered.isEmpty();
+      queuesHaveReleased |= !answered.isEmpty();
     }
   }
 
   private void postWhatFits(EffectClass its) {
-    while (its.throttle.mayPost() && its.lane.next() instanceof Delivery delivery) {
+    while (its.throttle.mayPost() && its.queue.next() instanceof Delivery delivery) {
       rereadIfChanged(delivery.sender);
       if (delivery.isReleased) {
         continue;
@@ -399,13 +400,14 @@ final class EffectDeliveries {
       if (askedMillis > 0 && delivery.failures == 0) {
         long waitMillis =
             Backoff.withJitter(1, askedMillis + Settings.TICK_MILLIS, random.nextDouble());
-        its.lane.failed(delivery, "its receiver has asked it to wait", 0, clock.now() + waitMillis);
-      } else if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.lane.isClogged()) {
+        its.queue.failed(
+            delivery, "its receiver has asked it to wait", 0, clock.now() + waitMillis);
+      } else if (delivery.failures >= FAILURES_BEFORE_EVICTION && its.queue.isClogged()) {
         // It has served its wait, so a sweep may bring it back at any time.
         release(delivery);
         rememberedPosition =
             Math.max(rememberedPosition, EffectIds.positionOf(delivery.effect.id()) + 1);
-        its.lane.overflowed(delivery.effect);
+        its.queue.overflowed(delivery.effect);
         hasLeftAny = true;
       } else {
         telemetry.count("effects_posted", 1);
@@ -515,7 +517,7 @@ final class EffectDeliveries {
     if (!delivery.isReleased) {
       long waitMillis = Backoff.withJitter(delivery.failures + 1, askedMillis, random.nextDouble());
       String error = Backoff.shorten(receivers.redact(failure.reason()));
-      its.lane.failed(delivery, error, failure.status(), clock.now() + waitMillis);
+      its.queue.failed(delivery, error, failure.status(), clock.now() + waitMillis);
     }
   }
 }

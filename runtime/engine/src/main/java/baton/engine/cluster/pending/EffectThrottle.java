@@ -111,7 +111,7 @@ final class EffectThrottle {
     boolean mustWait =
         clock.now() < pausedUntil
             || answeringCount >= maxAnswering
-            || answeringBytes >= EffectLane.MAX_BYTES / 2;
+            || answeringBytes >= EffectQueue.MAX_BYTES / 2;
     // The calls of earlier generations still load the receiver.
     int openCount = Math.max(postedCount, receivers.callsInFlight().getOrDefault(effectName, 0));
     return mustWait ? 0 : Math.max(0, maxPosted - openCount);

@@ -4,7 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.scheduling.Ready;
-import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.LeaderClock;
 import baton.engine.cluster.support.Telemetry;

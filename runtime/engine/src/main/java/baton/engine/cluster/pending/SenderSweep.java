@@ -25,7 +25,7 @@ final class SenderSweep {
   private long rank;
 
   /**
-   * @param random chooses the first partition. If that were fixed, a lane might always be full by
+   * @param random chooses the first partition. If that were fixed, a queue might always be full by
    *     the time the sweep reached another.
    */
   SenderSweep(TimeIndex senders, int[] owned, long nowMillis, long random) {

@@ -68,7 +68,7 @@ final class TimerWakes {
   }
 
   /** The wakes of one class. */
-  private static final class Lane {
+  private static final class WakeQueue {
     final PriorityQueue<Attempt> retries =
         new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.retryAt));
     int submittedCount;
@@ -91,12 +91,12 @@ final class TimerWakes {
   private final Periodic halving;
 
   /**
-   * By partition: every entry of a lower rank has an attempt, or is left to its lane or a sweep.
+   * By partition: every entry of a lower rank has an attempt, or is left to its queue or a sweep.
    */
   private final long[] cursors = new long[Partitions.COUNT];
 
   private final Map<StateKey, Attempt> attempts = new HashMap<>();
-  private final Map<String, Lane> lanes = new LinkedHashMap<>();
+  private final Map<String, WakeQueue> queues = new LinkedHashMap<>();
   private int submittedCount;
   private int nextPlace;
   private int entriesLeft;
@@ -129,13 +129,13 @@ final class TimerWakes {
       Arrays.fill(cursors, 0);
     }
     if (halving.isDue(HALF_LIFE_MILLIS)) {
-      lanes.values().forEach(lane -> lane.endedCount /= 2);
+      queues.values().forEach(queue -> queue.endedCount /= 2);
     }
-    lanes.forEach(
-        (typeName, lane) -> {
-          retryWhatIsDue(lane, nowMillis);
-          if (lane.passedOver != null) {
-            catchUp(typeName, lane, nowMillis);
+    queues.forEach(
+        (typeName, queue) -> {
+          retryWhatIsDue(queue, nowMillis);
+          if (queue.passedOver != null) {
+            catchUp(typeName, queue, nowMillis);
           }
         });
     entriesLeft = MAX_ENTRIES_IN_A_TICK;
@@ -163,15 +163,15 @@ final class TimerWakes {
   /**
    * Retries take no more than half of the room, so wakes that always fail cannot keep others out.
    */
-  private void retryWhatIsDue(Lane lane, long nowMillis) {
-    for (int left = Math.ceilDiv(roomFor(lane), 2);
-        left > 0 && !lane.retries.isEmpty() && lane.retries.peek().retryAt <= clock.now();
+  private void retryWhatIsDue(WakeQueue queue, long nowMillis) {
+    for (int left = Math.ceilDiv(roomFor(queue), 2);
+        left > 0 && !queue.retries.isEmpty() && queue.retries.peek().retryAt <= clock.now();
         left--) {
-      retry(lane.retries.remove(), nowMillis);
+      retry(queue.retries.remove(), nowMillis);
     }
   }
 
-  private void catchUp(String typeName, Lane lane, long nowMillis) {
+  private void catchUp(String typeName, WakeQueue queue, long nowMillis) {
     entriesLeft = MAX_ENTRIES_IN_A_TICK;
     long toRank = TimeIndex.lastRankAt(nowMillis);
     TimeIndex.Visitor visitor =
@@ -182,18 +182,18 @@ final class TimerWakes {
             entriesLeft--;
           }
         };
-    for (int idle = 0; idle < owned.length && roomFor(lane) > 0 && entriesLeft > 0; ) {
-      int partition = owned[lane.nextPlace];
-      lane.nextPlace = (lane.nextPlace + 1) % owned.length;
-      long fromRank = lane.passedOver[partition];
+    for (int idle = 0; idle < owned.length && roomFor(queue) > 0 && entriesLeft > 0; ) {
+      int partition = owned[queue.nextPlace];
+      queue.nextPlace = (queue.nextPlace + 1) % owned.length;
+      long fromRank = queue.passedOver[partition];
       if (fromRank <= toRank) {
-        lane.passedOver[partition] = TimeIndex.END; // The visitor lowers it if the room runs out.
+        queue.passedOver[partition] = TimeIndex.END; // The visitor lowers it if the room runs out.
         long next = index.timers().scan(partition, fromRank, toRank, visitor);
         if (next < cursors[partition]) {
-          lane.passedOver[partition] = Math.min(lane.passedOver[partition], next);
+          queue.passedOver[partition] = Math.min(queue.passedOver[partition], next);
         }
       }
-      idle = lane.passedOver[partition] <= toRank ? 0 : idle + 1;
+      idle = queue.passedOver[partition] <= toRank ? 0 : idle + 1;
     }
   }
 
@@ -203,34 +203,34 @@ final class TimerWakes {
     if (known != null && (known.isSubmitted || known.dueMillis == dueMillis)) {
       return;
     }
-    Lane lane = laneOf(name);
-    if (roomFor(lane) > 0) {
+    WakeQueue queue = queueOf(name);
+    if (roomFor(queue) > 0) {
       Attempt attempt = new Attempt(name, dueMillis);
       attempts.put(name, attempt);
       submit(attempt, nowMillis);
       return;
     }
-    if (lane.passedOver == null) {
-      lane.passedOver = new long[Partitions.COUNT];
-      Arrays.fill(lane.passedOver, TimeIndex.END);
+    if (queue.passedOver == null) {
+      queue.passedOver = new long[Partitions.COUNT];
+      Arrays.fill(queue.passedOver, TimeIndex.END);
     }
     int partition = Partitions.of(name.key());
-    lane.passedOver[partition] =
-        Math.min(lane.passedOver[partition], TimeIndex.rankOf(name, dueMillis));
+    queue.passedOver[partition] =
+        Math.min(queue.passedOver[partition], TimeIndex.rankOf(name, dueMillis));
   }
 
   /** Each wake that it submits also takes one from the room that is left. */
-  private int roomFor(Lane lane) {
+  private int roomFor(WakeQueue queue) {
     int share =
         Math.ceilDiv(
-            SHARE_OF_ROOM_LEFT * (maxSubmitted - submittedCount) - lane.submittedCount,
+            SHARE_OF_ROOM_LEFT * (maxSubmitted - submittedCount) - queue.submittedCount,
             SHARE_OF_ROOM_LEFT + 1);
-    int window = FIRST_WINDOW + WINDOW_FOR_AN_ENDED_WAKE * lane.endedCount;
-    return Math.min(share, window - lane.submittedCount);
+    int window = FIRST_WINDOW + WINDOW_FOR_AN_ENDED_WAKE * queue.endedCount;
+    return Math.min(share, window - queue.submittedCount);
   }
 
-  private Lane laneOf(StateKey name) {
-    return lanes.computeIfAbsent(name.typeName(), _ -> new Lane());
+  private WakeQueue queueOf(StateKey name) {
+    return queues.computeIfAbsent(name.typeName(), _ -> new WakeQueue());
   }
 
   private void retry(Attempt attempt, long nowMillis) {
@@ -247,7 +247,7 @@ final class TimerWakes {
   private void submit(Attempt attempt, long nowMillis) {
     attempt.isSubmitted = true;
     submittedCount++;
-    laneOf(attempt.name).submittedCount++;
+    queueOf(attempt.name).submittedCount++;
     submitter.submit(
         new InternalCall.Wake(attempt.name.typeName(), attempt.name.key()),
         nowMillis,
@@ -257,9 +257,9 @@ final class TimerWakes {
   private void answered(Attempt attempt, SubmissionReply reply) {
     attempt.isSubmitted = false;
     submittedCount--;
-    Lane lane = laneOf(attempt.name);
-    lane.submittedCount--;
-    lane.endedCount++;
+    WakeQueue queue = queueOf(attempt.name);
+    queue.submittedCount--;
+    queue.endedCount++;
     if (reply != null && reply.isGap()) {
       telemetry.count("wakes_not_due", 1);
       forget(attempt);
@@ -274,7 +274,7 @@ final class TimerWakes {
   }
 
   private void failed(Attempt attempt, String error) {
-    PriorityQueue<Attempt> retries = laneOf(attempt.name).retries;
+    PriorityQueue<Attempt> retries = queueOf(attempt.name).retries;
     if (dueMillisOf(attempt.name) != attempt.dueMillis) {
       forget(attempt);
     } else if (retries.size() >= MAX_REMEMBERED_FAILURES) {

@@ -1,7 +1,7 @@
 package baton.engine.cluster.port;
 
 import baton.engine.run.CrashMarker;
-import baton.engine.run.RehearsalLane;
+import baton.engine.run.HostKind;
 import java.util.Optional;
 
 /**
@@ -15,10 +15,10 @@ public interface CrashMarkers {
    */
   int WORKER_THREAD = 0;
 
-  int THREAD_COUNT = 1 + RehearsalLane.values().length;
+  int THREAD_COUNT = 1 + HostKind.values().length;
 
-  static int threadOf(RehearsalLane lane) {
-    return 1 + lane.ordinal();
+  static int threadOf(HostKind kind) {
+    return 1 + kind.ordinal();
   }
 
   /** Nothing is set in it before {@link #forgetLastCrash}. */

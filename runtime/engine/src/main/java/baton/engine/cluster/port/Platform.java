@@ -1,7 +1,7 @@
 package baton.engine.cluster.port;
 
 import baton.engine.batch.RequestAnswer;
-import baton.engine.run.RehearsalLane;
+import baton.engine.run.HostKind;
 import baton.steps.RequestLog;
 import java.util.List;
 import java.util.Map;
@@ -13,26 +13,26 @@ import java.util.OptionalLong;
  */
 public interface Platform {
   /**
-   * Sends a frame to another worker, connecting first if need be. Frames to one address should keep
-   * their order. They may be lost, as when a connection breaks or its bounded queue is full: the
-   * workers notice, at the price of a recovery. They must not arrive damaged.
+   * Sends a peer message to another worker, connecting first if need be. Peer messages to one
+   * address should keep their order. They may be lost, as when a connection breaks or its bounded
+   * queue is full: the workers notice, at the price of a recovery. They must not arrive damaged.
    */
-  void send(String address, byte[] frame);
+  void send(String address, byte[] peerMessage);
 
   /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
   void start(Job job);
 
   /**
-   * Runs the job on that lane's own thread, after those before it. It runs application code. A job
+   * Runs the job on that host's own thread, after those before it. It runs application code. A job
    * may call this too.
    */
-  void rehearse(RehearsalLane lane, Job job);
+  void host(HostKind kind, Job job);
 
   /** Likewise for a job that decodes or encodes entities. */
-  void convert(CodecLane lane, Job job);
+  void convert(CodecThread thread, Job job);
 
   /**
-   * Likewise on a thread for replays alone. A long run of an earlier generation may hold its lane
+   * Likewise on a thread for replays alone. A long run of an earlier generation may hold its thread
    * for long, and a recovery must not wait for that.
    */
   void replay(Job job);

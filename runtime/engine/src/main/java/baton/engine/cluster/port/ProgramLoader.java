@@ -1,8 +1,8 @@
 package baton.engine.cluster.port;
 
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
 import baton.steps.program.Program;
-import baton.steps.upgrade.AcceptedLosses;
-import baton.steps.upgrade.Review;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -33,4 +33,10 @@ public interface ProgramLoader {
    * Throws as {@link #load} does.
    */
   Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent);
+
+  /**
+   * Finds the stored forms that work under the present program, and not under the next, which is
+   * the one that a review gave. The check throws if only the next cannot decode the state.
+   */
+  Program.StateCheck newKeyCheck(Program present, Program next);
 }

@@ -9,7 +9,7 @@ import baton.steps.RequestLog;
 import java.util.List;
 
 /**
- * Something that a {@link Scheduler} has ready for its caller, who must act on it before returning.
+ * Something that a {@code Scheduler} has ready for its caller, who must act on it before returning.
  * These values are the scheduler's only way to the rest of the worker, as in etcd's Raft.
  */
 public sealed interface Ready {

@@ -12,7 +12,7 @@ import baton.engine.cluster.wire.MemberChannel;
 import java.util.function.Consumer;
 
 /**
- * What a {@link Scheduler} is built from.
+ * What a {@code Scheduler} is built from.
  *
  * @param jobs ends with the generation
  * @param snapshot the one that the generation starts from

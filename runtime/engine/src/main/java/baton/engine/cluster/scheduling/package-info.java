@@ -1,6 +1,5 @@
 /**
- * What a generation knows of its scheduler. Every member has a {@code Scheduler}, the leader also
- * has its {@code Ordering}, and all that they produce comes out as {@code Ready} values. Nothing
- * here says how requests are batched, or that batches commit in order.
+ * The values that pass between a generation and its scheduler: what that is built from, what it has
+ * {@code Ready}, and how far it has got.
  */
 package baton.engine.cluster.scheduling;

@@ -6,7 +6,7 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
-import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.GainedCopies.Copy;
 import baton.engine.cluster.storage.Chunk;
@@ -22,7 +22,7 @@ import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message.Gain;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import java.util.ArrayList;
@@ -180,7 +180,9 @@ public final class DeltaWriter {
   private void send(long number, Packed packed) {
     packed
         .copiesByAddress()
-        .forEach((address, frames) -> frames.forEach(frame -> platform.send(address, frame)));
+        .forEach(
+            (address, peerMessages) ->
+                peerMessages.forEach(peerMessage -> platform.send(address, peerMessage)));
     List<Chunk> chunks = packed.chunks();
     localStore.hold(
         new HeldDelta(
@@ -243,8 +245,8 @@ public final class DeltaWriter {
           .copiesByAddress()
           .computeIfAbsent(copy.member().address(), _ -> new ArrayList<>())
           .add(
-              WireFrame.CODEC.encode(
-                  new WireFrame.StandbyDelta(generation, number, copy.partitions(), bytes)));
+              PeerMessage.CODEC.encode(
+                  new PeerMessage.StandbyDelta(generation, number, copy.partitions(), bytes)));
     }
   }
 

@@ -17,7 +17,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
-import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.serving.Ordering;
 import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;

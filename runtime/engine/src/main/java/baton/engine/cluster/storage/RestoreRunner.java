@@ -66,7 +66,7 @@ final class RestoreRunner {
   private final Consumer<Restore> dropped;
   private final ArrayDeque<Begun> begun = new ArrayDeque<>();
 
-  /** Null while the lane is free. */
+  /** Null while the fetcher is free. */
   private Restore restore;
 
   /** Null until the restore has been planned. */

@@ -11,20 +11,20 @@ public final class EarlyMessages {
   /** No batch runs before every member has the roster, so each sends only a few small ones. */
   private static final int MAX_KEPT = 8_192;
 
-  private final ArrayDeque<WireFrame.Numbered> kept = new ArrayDeque<>();
+  private final ArrayDeque<PeerMessage.Numbered> kept = new ArrayDeque<>();
 
-  public void keep(WireFrame.Numbered frame) {
+  public void keep(PeerMessage.Numbered peerMessage) {
     if (kept.size() == MAX_KEPT) {
       kept.remove();
     }
-    kept.add(frame);
+    kept.add(peerMessage);
   }
 
   /** Returns those of that generation in their order, and keeps only those of later ones. */
-  public List<WireFrame.Numbered> take(long generation) {
-    List<WireFrame.Numbered> taken =
-        kept.stream().filter(frame -> frame.generation() == generation).toList();
-    kept.removeIf(frame -> frame.generation() <= generation);
+  public List<PeerMessage.Numbered> take(long generation) {
+    List<PeerMessage.Numbered> taken =
+        kept.stream().filter(peerMessage -> peerMessage.generation() == generation).toList();
+    kept.removeIf(peerMessage -> peerMessage.generation() <= generation);
     return taken;
   }
 }

@@ -22,7 +22,7 @@ final class LinkState {
   long roundTripsMillis;
   int roundTrips;
 
-  /** The last frames that were sent, as far back as may still be needed for a relay. */
+  /** The last peer messages that were sent, as far back as may still be needed for a relay. */
   final ArrayDeque<byte[]> kept = new ArrayDeque<>();
 
   /** The workers that both ends are connected to anyway. Null until the first probe. */

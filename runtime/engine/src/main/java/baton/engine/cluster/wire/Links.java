@@ -12,9 +12,9 @@ import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.cluster.wire.WireFrame.Numbered;
-import baton.engine.cluster.wire.WireFrame.Ping;
-import baton.engine.cluster.wire.WireFrame.Pong;
+import baton.engine.cluster.wire.PeerMessage.Numbered;
+import baton.engine.cluster.wire.PeerMessage.Ping;
+import baton.engine.cluster.wire.PeerMessage.Pong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +50,7 @@ public final class Links {
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Platform platform;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Roster roster;
   private final int self;
   private final SilenceLimit silenceLimit;
@@ -72,7 +72,7 @@ public final class Links {
       WorkerClock clock,
       Telemetry telemetry,
       Platform platform,
-      FrameSender frameSender,
+      PeerSender peerSender,
       Roster roster,
       int self,
       SilenceLimit silenceLimit,
@@ -82,7 +82,7 @@ public final class Links {
     this.clock = clock;
     this.telemetry = telemetry;
     this.platform = platform;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.roster = roster;
     this.self = self;
     this.silenceLimit = silenceLimit;
@@ -92,8 +92,7 @@ public final class Links {
     byWorker = new LinkState[roster.size()];
     heartbeat = new Periodic(clock);
     comparison = new Periodic(clock);
-    relayRouting =
-        new RelayRouting(settings, clock, telemetry, frameSender, roster, self, timeouts);
+    relayRouting = new RelayRouting(settings, clock, telemetry, peerSender, roster, self, timeouts);
   }
 
   /** Pings that worker from now on, even while nothing is sent to it. */
@@ -107,7 +106,10 @@ public final class Links {
     ping(link(worker));
   }
 
-  /** Checks the path to a worker that has kept this one waiting for an answer to a plain frame. */
+  /**
+   * Checks the path to a worker that has kept this one waiting for an answer to a plain peer
+   * message.
+   */
   public void check(int worker) {
     ping(link(worker), /* isInDoubt= */ true);
   }
@@ -135,36 +137,37 @@ public final class Links {
   }
 
   public void send(int worker, Message message) {
-    Numbered frame =
+    Numbered peerMessage =
         new Numbered(roster.generation(), self, ++link(worker).sent, clock.realMillis(), message);
-    byte[] bytes = PacketFrames.encode(frame);
+    byte[] bytes = PacketEncoding.encode(peerMessage);
     platform.send(roster.member(worker).address(), bytes);
     relayRouting.sent(link(worker), bytes);
   }
 
-  /** Whether the frame is the next on its link. */
-  public boolean accept(Numbered frame) {
-    if (take(frame)) {
+  /** Whether the peer message is the next on its link. */
+  public boolean accept(Numbered peerMessage) {
+    if (take(peerMessage)) {
       return true;
     }
-    expect(link(frame.from()), frame.number());
+    expect(link(peerMessage.from()), peerMessage.number());
     return false;
   }
 
   /**
-   * Passes the frame on, or deals with it. Returns the next message of some link, if it is that.
+   * Passes the peer message on, or deals with it. Returns the next message of some link, if it is
+   * that.
    */
-  public Optional<Numbered> relayed(WireFrame.Relayed relayed) {
+  public Optional<Numbered> relayed(PeerMessage.Relayed relayed) {
     if (relayed.to() != self) {
-      frameSender.send(roster.member(relayed.to()), relayed);
+      peerSender.send(roster.member(relayed.to()), relayed);
       return Optional.empty();
     }
-    WireFrame frame = WireFrame.CODEC.decode(relayed.frame());
-    if (frame instanceof WireFrame.RelayProbe probe) {
+    PeerMessage peerMessage = PeerMessage.CODEC.decode(relayed.peerMessage());
+    if (peerMessage instanceof PeerMessage.RelayProbe probe) {
       probed(link(probe.from()), probe, relayed.via());
-    } else if (frame instanceof WireFrame.RelayProbeReply reply) {
+    } else if (peerMessage instanceof PeerMessage.RelayProbeReply reply) {
       relayRouting.echoed(link(reply.from()), reply, relayed.via());
-    } else if (frame instanceof Numbered numbered && take(numbered)) {
+    } else if (peerMessage instanceof Numbered numbered && take(numbered)) {
       return Optional.of(numbered);
     }
     return Optional.empty();
@@ -174,13 +177,13 @@ public final class Links {
     LinkState link = link(ping.from());
     expect(link, ping.sent());
     if (ping.confirmed() < link.received) {
-      frameSender.send(
+      peerSender.send(
           roster.member(link.worker),
-          new WireFrame.Received(roster.generation(), self, link.received));
+          new PeerMessage.Received(roster.generation(), self, link.received));
     }
   }
 
-  public void confirmed(WireFrame.Received blobRef) {
+  public void confirmed(PeerMessage.Received blobRef) {
     LinkState link = link(blobRef.from());
     link.confirmed = Math.max(link.confirmed, blobRef.count());
     link.unconfirmedSince = NEVER;
@@ -264,16 +267,16 @@ public final class Links {
     forgetRoundTrips();
   }
 
-  private boolean take(Numbered frame) {
-    LinkState link = link(frame.from());
-    if (frame.number() != link.received + 1) {
+  private boolean take(Numbered peerMessage) {
+    LinkState link = link(peerMessage.from());
+    if (peerMessage.number() != link.received + 1) {
       return false;
     }
     link.received++;
     lastMessageAt = clock.now();
     telemetry.took(
         DelayKind.NETWORK,
-        link.delay.millisOf(frame.sentAtMillis(), clock.realMillis()),
+        link.delay.millisOf(peerMessage.sentAtMillis(), clock.realMillis()),
         () -> "from " + roster.member(link.worker).name());
     return true;
   }
@@ -282,7 +285,7 @@ public final class Links {
    * The other end has probed through a relay. TCP needs both directions, so this end's messages are
    * probably stalled too.
    */
-  private void probed(LinkState link, WireFrame.RelayProbe probe, int via) {
+  private void probed(LinkState link, PeerMessage.RelayProbe probe, int via) {
     relayRouting.echo(link, probe, via);
     if (link.unconfirmedSince == NEVER && link.confirmed < link.sent) {
       ping(link);
@@ -316,7 +319,7 @@ public final class Links {
     if (link.confirmed < link.sent) {
       link.unconfirmedSince = Math.min(link.unconfirmedSince, clock.now());
     }
-    frameSender.send(
+    peerSender.send(
         roster.member(link.worker),
         new Ping(
             roster.generation(),

@@ -32,7 +32,7 @@ public sealed interface Message {
       this(kind, ByteSlice.of(bytes));
     }
 
-    /** The payload by itself, which keeps no frame alive. */
+    /** The payload by itself, which keeps no peer message alive. */
     public byte[] bytes() {
       return payload.length() == payload.array().length ? payload.array() : payload.toArray();
     }

@@ -28,7 +28,7 @@ final class RelayRouting {
   private final MembershipSettings settings;
   private final WorkerClock clock;
   private final Telemetry telemetry;
-  private final FrameSender frameSender;
+  private final PeerSender peerSender;
   private final Roster roster;
   private final int self;
   private final Timeouts timeouts;
@@ -38,27 +38,27 @@ final class RelayRouting {
       MembershipSettings settings,
       WorkerClock clock,
       Telemetry telemetry,
-      FrameSender frameSender,
+      PeerSender peerSender,
       Roster roster,
       int self,
       Timeouts timeouts) {
     this.settings = settings;
     this.clock = clock;
     this.telemetry = telemetry;
-    this.frameSender = frameSender;
+    this.peerSender = peerSender;
     this.roster = roster;
     this.self = self;
     this.timeouts = timeouts;
   }
 
-  void sent(LinkState link, byte[] frame) {
-    link.kept.add(frame);
-    keptBytes += frame.length;
+  void sent(LinkState link, byte[] peerMessage) {
+    link.kept.add(peerMessage);
+    keptBytes += peerMessage.length;
     if (keptBytes > settings.maxUnconfirmedBytes()) {
       keepLast(link, 0);
     }
     if (clock.now() < link.relayedUntil) {
-      relay(link.via, link.worker, frame);
+      relay(link.via, link.worker, peerMessage);
     }
   }
 
@@ -87,17 +87,17 @@ final class RelayRouting {
       relay(
           via,
           link.worker,
-          WireFrame.CODEC.encode(new WireFrame.RelayProbe(roster.generation(), self, now)));
+          PeerMessage.CODEC.encode(new PeerMessage.RelayProbe(roster.generation(), self, now)));
     }
   }
 
-  void echo(LinkState link, WireFrame.RelayProbe probe, int via) {
-    WireFrame echo =
-        new WireFrame.RelayProbeReply(roster.generation(), self, probe.sentAt(), link.received);
-    relay(via, link.worker, WireFrame.CODEC.encode(echo));
+  void echo(LinkState link, PeerMessage.RelayProbe probe, int via) {
+    PeerMessage echo =
+        new PeerMessage.RelayProbeReply(roster.generation(), self, probe.sentAt(), link.received);
+    relay(via, link.worker, PeerMessage.CODEC.encode(echo));
   }
 
-  void echoed(LinkState link, WireFrame.RelayProbeReply reply, int via) {
+  void echoed(LinkState link, PeerMessage.RelayProbeReply reply, int via) {
     arrived(link, reply.count());
     long now = clock.now();
     if (link.unansweredSince <= reply.sentAt()) {
@@ -107,7 +107,7 @@ final class RelayRouting {
       telemetry.count("relays", now < link.relayedUntil ? 0 : 1);
       link.via = via;
       link.relayedUntil = now + HEARTBEATS_IN_A_RELAY * timeouts.heartbeatMillis();
-      link.kept.forEach(frame -> relay(via, link.worker, frame));
+      link.kept.forEach(peerMessage -> relay(via, link.worker, peerMessage));
     }
   }
 
@@ -127,9 +127,9 @@ final class RelayRouting {
     }
   }
 
-  private void relay(int via, int to, byte[] frame) {
-    frameSender.send(
-        roster.member(via), new WireFrame.Relayed(roster.generation(), via, to, frame));
+  private void relay(int via, int to, byte[] peerMessage) {
+    peerSender.send(
+        roster.member(via), new PeerMessage.Relayed(roster.generation(), via, to, peerMessage));
   }
 
   private int[] relaysOf(LinkState link) {

@@ -114,7 +114,7 @@ class EffectDeliveriesTest implements EffectReceivers {
   }
 
   @Test
-  void anEffectBehindMoreFailingOnesThanALaneHoldsIsTried() {
+  void anEffectBehindMoreFailingOnesThanAQueueHoldsIsTried() {
     send("Mail", 4_000, "x".repeat(10_000));
     start(new int[] {Partitions.of(MAILER.key())});
     index.update(MAILER, PendingSummary.NOTHING, new PendingSummary(PendingSummary.NONE, 1, 1));

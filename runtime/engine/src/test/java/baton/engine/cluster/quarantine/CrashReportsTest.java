@@ -9,7 +9,7 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.HeartbeatResponder;
-import baton.engine.cluster.wire.WireFrame;
+import baton.engine.cluster.wire.PeerMessage;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -50,9 +50,9 @@ class CrashReportsTest {
 
   private void hear(Optional<Crash> stuck) {
     byte[] ping =
-        WireFrame.CODEC.encode(new WireFrame.Ping(7, 0, 1, false, 0, 0, 0, 0, 0, new byte[0]));
-    byte[] frame = HeartbeatResponder.timed(HeartbeatResponder.answer(PEER, ping, stuck), 0);
-    WireFrame.Pong pong = (WireFrame.Pong) WireFrame.CODEC.decode(frame);
+        PeerMessage.CODEC.encode(new PeerMessage.Ping(7, 0, 1, false, 0, 0, 0, 0, 0, new byte[0]));
+    byte[] peerMessage = HeartbeatResponder.timed(HeartbeatResponder.answer(PEER, ping, stuck), 0);
+    PeerMessage.Pong pong = (PeerMessage.Pong) PeerMessage.CODEC.decode(peerMessage);
     reports.heard(pong.incarnation(), pong.stuck());
   }
 

@@ -1,5 +1,0 @@
-/**
- * What the async scheduler's actors have in common. No instance here is shared between them, unless
- * it is immutable.
- */
-package baton.engine.async.common;

@@ -1,2 +1,0 @@
-/** The one actor that gives out positions and times. */
-package baton.engine.async.order;

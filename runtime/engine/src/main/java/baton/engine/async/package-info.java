@@ -1,2 +1,0 @@
-/** The scheduler in which no step waits for every worker. */
-package baton.engine.async;

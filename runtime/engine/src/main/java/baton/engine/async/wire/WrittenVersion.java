@@ -1,9 +1,0 @@
-package baton.engine.async.wire;
-
-/**
- * A new value on its way to its owner.
- *
- * @param position of the request that wrote it
- * @param epoch how many snapshots this generation had cut before that position
- */
-public record WrittenVersion(long position, int epoch, byte[] stored) {}

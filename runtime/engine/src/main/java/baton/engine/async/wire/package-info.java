@@ -1,2 +1,0 @@
-/** The addresses of the async scheduler's actors, what they say to each other, and its bytes. */
-package baton.engine.async.wire;

@@ -1,0 +1,225 @@
+package baton.engine.cluster.serving;
+
+import baton.engine.cluster.layout.PacketRoutes;
+import baton.engine.cluster.wire.Message;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteSlice;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Sends each neighbour one bundle for a whole turn, since a peer message costs more than a request.
+ * It also passes on the packets whose {@link PacketRoutes} go through this worker. Each pair of
+ * workers has one route, so its packets stay in order.
+ *
+ * <p>A bundle with an urgent packet need not wait for the end of a turn. It then takes the place of
+ * that turn's bundle, so haste costs few further peer messages. A packet for all workers crosses
+ * each link once, and barriers that meet on a link are added up. The gains are in journal pages 258
+ * and 259.
+ */
+final class PacketRelay {
+  /** Is given what is for this worker. */
+  interface Receiver {
+    /** {@code from} is the worker that first sent it. */
+    void receive(int from, Message.Packet packet);
+
+    /**
+     * That many actors have each sent a barrier, after all that they sent this worker before it.
+     */
+    void barriersArrived(int epoch, int count);
+  }
+
+  /** Barriers for all workers, which go the same ways from the next one. */
+  private record BarrierGroup(int epoch, boolean isOwn) {}
+
+  /** What waits for one neighbour. */
+  private final class Link {
+    final int neighbour;
+    final Map<BarrierGroup, Integer> barrierCounts = new LinkedHashMap<>();
+
+    // Where a packet for all goes next, if the neighbour is its sender, and if another is.
+    final int[] branchesOfItsOwn;
+    final int[] branchesOfOthers;
+
+    ByteWriter bundle = new ByteWriter();
+    boolean isUrgent;
+    boolean hasHurriedInThisTurn;
+    long mayHurryAtNanos = Long.MIN_VALUE;
+
+    Link(int neighbour) {
+      this.neighbour = neighbour;
+      branchesOfItsOwn = routes.laterBranches(neighbour, self, true);
+      branchesOfOthers = routes.laterBranches(neighbour, self, false);
+    }
+
+    int[] branches(boolean isItsOwn) {
+      return isItsOwn ? branchesOfItsOwn : branchesOfOthers;
+    }
+
+    boolean isEmpty() {
+      return bundle.size() == 0 && barrierCounts.isEmpty();
+    }
+
+    void add(int from, int to, Message.Packet packet) {
+      packet
+          .payload()
+          .writeTo(bundle.writeSigned(to).writeUnsigned(from).writeUnsigned(packet.kind()));
+      isUrgent |= isUrgentKind.test(packet.kind());
+      if (bundle.size() >= FULL_BUNDLE_BYTES) {
+        send();
+      }
+    }
+
+    /** Barriers go last, since each must follow all that its sender sent before it. */
+    void send() {
+      barrierCounts.forEach(
+          (group, count) ->
+              bundle
+                  .writeSigned(MARKS)
+                  .writeUnsigned(group.epoch)
+                  .writeUnsigned(count)
+                  .writeBoolean(group.isOwn));
+      barrierCounts.clear();
+      isUrgent = false;
+      sentCount++;
+      sender.accept(ByteSlice.of(bundle), neighbour);
+      bundle = bundle.array().length > FULL_BUNDLE_BYTES ? new ByteWriter() : bundle.clear();
+    }
+  }
+
+  /**
+   * A bundle leaves at once when it has this much, so that no peer message is far larger than a
+   * packet.
+   */
+  private static final int FULL_BUNDLE_BYTES = 256 << 10;
+
+  // An entry of a bundle begins with its addressee, or with one of these.
+  private static final int ALL = -1;
+  private static final int MARKS = -2;
+
+  private final int self;
+  private final int workerCount;
+  private final PacketRoutes routes;
+  private final int[] firstBranches;
+  private final IntPredicate isUrgentKind;
+  private final ObjIntConsumer<ByteSlice> sender;
+  private final Map<Integer, Link> links = new TreeMap<>();
+  private long sentCount;
+
+  /**
+   * {@code sender} is given each bundle, which it must not keep, and the neighbour that it is for.
+   */
+  PacketRelay(
+      int self,
+      int workerCount,
+      PacketRoutes routes,
+      IntPredicate isUrgentKind,
+      ObjIntConsumer<ByteSlice> sender) {
+    this.self = self;
+    this.workerCount = workerCount;
+    this.routes = routes;
+    this.isUrgentKind = isUrgentKind;
+    this.sender = sender;
+    firstBranches = routes.firstBranches(self);
+  }
+
+  /** It must be for another worker, and waits for a flush, as do those of the next two methods. */
+  void send(int worker, Message.Packet packet) {
+    linkTo(routes.next(self, worker)).add(self, worker, packet);
+  }
+
+  void sendToOthers(Message.Packet packet) {
+    spread(firstBranches, self, packet);
+  }
+
+  void sendBarrierToOthers(int epoch) {
+    spread(firstBranches, new BarrierGroup(epoch, true), 1);
+  }
+
+  void receive(int neighbour, ByteSlice bundle, Receiver receiver) {
+    for (ByteReader in = bundle.reader(); in.hasMore(); ) {
+      int to = Math.toIntExact(in.readSigned());
+      if (to < MARKS || to >= workerCount) {
+        throw new MalformedBytes("a packet is for no worker");
+      } else if (to == MARKS) {
+        int epoch = in.readBelow(Integer.MAX_VALUE);
+        int count = in.readBelow(Integer.MAX_VALUE);
+        spread(linkTo(neighbour).branches(in.readBoolean()), new BarrierGroup(epoch, false), count);
+        receiver.barriersArrived(epoch, count);
+        continue;
+      }
+      int from = in.readBelow(workerCount);
+      Message.Packet packet =
+          new Message.Packet(in.readBelow(Integer.MAX_VALUE), ByteSlice.readFrom(in));
+      if (to == ALL) {
+        spread(linkTo(neighbour).branches(from == neighbour), from, packet);
+      }
+      if (to == ALL || to == self) {
+        receiver.receive(from, packet);
+      } else {
+        linkTo(routes.next(self, to)).add(from, to, packet);
+      }
+    }
+  }
+
+  /** Sends the urgent bundles, but none within that long of the last urgent one on its link. */
+  void flushUrgent(long nowNanos, long gapNanos) {
+    for (Link link : links.values()) {
+      if (link.isUrgent && nowNanos >= link.mayHurryAtNanos) {
+        link.hasHurriedInThisTurn = true;
+        link.mayHurryAtNanos = nowNanos + gapNanos;
+        link.send();
+      }
+    }
+  }
+
+  /** Sends at once what waits on the way to that worker. */
+  void flushTowards(int worker) {
+    Link link = linkTo(routes.next(self, worker));
+    if (!link.isEmpty()) {
+      link.send();
+    }
+  }
+
+  /** Ends a turn, and returns how many neighbours have been sent anything since the last. */
+  int flush() {
+    int usedCount = 0;
+    for (Link link : links.values()) {
+      usedCount += link.hasHurriedInThisTurn || !link.isEmpty() ? 1 : 0;
+      if (!link.hasHurriedInThisTurn && !link.isEmpty()) {
+        link.send();
+      }
+      link.hasHurriedInThisTurn = false;
+    }
+    return usedCount;
+  }
+
+  boolean isEmpty() {
+    return links.values().stream().allMatch(Link::isEmpty);
+  }
+
+  long sentCount() {
+    return sentCount;
+  }
+
+  private void spread(int[] neighbours, int from, Message.Packet packet) {
+    for (int neighbour : neighbours) {
+      linkTo(neighbour).add(from, ALL, packet);
+    }
+  }
+
+  private void spread(int[] neighbours, BarrierGroup group, int count) {
+    for (int neighbour : neighbours) {
+      linkTo(neighbour).barrierCounts.merge(group, count, Integer::sum);
+    }
+  }
+
+  private Link linkTo(int neighbour) {
+    return links.computeIfAbsent(neighbour, Link::new);
+  }
+}

@@ -1,0 +1,183 @@
+package baton.engine.cluster.serving;
+
+import baton.engine.cluster.control.LoggedBatch;
+import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.replay.ReplayCoordinator;
+import baton.engine.replay.ReplayEnvironment;
+import baton.engine.replay.ReplayMember;
+import baton.engine.replay.ReplayOwner;
+import baton.engine.state.Placement;
+import baton.steps.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Connects this worker's part in the replay to its network, its log and its thread for replays. One
+ * worker, which the leader chooses, also has the coordinator.
+ */
+final class ReplayRole implements ReplayMember.Ports, ReplayCoordinator.Listener {
+  private final SchedulerContext context;
+  private final ActorPackets packets;
+  private final Program program;
+  private final Placement owners;
+  private final long budgetBytes;
+  private final ReplayMember member;
+  private final List<LoggedBatch> batches = new ArrayList<>();
+
+  /** Null unless this worker is coordinating. */
+  private ReplayCoordinator coordinator;
+
+  private boolean isOutgrown;
+  private boolean isClosed;
+
+  ReplayRole(SchedulerContext context, ActorPackets packets, Program program, ReplayOwner owner) {
+    this.context = context;
+    this.packets = packets;
+    this.program = program;
+    owners = context.channel().roster().placement();
+    budgetBytes = context.settings().tuning().budgetBytes();
+    member =
+        new ReplayMember(
+            program, owners, owner, context.snapshot().fingerprintKey(), budgetBytes, this);
+  }
+
+  void resumeAfterCut() {
+    packets.sendToAll(new SchedulerControl.CutReplay());
+    coordinator.resume();
+  }
+
+  /** Takes some of the batches that this worker is to coordinate, and starts after the last. */
+  void add(SchedulerControl.ReplayBatches some) {
+    batches.addAll(some.batches());
+    if (some.isLast()) {
+      coordinator =
+          new ReplayCoordinator(
+              program,
+              owners,
+              context.snapshot(),
+              batches,
+              budgetBytes,
+              some.smallestBudgetBytes(),
+              new ReplayEnvironment(
+                  context.settings().process().replayOnAnyJdk()
+                      ? ""
+                      : context.ports().platform().environment(),
+                  some.foreignWorkers()),
+              this,
+              this);
+      batches.clear();
+      coordinator.start();
+    }
+  }
+
+  void receiveAsMember(int from, byte[] message) {
+    long startNanos = context.clock().monotonicNanos();
+    member.receive(from, message);
+    count("replay_work_nanos,part=owner", context.clock().monotonicNanos() - startNanos);
+  }
+
+  void receiveAsCoordinator(byte[] answer) {
+    coordinator.receive(answer);
+  }
+
+  @Override
+  public void answer(int worker, byte[] message) {
+    packets.send(worker, ActorPackets.TO_REPLAY, message);
+  }
+
+  @Override
+  public void count(String counter, long amount) {
+    context.telemetry().count(counter, amount);
+  }
+
+  @Override
+  public void paused(CutPoint at) {
+    packets.sendToLeader(SchedulerControl.Replayed.of(at, /* hasEnded= */ false));
+  }
+
+  boolean isOutgrown() {
+    return isOutgrown;
+  }
+
+  @Override
+  public void outgrown(CutPoint at) {
+    isOutgrown = true;
+    context
+        .telemetry()
+        .notice(
+            LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER,
+            ("a request from position %d on ran on a larger worker, and does not fit this one's"
+                    + " heap of %d MB. Nothing is lost, but nothing is served until a worker of"
+                    + " that size starts")
+                .formatted(at.position(), heapBytes() >> 20));
+    packets.sendToLeader(SchedulerControl.Replayed.outgrownAt(at));
+  }
+
+  @Override
+  public long heapBytes() {
+    return context.ports().platform().heapBytes();
+  }
+
+  @Override
+  public void ended(CutPoint at) {
+    coordinator = null;
+    packets.sendToLeader(SchedulerControl.Replayed.of(at, /* hasEnded= */ true));
+  }
+
+  @Override
+  public void send(int worker, byte[] message) {
+    packets.send(worker, ActorPackets.TO_REPLAY_OWNER, message);
+  }
+
+  @Override
+  public <T> void read(Function<Log, T> work, Consumer<T> done) {
+    Supplier<Runnable> reading =
+        () -> {
+          T result = work.apply(context.ports().log());
+          return () -> done.accept(result);
+        };
+    context.jobs().insist(_ -> timed("replay_work_nanos,part=input", reading), Runnable::run);
+  }
+
+  /** A committed request cannot be quarantined, so one that fails here stops the process. */
+  @Override
+  public void run(Supplier<Runnable> work) {
+    context
+        .ports()
+        .platform()
+        .replay(() -> unlessClosed(timed("replay_work_nanos,part=calls", work)));
+  }
+
+  void close() {
+    isClosed = true;
+    member.close();
+    if (coordinator != null) {
+      coordinator.close();
+    }
+  }
+
+  /** Runs on another thread, and returns an event that also counts the time. */
+  private Runnable timed(String counter, Supplier<Runnable> work) {
+    long startNanos = context.clock().monotonicNanos();
+    Runnable event = work.get();
+    long nanos = context.clock().monotonicNanos() - startNanos;
+    return () -> {
+      count(counter, nanos);
+      event.run();
+    };
+  }
+
+  private Runnable unlessClosed(Runnable event) {
+    return () -> {
+      if (!isClosed) {
+        event.run();
+      }
+    };
+  }
+}

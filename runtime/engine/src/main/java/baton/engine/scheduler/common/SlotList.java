@@ -1,0 +1,52 @@
+package baton.engine.scheduler.common;
+
+import baton.abi.EntityType;
+import baton.engine.run.SlotTable;
+import baton.engine.run.ValueSlot;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One request's slots, in the order that they were added. Most requests have a few, which a scan
+ * finds sooner than a hash would. A long list gets a table.
+ */
+public final class SlotList<S extends ValueSlot> {
+  private static final int MAX_SCANNED = 12;
+
+  private final ArrayList<S> slots = new ArrayList<>(6);
+  private SlotTable<S> table;
+
+  /** Returns null if there is none. */
+  public S find(EntityType type, String key) {
+    if (table != null) {
+      return table.find(type, key);
+    }
+    for (int i = 0; i < slots.size(); i++) {
+      if (slots.get(i).hasName(type, key)) {
+        return slots.get(i);
+      }
+    }
+    return null;
+  }
+
+  public S add(S slot) {
+    slots.add(slot);
+    if (table != null) {
+      table.add(slot);
+    } else if (slots.size() > MAX_SCANNED) {
+      table = new SlotTable<>();
+      slots.forEach(table::add);
+    }
+    return slot;
+  }
+
+  /** The caller must not change it. */
+  public List<S> inOrder() {
+    return slots;
+  }
+
+  public void clear() {
+    slots.clear();
+    table = null;
+  }
+}

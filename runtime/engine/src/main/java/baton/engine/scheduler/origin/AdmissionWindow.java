@@ -1,0 +1,64 @@
+package baton.engine.scheduler.origin;
+
+/**
+ * A heuristic: how many requests an origin may have under way, so that they run within a target
+ * time. More would only queue at the busiest actor, where they hold luggage and can no longer be
+ * refused. The rest wait in the admission queue. Its gain is in journal page 193.
+ *
+ * <p>A request that ran after some time, with some number under way, has measured a rate. The limit
+ * is what that rate gets through in the target time (Little's law). Only requests that have run are
+ * measured, so those that wait for a frozen worker widen the window, and the others go on. The wait
+ * for the manifest is left out, since a slow log is no reason to run less.
+ */
+final class AdmissionWindow {
+  static final long TARGET_NANOS = 200_000_000;
+  static final int MIN_LIMIT = 32;
+
+  /** Batches of fewer requests are dear, so these may take twice the target time. */
+  static final int BATCHING_LIMIT = 512;
+
+  /** After this long, what has been measured counts half. */
+  private static final long HALF_LIFE_NANOS = 250_000_000;
+
+  /**
+   * Quick requests end first, and say nothing of the slow ones among them. So the window is also
+   * never wider than this many times the recent count, which is about what ran in the last second.
+   */
+  private static final int RECENT_COUNTS_IN_A_SECOND = 3;
+
+  /** The legs of a huge cluster are slow, so it gets the target once more for so many shards. */
+  private static final int SHARDS_FOR_A_FURTHER_TARGET = 256;
+
+  private final long targetNanos;
+
+  // Sums over the requests that have run lately.
+  private double count;
+  private double underWaySum;
+  private double nanosSum;
+
+  private long period;
+
+  AdmissionWindow(int shardCount) {
+    targetNanos = TARGET_NANOS * (1 + shardCount / SHARDS_FOR_A_FURTHER_TARGET);
+  }
+
+  /** A request that was admitted then, with that many under way, has run. */
+  void ran(long admittedNanos, int underWayCount, long nowNanos) {
+    if (nowNanos / HALF_LIFE_NANOS != period) {
+      double kept = Math.pow(0.5, (double) Math.abs(nowNanos / HALF_LIFE_NANOS - period));
+      period = nowNanos / HALF_LIFE_NANOS;
+      count *= kept;
+      underWaySum *= kept;
+      nanosSum *= kept;
+    }
+    count++;
+    underWaySum += underWayCount;
+    nanosSum += nowNanos - admittedNanos;
+  }
+
+  int limit() {
+    double timely = targetNanos * underWaySum / Math.max(1, nanosSum);
+    double wanted = Math.max(timely, Math.min(BATCHING_LIMIT, 2 * timely));
+    return (int) Math.clamp(wanted, MIN_LIMIT, MIN_LIMIT + RECENT_COUNTS_IN_A_SECOND * count);
+  }
+}

@@ -1,0 +1,226 @@
+package baton.engine.scheduler.owner;
+
+import static baton.engine.scheduler.common.Invariants.require;
+
+import baton.abi.EntityType;
+import baton.engine.scheduler.common.ActorContext;
+import baton.engine.scheduler.common.RequestRules;
+import baton.engine.scheduler.wire.ActorMessage;
+import baton.engine.scheduler.wire.Envelope;
+import baton.engine.scheduler.wire.Itinerary;
+import baton.engine.scheduler.wire.Need;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Hands out an owner's messages in groups, with the objects that they are about already read. Most
+ * of what a message touches is out of the processor's cache, so each step is taken for a whole
+ * group in turn, which lets the misses overlap. A group spans senders, since in a large cluster
+ * each has only a few messages. The gains are in journal page 217.
+ */
+public final class OwnerInbox {
+
+  /** A message, its sender, and the homes that it needs. */
+  public static final class Mail {
+    final int sender;
+
+    /** The home of the key that it names, or null. */
+    Home named;
+
+    /** The first of a traveller's errands that this shard owns, or null. */
+    LocalErrand errands;
+
+    private final ActorMessage message;
+
+    private Mail(int sender, ActorMessage message) {
+      this.sender = sender;
+      this.message = message;
+    }
+
+    public ActorMessage message() {
+      return message;
+    }
+  }
+
+  /** One link in a message's list of errands. */
+  static final class LocalErrand {
+    final boolean writes;
+    final LocalErrand next;
+    Home home;
+    boolean isOnDisk;
+
+    private LocalErrand(Home home, boolean writes, LocalErrand next) {
+      this.home = home;
+      this.writes = writes;
+      this.next = next;
+    }
+  }
+
+  /** About this many values are read from the store at once, since their sizes are unknown. */
+  private static final int KEYS_IN_A_GROUP = 32;
+
+  /** More would push the first ones' homes out of the cache again. */
+  private static final int MESSAGES_IN_A_GROUP = 96;
+
+  private final ActorContext context;
+  private final int self;
+  private final Homes homes;
+  private final Heat heat;
+
+  // The group that is being gathered: its messages, its new homes and those that come back.
+  private final List<Mail> group = new ArrayList<>();
+  private final List<Home> wanted = new ArrayList<>();
+  private final IntArrayList heatPlaces = new IntArrayList();
+  private final Home[] returning = new Home[MESSAGES_IN_A_GROUP];
+  private int returningCount;
+  private long groupBytes;
+
+  /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
+  @SuppressWarnings("unused")
+  private long prefetched;
+
+  OwnerInbox(ActorContext context, int self, Homes homes, Heat heat) {
+    this.context = context;
+    this.self = self;
+    this.homes = homes;
+    this.heat = heat;
+  }
+
+  /** Adds a message of that size to the group, which must not be full. */
+  public void add(int sender, ActorMessage message, int bytes) {
+    Mail mail = new Mail(sender, message);
+    group.add(mail);
+    groupBytes += bytes;
+    switch (message) {
+      case ActorMessage.Returned returned ->
+          returning[returningCount++] = homes.untouchedWithHandle(returned.handle());
+      case ActorMessage.Start start -> {
+        if (RequestRules.firstKeyOf(start.submission(), context.types()) instanceof Need first) {
+          mail.named = want(first.type(), first.key());
+        }
+        addLocalErrands(mail, start.ticket().itinerary());
+      }
+      case ActorMessage.Visit visit -> {
+        mail.named = visit.key() == null ? null : want(visit.type(), visit.key());
+        addLocalErrands(mail, visit.ticket().itinerary());
+      }
+      case ActorMessage.Errand errand -> {
+        mail.named = want(errand.first().type(), errand.first().key());
+        addLocalErrands(mail, errand.ticket().itinerary());
+      }
+      case ActorMessage.Take take -> mail.named = want(take.type(), take.key());
+      case ActorMessage.Renew renew -> mail.named = want(renew.type(), renew.key());
+      case ActorMessage.Ask ask -> mail.named = want(ask.type(), ask.key());
+      default -> {}
+    }
+  }
+
+  public boolean isFull() {
+    return wanted.size() >= KEYS_IN_A_GROUP
+        || group.size() == MESSAGES_IN_A_GROUP
+        || groupBytes >= Envelope.FULL_BYTES;
+  }
+
+  /**
+   * Hands out the group. It sets aside the messages that would wait for the disk. A host's ask is
+   * never set aside, since it must keep its order with that host's returns.
+   *
+   * @param cold null if none may be set aside
+   */
+  public void deliver(ColdReads cold, long nowNanos, Consumer<Mail> receiver) {
+    heat.advance(nowNanos);
+    prefetch();
+    int readyCount = 0;
+    for (int i = 0; i < group.size(); i++) {
+      Mail mail = group.get(i);
+      if (open(mail, cold != null && !(mail.message instanceof ActorMessage.Ask))) {
+        group.set(readyCount++, mail);
+      } else {
+        cold.add(mail.named.storedKey, mail.message);
+      }
+    }
+    homes.readExpected();
+    for (int i = 0; i < readyCount; i++) {
+      receiver.accept(group.get(i));
+    }
+    homes.noteIdle();
+    homes.dropValues();
+    group.clear();
+    groupBytes = 0;
+  }
+
+  /** Finds or adds its homes. Returns false if it may wait for the disk, and has to. */
+  private boolean open(Mail mail, boolean mayWait) {
+    Home name = mail.named;
+    if (name != null) {
+      mail.named = homes.open(name);
+      if (mayWait && homes.isOnDisk(mail.named)) {
+        return false;
+      }
+      homes.expect(mail.named);
+    }
+    for (LocalErrand errand = mail.errands; errand != null; errand = errand.next) {
+      if (errand.home == name) {
+        errand.home = mail.named;
+      } else {
+        errand.home = homes.open(errand.home);
+        errand.isOnDisk = homes.isOnDisk(errand.home);
+        if (!errand.isOnDisk) {
+          homes.expect(errand.home);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** An entity that is named after the request's ID has the owner of that ID's record. */
+  private void addLocalErrands(Mail mail, Itinerary itinerary) {
+    for (int i = itinerary == null ? -1 : itinerary.errands().size() - 1; i >= 0; i--) {
+      Need errand = itinerary.errands().get(i);
+      if (mail.named != null && mail.named.hasName(errand.type(), errand.key())) {
+        mail.errands = new LocalErrand(mail.named, errand.writes(), mail.errands);
+      } else if (context.topology().ownerOf(errand.key()) == self) {
+        mail.errands =
+            new LocalErrand(want(errand.type(), errand.key()), errand.writes(), mail.errands);
+      }
+    }
+  }
+
+  private Home want(EntityType type, String key) {
+    require(context.topology().ownerOf(key) == self, "a key is asked of its owner", key);
+    Home home = homes.newHome(type, key);
+    wanted.add(home);
+    if (!context.types().isRecord(type)) {
+      heatPlaces.add(heat.placeOf(home));
+    }
+    return home;
+  }
+
+  /** Each loop is short and follows one pointer further, so that many misses are in flight. */
+  private void prefetch() {
+    long sum = 0;
+    for (int i = 0; i < returningCount; i++) {
+      sum += returning[i].sizeBytes() + returning[i].used + returning[i].holder;
+    }
+    for (int i = 0; i < heatPlaces.size(); i++) {
+      sum += heat.prefetch(heatPlaces.getInt(i));
+    }
+    for (int i = 0; i < returningCount; i++) {
+      sum += returning[i].storedKey.hash();
+    }
+    for (int i = 0; i < wanted.size(); i++) {
+      sum += homes.prefetchPlaceOf(wanted.get(i));
+    }
+    for (int i = 0; i < returningCount; i++) {
+      byte[] key = returning[i].storedKey.bytes();
+      sum += key[key.length - 1];
+      returning[i] = null;
+    }
+    prefetched = sum;
+    returningCount = 0;
+    heatPlaces.clear();
+    wanted.clear();
+  }
+}

@@ -1,0 +1,46 @@
+package baton.engine.scheduler.wire;
+
+import baton.steps.bytes.ByteReader;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+
+/**
+ * The luggage of a join, which is decoded when it is first used. A request leaves the processor's
+ * cache while it waits for its turn, and bytes come back in a fifth of the misses that objects do.
+ */
+public final class PackedLoans extends AbstractList<Loan> implements RandomAccess {
+  private final ActorCodec codec;
+
+  // One of them is null.
+  private byte[] bytes;
+  private List<Loan> loans;
+
+  PackedLoans(ActorCodec codec, byte[] bytes) {
+    this.codec = codec;
+    this.bytes = bytes;
+  }
+
+  /** Returns null once it has been decoded. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  @Override
+  public Loan get(int index) {
+    return loans().get(index);
+  }
+
+  @Override
+  public int size() {
+    return loans().size();
+  }
+
+  private List<Loan> loans() {
+    if (loans == null) {
+      loans = codec.readLuggage(new ByteReader(bytes));
+      bytes = null;
+    }
+    return loans;
+  }
+}

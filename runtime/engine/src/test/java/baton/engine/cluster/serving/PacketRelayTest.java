@@ -1,0 +1,155 @@
+package baton.engine.cluster.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.layout.PacketRoutes;
+import baton.engine.cluster.wire.Message;
+import baton.steps.bytes.ByteSlice;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PacketRelayTest {
+  private static final Message.Packet PLAIN = new Message.Packet(0, new byte[1]);
+  private static final Message.Packet URGENT = new Message.Packet(1, new byte[1]);
+  private static final int NO_HUBS = Integer.MAX_VALUE;
+
+  private final class Node implements PacketRelay.Receiver {
+    final PacketRelay relay;
+    final Map<Integer, Queue<byte[]>> bundlesByNeighbour = new TreeMap<>();
+    final List<Integer> senders = new ArrayList<>();
+    int barrierCount;
+
+    Node(int self, int workerCount, PacketRoutes routes) {
+      relay =
+          new PacketRelay(
+              self,
+              workerCount,
+              routes,
+              kind -> kind == URGENT.kind(),
+              (bundle, to) -> {
+                sentBytes += bundle.length();
+                nodes
+                    .get(to)
+                    .bundlesByNeighbour
+                    .computeIfAbsent(self, _ -> new ArrayDeque<>())
+                    .add(bundle.toArray());
+              });
+    }
+
+    @Override
+    public void receive(int from, Message.Packet packet) {
+      senders.add(from);
+    }
+
+    @Override
+    public void barriersArrived(int epoch, int count) {
+      barrierCount += count;
+      if (epoch > 0) {
+        assertThat(senders).as("a barrier follows its sender's packet").contains(epoch - 1);
+      }
+    }
+
+    boolean isIdle() {
+      return relay.isEmpty() && bundlesByNeighbour.values().stream().allMatch(Queue::isEmpty);
+    }
+  }
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private List<Node> nodes;
+  private long sentBytes;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, NO_HUBS})
+  void aPacketForAllReachesEachOtherWorkerOnce(int maxWithoutHubs) {
+    for (int count = 1; count <= 50; count++) {
+      form(count, maxWithoutHubs);
+      nodes.forEach(node -> node.relay.sendToOthers(URGENT));
+      settle();
+
+      for (int worker = 0; worker < count; worker++) {
+        assertThat(nodes.get(worker).senders.stream().sorted()).isEqualTo(othersThan(worker));
+      }
+    }
+  }
+
+  /** Each worker sends a barrier whose epoch names it, and one that can be added to all others. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, NO_HUBS})
+  void everyBarrierIsCountedOnceAndOvertakesNothing(int maxWithoutHubs) {
+    for (int count = 1; count <= 50; count++) {
+      form(count, maxWithoutHubs);
+      for (int worker = 0; worker < count; worker++) {
+        PacketRelay relay = nodes.get(worker).relay;
+        othersThan(worker).forEach(to -> relay.send(to, random.nextInt(8) == 0 ? URGENT : PLAIN));
+        relay.sendBarrierToOthers(1 + worker);
+        relay.sendBarrierToOthers(0);
+      }
+      settle();
+
+      assertThat(nodes).extracting(node -> node.barrierCount).containsOnly(2 * (count - 1));
+    }
+  }
+
+  @Test
+  void theBarriersOfAThousandWorkersTakeAFewBytesForEach() {
+    form(1_000, 256);
+    nodes.forEach(node -> node.relay.sendBarrierToOthers(0));
+    settle();
+
+    assertThat(nodes).extracting(node -> node.barrierCount).containsOnly(999);
+    assertThat(sentBytes).isLessThan(1_000 * 100);
+  }
+
+  @Test
+  void anUrgentBundleLeavesEarlyAndTakesThePlaceOfTheTurnsOwn() {
+    form(3, NO_HUBS);
+    PacketRelay relay = nodes.getFirst().relay;
+    relay.send(1, URGENT);
+    relay.send(2, PLAIN);
+    relay.flushUrgent(0, 10);
+    relay.send(1, URGENT);
+    relay.flushUrgent(9, 10);
+    assertThat(relay.sentCount()).isOne();
+
+    assertThat(relay.flush()).isEqualTo(2);
+    assertThat(relay.sentCount()).isEqualTo(2);
+    assertThat(relay.flush()).isOne();
+    assertThat(relay.isEmpty()).isTrue();
+  }
+
+  private void form(int count, int maxWithoutHubs) {
+    PacketRoutes routes = new PacketRoutes(count, maxWithoutHubs);
+    nodes = IntStream.range(0, count).mapToObj(self -> new Node(self, count, routes)).toList();
+  }
+
+  private List<Integer> othersThan(int worker) {
+    return IntStream.range(0, nodes.size()).filter(other -> other != worker).boxed().toList();
+  }
+
+  /** Each link and each worker goes at a random pace. */
+  private void settle() {
+    while (!nodes.stream().allMatch(Node::isIdle)) {
+      for (Node node : nodes) {
+        node.bundlesByNeighbour.forEach(
+            (neighbour, bundles) -> {
+              while (!bundles.isEmpty() && random.nextBoolean()) {
+                node.relay.receive(neighbour, ByteSlice.of(bundles.remove()), node);
+              }
+            });
+        node.relay.flushUrgent(0, 0);
+        if (random.nextBoolean()) {
+          node.relay.flush();
+        }
+      }
+    }
+  }
+}

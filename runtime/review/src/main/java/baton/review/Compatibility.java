@@ -1,0 +1,227 @@
+package baton.review;
+
+import baton.abi.codec.HasInitialiser;
+import baton.abi.codec.RetiredFields;
+import baton.abi.codec.TypeDictionary;
+import baton.abi.jar.JarLoader;
+import baton.abi.jar.Jars;
+import baton.abi.run.CompiledProgram;
+import baton.review.differential.MisplacedKeys;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.CodeGraph;
+import baton.review.upgrade.CollectionComparators;
+import baton.review.upgrade.DeployChanges;
+import baton.review.upgrade.FieldRetirement;
+import baton.review.upgrade.FieldUses;
+import baton.review.upgrade.HashChanges;
+import baton.review.upgrade.IdentityChanges;
+import baton.review.upgrade.IndexUse;
+import baton.review.upgrade.InferredType;
+import baton.review.upgrade.KotlinClasses;
+import baton.review.upgrade.LargeInitialValues;
+import baton.review.upgrade.LastDeploy;
+import baton.review.upgrade.Literals;
+import baton.review.upgrade.Reversibility;
+import baton.review.upgrade.Review;
+import baton.review.upgrade.SearchPlan;
+import baton.review.upgrade.StoredCode;
+import baton.review.upgrade.StoredPaths;
+import baton.review.upgrade.Upgrade;
+import baton.review.upgrade.Version;
+import baton.review.upgrade.WaitChanges;
+import baton.steps.calls.OldEffectNames;
+import baton.steps.program.DeployHistory;
+import baton.steps.program.Program;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a new version of an application can read all that an old one has stored. The
+ * stored kinds are the union of {@link Program#storedKinds} over a cluster's life.
+ */
+public final class Compatibility {
+  private Compatibility() {}
+
+  /** The reasons why the deploy would strand stored data, each a sentence. Empty if it is safe. */
+  public static List<String> check(Program old, Program next, BitSet storedKinds) {
+    return metered(next, new Upgrade(versionOf(old), versionOf(next), storedKinds)::obstacles);
+  }
+
+  /** The same for a version before the present one, and the code that a review gave. */
+  public static List<String> checkEarlier(Program earlier, Program reviewed) {
+    return metered(
+        reviewed,
+        () ->
+            Upgrade.obstaclesFromEarlier(
+                versionOf(earlier), versionOf(reviewed), deployOf(reviewed)));
+  }
+
+  /** Comparing two constants may run the application's code, such as a list's own iterator. */
+  private static <T> T metered(Program next, Supplier<T> comparison) {
+    return ((CompiledProgram) next).metered(comparison);
+  }
+
+  /** What would come of replacing the jar that runs now by a jar from the compiler. */
+  public static Review review(
+      byte[] presentJar, byte[] newJar, BitSet storedKinds, AcceptedLosses consent) {
+    CompiledProgram present = CompiledProgram.load(presentJar, false);
+    JarLoader unpacked = new JarLoader(newJar);
+    CompiledProgram compiled = CompiledProgram.load(unpacked, false);
+    if (compiled.isOfEarlierCompiler()) {
+      return refusal(
+          "An earlier version of Baton compiled this jar. Deploy its sources or classes instead.",
+          newJar);
+    } else if (present.isOfEarlierCompiler()
+        && !consent.isEdited()
+        && isEdited(present, compiled)) {
+      return refusal(
+          "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Run `baton deploy APP`, or `baton dev APP`, with the running code's sources or classes unedited, and deploy your edits afterwards. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
+          newJar);
+    }
+    RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
+    Version presentVersion = versionOf(present);
+    TypeDictionary dictionary =
+        present
+            .codecs()
+            .withValueRecordsMarked(
+                WaitChanges.withoutDropped(present.codecs(), consent),
+                presentVersion.code().unmade());
+    CompiledProgram next =
+        CompiledProgram.load(
+            new JarLoader(
+                unpacked,
+                inherited(
+                    retired,
+                    IdentityChanges.withConsent(dictionary, compiled.codecs(), consent),
+                    presentVersion.history())),
+            false);
+    Version nextVersion = versionOf(next);
+    DeployChanges changes =
+        new DeployChanges(
+            presentVersion, nextVersion, storedKinds, consent, field -> initialValue(next, field));
+    next.inspect(
+        () -> {
+          changes.compareWorkflows(present.catalogue(), next.catalogue());
+          changes.compareClasses();
+          changes.compareConstants();
+          return changes;
+        });
+    Upgrade upgrade = new Upgrade(presentVersion, nextVersion, storedKinds);
+    List<String> obstacles = metered(next, () -> upgrade.obstacles(consent));
+    HashChanges hashes = metered(next, () -> upgrade.hashChanges(consent));
+    List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
+    List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
+    SearchPlan search =
+        metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues()));
+    Map<String, byte[]> added =
+        inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
+    added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
+    added.put(CodeGraph.RESOURCE, hashes.nextGraph().toBytes());
+    added.put(HashChanges.RESOURCE, hashes.toBytes());
+    added.put(LargeInitialValues.RESOURCE, changes.largeInitialValues().toBytes());
+    boolean isRecompilation = present.isOfEarlierCompiler() && !isEdited(present, compiled);
+    added.put(
+        LastDeploy.RESOURCE,
+        new LastDeploy(
+                isRecompilation, metered(next, upgrade::keptComparisons), consent.droppedWaits())
+            .toBytes());
+    added.put(SearchPlan.RESOURCE, search.toBytes());
+    // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
+    List<String> warnings =
+        obstacles.isEmpty() && !present.isOfEarlierCompiler()
+            ? metered(next, () -> Reversibility.warnings(presentVersion, nextVersion, storedKinds))
+            : List.of();
+    List<String> refusals =
+        Stream.of(
+                WaitChanges.obstaclesToDropping(present.codecs(), consent, deployOf(present)),
+                obstacles,
+                hashes.obstacles(),
+                binarySearches,
+                walks,
+                changes.obstacles())
+            .flatMap(List::stream)
+            .toList();
+    return new Review(
+        Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
+            .flatMap(List::stream)
+            .toList(),
+        refusals.isEmpty() && isEdited(present, compiled) && !present.isOutdated()
+            ? misplacedKeys(present, new JarLoader(unpacked, added), storedKinds).obstacles(consent)
+            : refusals,
+        unpacked.with(added),
+        search,
+        warnings);
+  }
+
+  private static MisplacedKeys misplacedKeys(
+      CompiledProgram present, JarLoader reviewedJar, BitSet storedKinds) {
+    CompiledProgram reviewed = CompiledProgram.load(reviewedJar, false);
+    return new MisplacedKeys(
+        present, reviewed, new StoredPaths(present.codecs(), reviewed.newSandbox(), storedKinds));
+  }
+
+  private static Review refusal(String reason, byte[] jar) {
+    return new Review(List.of(), List.of(reason), jar, SearchPlan.NONE);
+  }
+
+  /** A version without entities has no digest, and has stored nothing that an edit could strand. */
+  private static boolean isEdited(CompiledProgram present, CompiledProgram next) {
+    return present.codecs().classFilesDigest().isPresent()
+        && !present.codecs().classFilesDigest().equals(next.codecs().classFilesDigest());
+  }
+
+  /** The resources without which the next version cannot read what earlier ones stored. */
+  private static Map<String, byte[]> inherited(
+      RetiredFields retired, TypeDictionary dictionary, DeployHistory history) {
+    Map<String, byte[]> resources = new TreeMap<>();
+    resources.put(RetiredFields.RESOURCE, retired.toBytes());
+    resources.put(TypeDictionary.RESOURCE, dictionary.toBytes());
+    resources.put(DeployHistory.RESOURCE, history.toBytes());
+    return resources;
+  }
+
+  /** It runs with no host and no request, so it fails if it reaches for either. */
+  private static Object initialValue(CompiledProgram program, Field field) {
+    String name = field.getAnnotation(HasInitialiser.class).method();
+    if (name.isEmpty()) {
+      throw new IllegalStateException(
+          "depends on a parameter, the object, an entity, the request or a caught exception");
+    }
+    return program.metered(
+        () -> {
+          try {
+            Method initialiser = field.getDeclaringClass().getDeclaredMethod(name);
+            initialiser.setAccessible(true);
+            return initialiser.invoke(null);
+          } catch (ReflectiveOperationException failure) {
+            throw new IllegalStateException(
+                "throws, or depends on an entity or the request", failure);
+          }
+        });
+  }
+
+  private static LastDeploy deployOf(Program program) {
+    return LastDeploy.fromBytes(program.resource(LastDeploy.RESOURCE));
+  }
+
+  private static Version versionOf(Program program) {
+    return new Version(
+        ((CompiledProgram) program).codecs(),
+        StoredCode.fromBytes(program.resource(StoredCode.RESOURCE)),
+        DeployHistory.fromBytes(program.resource(DeployHistory.RESOURCE)),
+        CodeGraph.fromBytes(program.resource(CodeGraph.RESOURCE)),
+        CollectionComparators.fromBytes(program.resource(CollectionComparators.RESOURCE)),
+        HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
+        IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
+        new KotlinClasses(program.resource(Jars.INPUT)),
+        InferredType.fromBytes(program.resource(InferredType.RESOURCE)),
+        Literals.fromBytes(program.resource(Literals.RESOURCE)),
+        FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)));
+  }
+}

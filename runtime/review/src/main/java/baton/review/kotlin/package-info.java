@@ -1,0 +1,2 @@
+/** Reads what Kotlin declares and the JVM does not know: value classes, nullability, defaults. */
+package baton.review.kotlin;

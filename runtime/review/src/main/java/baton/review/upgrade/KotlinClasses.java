@@ -1,0 +1,110 @@
+package baton.review.upgrade;
+
+import baton.abi.jar.JarLoader;
+import baton.review.kotlin.KotlinMetadata;
+import java.lang.classfile.ClassFile;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import kotlin.metadata.Attributes;
+import kotlin.metadata.ClassKind;
+import kotlin.metadata.KmClass;
+import kotlin.metadata.KmProperty;
+import kotlin.metadata.jvm.JvmExtensionsKt;
+import kotlin.metadata.jvm.JvmFieldSignature;
+
+/**
+ * What Kotlin declares in one version. It is read from the class files that the jar was compiled
+ * from, so it does not depend on which compiler made the jar.
+ */
+public final class KotlinClasses {
+  private final byte[] inputJar;
+  private final Map<String, Optional<KmClass>> classes = new HashMap<>();
+
+  /** Null until it is needed. */
+  private JarLoader input;
+
+  /**
+   * Null stands for a jar of 0.2, which carries no class files. All its classes count as Java's.
+   */
+  public KotlinClasses(byte[] inputJar) {
+    this.inputJar = inputJar;
+  }
+
+  private Optional<KmClass> named(String binaryName) {
+    return classes.computeIfAbsent(
+        binaryName,
+        _ -> Optional.ofNullable(classFileOf(binaryName)).flatMap(KotlinMetadata::classIn));
+  }
+
+  /** Null if the jar does not carry it. */
+  private byte[] classFileOf(String binaryName) {
+    if (input == null && inputJar != null) {
+      input = new JarLoader(inputJar);
+    }
+    return input == null ? null : input.entry(binaryName.replace('.', '/') + ".class");
+  }
+
+  boolean is(Class<?> type, ClassKind kind) {
+    return named(type.getName()).filter(each -> Attributes.getKind(each) == kind).isPresent();
+  }
+
+  /** What the field holds. It is {@link KotlinType#UNDECLARED} unless it backs a property. */
+  KotlinType typeOf(Field field) {
+    return layersOf(field).getFirst();
+  }
+
+  /** The value classes that the field holds unboxed, outermost first, and then its bare value. */
+  List<KotlinType> layersOf(Field field) {
+    String holder = field.getDeclaringClass().getName();
+    Optional<KmClass> companion =
+        named(holder).map(KmClass::getCompanionObject).flatMap(name -> named(holder + "$" + name));
+    for (KmClass owner : Stream.concat(named(holder).stream(), companion.stream()).toList()) {
+      for (KmProperty property : owner.getProperties()) {
+        if (JvmExtensionsKt.getFieldSignature(property) instanceof JvmFieldSignature backing
+            && backing.getName().equals(field.getName())) {
+          return layersOf(KotlinType.of(property, owner), backing.getDescriptor());
+        }
+      }
+    }
+    return List.of(KotlinType.UNDECLARED);
+  }
+
+  private List<KotlinType> layersOf(KotlinType declared, String descriptor) {
+    List<KotlinType> layers = new ArrayList<>(List.of(declared));
+    while (layers.getLast().isUnboxedAs(descriptor)) {
+      layers.add(insideOf(layers.getLast().name()));
+    }
+    return layers;
+  }
+
+  /** The superclass, with the arguments that the class gives it. */
+  Optional<KotlinType> superclassOf(Class<?> type) {
+    return named(type.getName()).stream()
+        .flatMap(owner -> owner.getSupertypes().stream().map(each -> KotlinType.of(each, owner)))
+        .filter(each -> each.name().equals(superclassNameOf(type)))
+        .findFirst();
+  }
+
+  /** As it was written, since the compiler may have put a stand-in in its place. */
+  private String superclassNameOf(Class<?> type) {
+    return ClassFile.of()
+        .parse(classFileOf(type.getName()))
+        .superclass()
+        .orElseThrow()
+        .asInternalName()
+        .replace('/', '.');
+  }
+
+  /** The type of a value class's one property. */
+  private KotlinType insideOf(String valueClass) {
+    return named(valueClass)
+        .filter(owner -> owner.getInlineClassUnderlyingType() != null)
+        .map(owner -> KotlinType.of(owner.getInlineClassUnderlyingType(), owner))
+        .orElse(KotlinType.UNDECLARED);
+  }
+}

@@ -1,0 +1,72 @@
+package baton.review.upgrade;
+
+import baton.abi.run.Sandbox;
+import baton.review.upgrade.CodeGraph.Ref;
+import baton.steps.Limits;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The new fields whose initial values are large. Each stored object gets its own copy as it is
+ * decoded, so an entity with very many of them could fill a heap.
+ */
+public record LargeInitialValues(List<Added> fields) {
+  /** A deploy adds this to the jar that it logs. */
+  public static final String RESOURCE = "META-INF/baton/large-initial-values";
+
+  /** A field up to this size needs no search of the state, which a busy cluster may outrun. */
+  static final int MOST_UNSEARCHED_BYTES = 256;
+
+  /** A field, as a flag names it, with its class in the old version and the size of its value. */
+  public record Added(String name, String className, long bytes) {}
+
+  /** A {@link SearchPlan} that has one of these has every entity checked. */
+  List<Ref> searchedClasses() {
+    return fields.stream().map(field -> new Ref(CodeGraph.Kind.CODE, field.className)).toList();
+  }
+
+  /**
+   * The obstacle, as a sentence, if there is one. Ask before the next version decodes the state.
+   */
+  public Optional<String> obstacleIn(Sandbox old, String typeName, String key, byte[] state) {
+    if (fields.isEmpty()) {
+      return Optional.empty();
+    }
+    Collection<Object> values = old.valuesIn(typeName, key, state).values();
+    // An entity that is past the default already shows that the limit has been raised.
+    long limit = Limits.DEFAULT.valueBytes();
+    long room = state.length > limit ? limit : limit - state.length;
+    long bytes = 0;
+    for (Added field : fields) {
+      Class<?> type = old.codecs().classNamed(field.className);
+      bytes += field.bytes * values.stream().filter(value -> value.getClass() == type).count();
+      if (bytes > room) {
+        return Optional.of(
+            "%s is new, and its initial value would add %d bytes to %s/%s. Make the code fill the field where it finds it null, and deploy with --leave-empty %1$s."
+                .formatted(field.name, bytes, typeName, key));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    fields.forEach(
+        field ->
+            out.writeString(field.name).writeString(field.className).writeUnsigned(field.bytes));
+    return out.toByteArray();
+  }
+
+  /** Null stands for a jar that no deploy has added to. */
+  public static LargeInitialValues fromBytes(byte[] bytes) {
+    List<Added> fields = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes == null ? new byte[0] : bytes); in.hasMore(); ) {
+      fields.add(new Added(in.readString(), in.readString(), in.readUnsigned()));
+    }
+    return new LargeInitialValues(fields);
+  }
+}

@@ -1,0 +1,148 @@
+package baton.review.upgrade;
+
+import baton.Entity;
+import baton.abi.codec.StoredClasses;
+import baton.abi.codec.StoredTypes;
+import baton.steps.calls.HiddenIndex;
+import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
+import java.lang.reflect.Field;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Says before a deploy whether it can be undone. It reviews the opposite deploy, so it follows the
+ * rules that would later refuse the way back, and has none of its own.
+ */
+public final class Reversibility {
+  private final Version present;
+  private final Version next;
+  private final List<String> lines = new ArrayList<>();
+
+  private Reversibility(Version present, Version next) {
+    this.present = present;
+    this.next = next;
+  }
+
+  /** Empty if the present version could come back at any time, and lose nothing. */
+  public static List<String> warnings(Version present, Version next, BitSet storedKinds) {
+    Reversibility review = new Reversibility(present, next);
+    BitSet storable = review.storableKinds();
+    storable.or(storedKinds);
+    List<String> certain = review.refusals(storedKinds);
+    review.add("This cannot be undone. The way back would be refused:", certain);
+    review.add(
+        "This cannot be undone once the new code has stored the following. The way back would be refused:",
+        review.refusals(storable).stream().filter(each -> !certain.contains(each)).toList());
+    review.add(
+        "This cannot be undone without losing the values of:", lostFields(next, present, storable));
+    review.add(
+        "This cannot be undone. No later deploy brings back the values of:",
+        lostFields(present, next, storedKinds));
+    return List.copyOf(review.lines);
+  }
+
+  private void add(String heading, List<String> reasons) {
+    if (!reasons.isEmpty()) {
+      lines.add(heading);
+      reasons.forEach(reason -> lines.add("  " + reason));
+    }
+  }
+
+  /** An obstacle's first sentence is its reason. The rest is advice for whoever meets it. */
+  private List<String> refusals(BitSet kinds) {
+    return new Upgrade(next, present, kinds)
+        .obstacles().stream().map(obstacle -> obstacle.split("(?<=\\.) ", 2)[0]).toList();
+  }
+
+  /** The stored fields that a deploy from one version to the other drops. */
+  private static List<String> lostFields(Version from, Version to, BitSet kinds) {
+    ClassMapping mapping = new ClassMapping(from.codecs(), to.codecs());
+    CodeChanges codeChanges = new CodeChanges(mapping, from.code(), to.code());
+    StoredTypes stored = new StoredTypes(from.codecs(), kinds);
+    List<String> fields = new ArrayList<>();
+    for (Class<?> type : stored.classes()) {
+      if (stored.hasInstances(type)
+          && mapping.successor(type) instanceof Class<?> successor
+          && codeChanges.isSameClass(type, successor)) {
+        Set<String> known = StoredClasses.fieldsByAnyName(successor).keySet();
+        Map<String, Field> had = StoredClasses.fieldsOf(type);
+        had.keySet().stream()
+            .filter(name -> !from.fieldUses().isUnreadOuter(had.get(name)))
+            .filter(name -> !known.contains(name) && !HiddenMembers.isField(name))
+            .forEach(name -> fields.add(DeployChanges.nameFor(type, name)));
+      }
+    }
+    return fields;
+  }
+
+  /** Leaves out what fits no field, such as most results and lambdas, whose edits are harmless. */
+  private BitSet storableKinds() {
+    Set<Class<?>> declared = typesInState();
+    BitSet kinds = new BitSet();
+    kinds.set(0, next.codecs().dictionary().size());
+    StoredTypes all = new StoredTypes(next.codecs(), kinds);
+    all.namesByNumber()
+        .forEach(
+            (kind, name) -> {
+              Class<?> type =
+                  all.constants().get(name) instanceof Object constant
+                      ? constant.getClass()
+                      : all.classNames().get(name);
+              kinds.set(
+                  kind,
+                  next.comparators().include(name)
+                      || (type != null
+                          && Stream.of(type, makerOf(type))
+                              .flatMap(each -> SubtypeIndex.supertypesOf(each).stream())
+                              .anyMatch(declared::contains)));
+            });
+    return kinds;
+  }
+
+  /**
+   * The class whose constructor makes that lambda, or else the class itself. Such a lambda may lie
+   * where no type names it, as the comparator of a sorted collection does.
+   */
+  private Class<?> makerOf(Class<?> type) {
+    int end = type.getName().indexOf("$$Lambda$new$");
+    return end < 0 ? type : next.codecs().classNamed(type.getName().substring(0, end));
+  }
+
+  /**
+   * The types that the fields of entities and the indexes name, and the fields of whatever fits
+   * those.
+   */
+  private Set<Class<?>> typesInState() {
+    SubtypeIndex classes = new SubtypeIndex(next.codecs().classes());
+    Set<Class<?>> declared = new HashSet<>();
+    Deque<DeclaredType> open = new ArrayDeque<>(List.of(DeclaredType.of(Entity.class)));
+    IndexChanges.declaredIn(next.codecs()).values().forEach(open::addAll);
+    while (!open.isEmpty()) {
+      DeclaredType each = open.remove();
+      open.addAll(each.arguments());
+      if (!declared.add(each.raw())) {
+        continue;
+      }
+      for (Class<?> type : classes.of(each.raw())) {
+        if (next.codecs().canStore(type) && !HiddenIndex.isNode(type)) {
+          StoredClasses.fieldsOf(type)
+              .forEach(
+                  (name, field) -> {
+                    if (!name.equals(HiddenMembers.OUTBOX) && !HiddenRun.holdsAnswers(field)) {
+                      open.add(DeclaredType.of(field, type));
+                    }
+                  });
+        }
+      }
+    }
+    return declared;
+  }
+}

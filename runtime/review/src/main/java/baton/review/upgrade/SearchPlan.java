@@ -1,0 +1,78 @@
+package baton.review.upgrade;
+
+import baton.review.upgrade.CodeGraph.Ref;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.HiddenIndex;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What the state itself must be searched for before a deploy is safe, since the code cannot show
+ * it.
+ *
+ * @param droppedKinds the stored classes and constants that the deploy removes or changes, by their
+ *     numbers. By their types only dropped fields hold them, but an unchecked cast can make types
+ *     lie.
+ * @param changedCallbacks the old version's methods that a collection may call, and that have
+ *     changed, and the hidden fields of {@link EndedCaches}. If there are any, every entity must
+ *     pass the {@link KeyCheck}.
+ * @param escapedOrders the old version's types whose stored values must also pass the {@link
+ *     OrderProbe}, and with {@link CodeGraph#EQUALITY} those for the {@link EqualityProbe}
+ */
+public record SearchPlan(
+    SortedMap<Integer, String> droppedKinds,
+    List<Ref> changedCallbacks,
+    Set<String> escapedOrders) {
+  /** A deploy adds this to the jar that it logs. */
+  public static final String RESOURCE = "META-INF/baton/search-plan";
+
+  public static final SearchPlan NONE =
+      new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
+
+  public boolean isEmpty() {
+    return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
+  }
+
+  /** Null stands for a jar that no deploy has added to. */
+  public static SearchPlan fromBytes(byte[] bytes) {
+    if (bytes == null) {
+      return NONE;
+    }
+    SortedMap<Integer, String> kinds = new TreeMap<>();
+    ByteReader in = new ByteReader(bytes);
+    List<Ref> changedCallbacks = CodeGraph.read(in);
+    Set<String> escapedOrders = CodeGraph.readNames(in);
+    while (in.hasMore()) {
+      kinds.put(in.readBelow(Integer.MAX_VALUE), in.readString());
+    }
+    return new SearchPlan(kinds, changedCallbacks, escapedOrders);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    CodeGraph.write(out, changedCallbacks);
+    CodeGraph.writeNames(out, escapedOrders);
+    droppedKinds.forEach((kind, name) -> out.writeUnsigned(kind).writeString(name));
+    return out.toByteArray();
+  }
+
+  /** The obstacle, as a sentence, if a dropped kind is among those that an entity still uses. */
+  public Optional<String> obstacleIn(String entity, BitSet liveKinds) {
+    return droppedKinds.entrySet().stream()
+        .filter(kind -> liveKinds.get(kind.getKey()))
+        .findFirst()
+        .map(
+            kind ->
+                entity.startsWith(HiddenIndex.NODE_TYPE + "/")
+                    ? "%s is gone, changed or no longer made, but an index holds one. Keep it as it was, or first take those entries out."
+                        .formatted(kind.getValue())
+                    : "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
+                        .formatted(kind.getValue(), entity));
+  }
+}

@@ -1,0 +1,38 @@
+package baton.review.upgrade;
+
+import baton.abi.run.CompiledProgram;
+import baton.abi.run.Sandbox;
+import baton.steps.program.Program;
+import java.util.Optional;
+
+/**
+ * Finds the stored forms that work under one program, and not under the one that is to replace it.
+ * It throws if only the next one cannot decode the state. For one thread.
+ */
+public final class StoredFormCheck implements Program.StateCheck {
+  private final Sandbox was;
+  private final Sandbox now;
+  private final KeyCheck keys;
+  private final EndedCaches caches;
+  private final IdentityChanges identities;
+  private final LargeInitialValues large;
+
+  /** The next program is the one that a review gave. */
+  public StoredFormCheck(Program present, Program next) {
+    was = ((CompiledProgram) present).newSandbox();
+    now = ((CompiledProgram) next).newSandbox();
+    keys = new KeyCheck(was, now, SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE)));
+    caches = new EndedCaches(was.codecs(), now.codecs());
+    identities = new IdentityChanges(was.codecs(), now.codecs());
+    large = LargeInitialValues.fromBytes(next.resource(LargeInitialValues.RESOURCE));
+  }
+
+  @Override
+  public Optional<String> obstacleIn(String typeName, String key, byte[] state) {
+    return large
+        .obstacleIn(was, typeName, key, state)
+        .or(() -> keys.obstacleIn(typeName, key, state))
+        .or(() -> caches.obstacleIn(was, now, typeName, key, state))
+        .or(() -> identities.obstacleIn(now, typeName, key, state));
+  }
+}

@@ -1,0 +1,26 @@
+package baton.abi.run;
+
+import baton.abi.codec.CodecTable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** One version's code, run outside any request. */
+public interface Sandbox {
+  CodecTable codecs();
+
+  /**
+   * Decodes an entity, and gives the collections in its remaining fields. Each has a name for its
+   * place in the stored form, which is the same in every version.
+   */
+  Map<String, Object> collectionsIn(String typeName, String key, byte[] state);
+
+  /** The same, but it gives the comparators and the objects of the application's classes. */
+  Map<String, Object> valuesIn(String typeName, String key, byte[] state);
+
+  /**
+   * Runs the test within the limits of one request. The result is empty if it throws, or uses an
+   * entity or the request.
+   */
+  Optional<Boolean> attempt(BooleanSupplier test);
+}

@@ -1,2 +1,0 @@
-/** Reads what Kotlin declares and the JVM does not know: value classes, nullability, defaults. */
-package baton.steps.kotlin;

@@ -1,2 +1,0 @@
-/** The async scheduler's actors on seeded links, with a log and snapshots, and no membership. */
-package baton.simulator.async;
