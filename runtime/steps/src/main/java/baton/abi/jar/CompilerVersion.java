@@ -14,13 +14,13 @@ public final class CompilerVersion {
   public static final String RESOURCE = "META-INF/baton/compiler";
 
   /** The first change to the compiler's output after a release raises this. */
-  private static final int CURRENT = 2;
+  private static final int CURRENT = 3;
 
   /**
    * The cluster version that came with {@link #CURRENT}. A deploy needs it, since a worker of an
    * earlier release could not load the jar.
    */
-  public static final int CLUSTER_VERSION = 16;
+  public static final int CLUSTER_VERSION = 17;
 
   private CompilerVersion() {}
 
@@ -45,7 +45,8 @@ public final class CompilerVersion {
     return switch (Math.toIntExact(of(jar))) {
       case 0 -> CompilerRelease.V0_2;
       case 1 -> CompilerRelease.V0_3_0;
-      default -> CompilerRelease.V0_3_1;
+      case 2 -> CompilerRelease.V0_3_1;
+      default -> CompilerRelease.V0_4_0;
     };
   }
 

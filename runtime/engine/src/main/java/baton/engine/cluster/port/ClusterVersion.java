@@ -16,8 +16,11 @@ public final class ClusterVersion {
   /** The version that 0.3.1 adds. */
   public static final int V0_3_1 = 16;
 
+  /** The version that 0.4.0 adds. */
+  public static final int V0_4_0 = 17;
+
   /** The newest version that this build supports. */
-  public static final int NEWEST = 16;
+  public static final int NEWEST = 17;
 
   private ClusterVersion() {}
 
