@@ -5,7 +5,7 @@
 ## The problem
 
 The review guessed which stored fields might hold a library's hash table, from their types and from the names of packages. Each fix closed one more case
-([the list](bug-deploy-indirect-orders.md)). It still accepted a new hash code for the keys of a Bloom filter, and a plain `HashMap` lost a key that cached its hash code in a field.
+([the list](bugs/deploy-indirect-orders.md)). It still accepted a new hash code for the keys of a Bloom filter, and a plain `HashMap` lost a key that cached its hash code in a field.
 It also refused harmless edits as soon as any field had the type `Object`.
 
 ## The options

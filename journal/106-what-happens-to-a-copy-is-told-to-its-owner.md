@@ -6,7 +6,7 @@
 
 A getter's caller gets a frozen copy. Two things can still happen to it, and the original heard of neither.
 
-- **A cache is filled.** The write was dropped, and 1,700 lines of the compiler tried to prove that harmless. After [four rounds of fixes](bug-compiler-11-cache-forgets-first-value.md), four tests still showed
+- **A cache is filled.** The write was dropped, and 1,700 lines of the compiler tried to prove that harmless. After [four rounds of fixes](bugs/compiler-11-cache-forgets-first-value.md), four tests still showed
   wrong answers, and five showed needless aborts.
 - **An entry is passed on.** An entry of a map's copy had no link to the original, so it missed a later `put`. Apart from that, `unmodifiableMap` gave snapshots where the JDK gives live entries,
   which was wrong within one loop.

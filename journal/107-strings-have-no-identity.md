@@ -4,7 +4,7 @@
 
 ## The problem
 
-A string has no field for a mark, and a hop or a snapshot copies it. So equal strings counted as one, except where [an analysis](bug-identity-of-strings.md) saw that the method had just made one. A new string that had been passed on still gave the wrong answer.
+A string has no field for a mark, and a hop or a snapshot copies it. So equal strings counted as one, except where [an analysis](bugs/identity-of-strings.md) saw that the method had just made one. A new string that had been passed on still gave the wrong answer.
 
 ## Options
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A transaction counts its holds by a lock's ID. The locks that 0.2.0 stored, and those in a field that a deploy adds, had none. [They went by a borrowed mark](bug-record-3-locks.md), which a subclass with fields loses when it changes.
+A transaction counts its holds by a lock's ID. The locks that 0.2.0 stored, and those in a field that a deploy adds, had none. [They went by a borrowed mark](bugs/record-3-locks.md), which a subclass with fields loses when it changes.
 So those were counted together, and a request could lock one and unlock another.
 
 ## Options

@@ -23,6 +23,6 @@ on its own host. It now stays on loopback, and `cluster up` refuses a `--host` o
 
 ## Folders of 0.2.0
 
-0.2.0 kept no record of a token that was a variable. [We took that for undetectable](bug-operations-1-cluster-forgets-its-settings.md), but the missing record can be detected.
+0.2.0 kept no record of a token that was a variable. [We took that for undetectable](bugs/operations-1-cluster-forgets-its-settings.md), but the missing record can be detected.
 Asking of every folder that has no record would have stopped each tokenless user of 0.2.1 as well, which records only what it has. So 0.2.1 is known by its other files, and from now on a start without a token leaves a mark.
 A worker of 0.2.1 that was killed before its first snapshot has none of those files, which a test on real folders showed. `cluster up` answers for it from its settings, and one that is started by hand is asked once for nothing.

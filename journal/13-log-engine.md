@@ -45,13 +45,13 @@ is synced. If not, its broker is unclean, and it starts only while the voters th
 minority (`Admission`). Kafka still does all the replicating and electing.
 
 **The price:** a node that restarts while another is down waits for it. Start the missing one, on an
-empty folder if need be, or give `--trust-disk`. Since 0.2.1 [the third node can vouch for it](bug-log-13-restart-while-another-is-down.md).
+empty folder if need be, or give `--trust-disk`. Since 0.2.1 [the third node can vouch for it](bugs/log-13-restart-while-another-is-down.md).
 
 **What it does not cover:** a disk that is less than 200 ms old at a blackout (the controller's log
 moves that often); two bad disks at once; a blackout with an old disk while the only current node's
 broker is still catching up; and a Kafka of your own, which has no such check.
 
-Since 0.2.1 the nodes [compare their records](bug-log-1-short-replica-leads.md), which covers all but the last.
+Since 0.2.1 the nodes [compare their records](bugs/log-1-short-replica-leads.md), which covers all but the last.
 
 ## What the tests found
 

@@ -31,7 +31,7 @@ Every run is listed, in order. Each had eight cores of a host of 32, which build
 - **`runs-and-indexes` with the seed 1 failed by the judge's own mistake.** It took the first position to be above 0, which no document says. Judged again, that record passes.
   It was a first try with two clients and two kills, beside `storm` 5153 on the same cores. One before it was stopped while it compiled, for a mistake in the twin.
 - **`storm` 18591 broke P8:** the log never came back, for the reason [below](#an-old-disk-beside-an-empty-one).
-- **`default` 26015 broke P13,** which is [still open](bug-overload-long-waits.md). On the cold cluster a walk waited 31.8 s at a load of about 130, where 30 are allowed. In `default` 2544 it was 27.4 s.
+- **`default` 26015 broke P13,** which is [still open](bugs/overload-long-waits.md). On the cold cluster a walk waited 31.8 s at a load of about 130, where 30 are allowed. In `default` 2544 it was 27.4 s.
   We then ran that spell alone, once on each build, at a load of about 55. The slowest walk waited 24.5 s on 0.2.1, and 15.1 s on 6fff35fc. That shows no slowing, and does not undo the failure.
 
 ## An old disk beside an empty one

@@ -39,7 +39,7 @@ A node that has forgotten its election now always moves to the next epoch, witho
 
 | seed | it reported | the change to the model |
 | --- | --- | --- |
-| 8,996 | A lost record. All three disks had forgotten epochs 2 to 4, two used epoch 2 again, and then a copy with a record of the first epoch 2 returned. | No copy returns that knows an epoch which every disk has forgotten. That is [a later folder beside old copies](bug-log-later-folder-beside-old-copies.md), which is not tolerated. |
+| 8,996 | A lost record. All three disks had forgotten epochs 2 to 4, two used epoch 2 again, and then a copy with a record of the first epoch 2 returned. | No copy returns that knows an epoch which every disk has forgotten. That is [a later folder beside old copies](bugs/log-later-folder-beside-old-copies.md), which is not tolerated. |
 | 212,490 | An empty node that formatted itself as a founder, since the one whole disk changed hands during its round. | That is no longer an error by itself. A founder's ID is derived, so its disk is checked like the oldest copy. |
 
 The model has three nodes, and no pledges, damage or streams. `PledgeTest` and `LeadershipTest` have those, each by itself.

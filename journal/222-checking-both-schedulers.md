@@ -25,7 +25,7 @@ The load is the host's, sampled every 15 s. "Held" counts promises; a plan does 
 No run showed lost data or a wrong answer. These broke a limit on time:
 
 - **`storm` 12617 broke P8,** with 61.1 s of silence where 60 are allowed. One log node came back empty while another was still starting. Nothing hung: a log node took 10 to 18 s to launch, and 23 to 34 s more to start Kafka.
-- **`default` 22344 broke P13,** which is [still open](bug-overload-long-waits.md). Walks waited 72 s on the cold cluster and 69 s under overload, where 30 are allowed. It ran 41 and 610 requests a second, about a tenth of the last check's rates.
+- **`default` 22344 broke P13,** which is [still open](bugs/overload-long-waits.md). Walks waited 72 s on the cold cluster and 69 s under overload, where 30 are allowed. It ran 41 and 610 requests a second, about a tenth of the last check's rates.
   We had guessed that the cores would bear two runs beside the tests, and they did not.
 - **`default` 13697, with the asynchronous scheduler, broke P11 and P13.** The cold cluster answered nobody for 6.4 s, where 5 are allowed, although it gave about 14,000 requests their times meanwhile. One worker hosted nine tenths of that spell's requests.
   Our guess, which we did not test, is that cold origins open too many requests at once. A walk and a chain waited 35 and 37 s.

@@ -11,7 +11,7 @@ We ran them on real processes. **None showed lost data or a wrong answer.** Four
 
 ### Small workers ran out of memory
 
-Six workers of 256 MB edit 1,000 entities of 256 kB, as in [the old bug](bug-recovery-9-small-workers-run-out-of-memory.md). One died in the first run, and three in the next.
+Six workers of 256 MB edit 1,000 entities of 256 kB, as in [the old bug](bugs/recovery-9-small-workers-run-out-of-memory.md). One died in the first run, and three in the next.
 We guessed at the versions that an owner holds back for a snapshot, since nothing bounded their bytes. Three heap dumps had none. Each had the 9 MB that a host had returned and fetched in one turn, about five times over:
 in envelopes, decoded in their homes, in the overlay, read for the next grants, and in an outbox that was about to double.
 
@@ -20,7 +20,7 @@ The versions that are held back now count towards the pause for full workers too
 
 ### Long reads kept a writer out
 
-A sale waited 40 s behind 17 long reads of its event, as in [the old bug](bug-scheduler-6-long-turns-of-reservations.md). The reads were all older, so each in turn outranked it.
+A sale waited 40 s behind 17 long reads of its event, as in [the old bug](bugs/scheduler-6-long-turns-of-reservations.md). The reads were all older, so each in turn outranked it.
 
 | a heavy request ranks | a read took | the longest sale |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ mvn -pl verification/conformance -am test -Dtest=WriteDigestTest
 bin/baton simulate schedule --seeds 2000
 ```
 
-**Problem.** A replay compared only replies, so it could store other values unnoticed ([guards-4](bug-guards-4-a-replay-changed-stored-values.md)).
+**Problem.** A replay compared only replies, so it could store other values unnoticed ([guards-4](bugs/guards-4-a-replay-changed-stored-values.md)).
 But a difference in a digest stops the cluster, so a digest of writes must depend on nothing but their values. And it must not cost a call on a busy entity that entity's size.
 
 | option | result |

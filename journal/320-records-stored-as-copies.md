@@ -26,7 +26,7 @@ Only the last was built. None was timed.
 - **Comparisons** abort only for two old objects that are alike, or an old one and a constant. `a == b || a.equals(b)` would have aborted on exactly those,
   so the analysis that finds such shortcuts for strings now finds them for any class, in libraries too.
 - **Changes** cannot be checked as they happen, since an object does not know its twins. So the review searches each entity when the class first becomes changeable.
-  It does not compare entities with each other: equal lines in two carts would then refuse almost every such deploy. That leaves one case open, which [the bug's page](bug-language-2-user-4-records-lose-their-identity.md) names.
+  It does not compare entities with each other: equal lines in two carts would then refuse almost every such deploy. That leaves one case open, which [the bug's page](bugs/language-2-user-4-records-lose-their-identity.md) names.
 - **Constants.** Writing every record constant by name would make `plan == Plan.FREE` true instead of an abort. But it would refuse each edit of a price that an order has stored, which works today and is far more common.
   So a constant is written by name only once its class has had an identity, and from then on always.
 

@@ -4,8 +4,8 @@
 mvn -pl tools/compiler -am test -Dtest=KotlinEditsTest -Dbaton.matrix.all=true
 ```
 
-**The problem.** Accepted deploys changed stored values, since the JVM's types say nothing of [value classes](bug-edits-1-value-class-is-read-as-another.md),
-[nulls](bug-edits-2-kotlin-default-is-ignored.md) or [objects](bug-edits-5-kotlin-object-changes.md). Only `kotlin.Metadata` does, and the compiler strips that.
+**The problem.** Accepted deploys changed stored values, since the JVM's types say nothing of [value classes](bugs/edits-1-value-class-is-read-as-another.md),
+[nulls](bugs/edits-2-kotlin-default-is-ignored.md) or [objects](bugs/edits-5-kotlin-object-changes.md). Only `kotlin.Metadata` does, and the compiler strips that.
 
 | option | verdict |
 | --- | --- |

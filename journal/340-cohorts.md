@@ -7,7 +7,7 @@ mvn -pl verification/conformance -am test -Dtest='ChangingKeysTest,SlowLoansTest
 ## The problem
 
 A struck request fetches what it lacked, and tries again at another position. If its keys come from the time or a counter, they have changed by then.
-After 18 strikes it became overdue, barred the hot object, and fetched alone. So the cure for starvation [caused a collapse](bug-core-4-keys-that-change-between-tries.md) whenever many requests needed it.
+After 18 strikes it became overdue, barred the hot object, and fetched alone. So the cure for starvation [caused a collapse](bugs/core-4-keys-that-change-between-tries.md) whenever many requests needed it.
 
 ## Options
 
@@ -77,7 +77,7 @@ The two runs of `onsale` that had cohorts had a p99 of 493 and 527 ms, against 3
 ## Long chains still collapse
 
 The first 20 seeds of `SlowLoansTest` had passed by luck. At 4dfdaf54 one took 117 s. At a0914db9, 13 of 110 seeds had a walk of over 30 s, and several of those were never answered.
-It was [fixed later](bug-long-chains-split-between-hosts.md), and not in the way that this page proposes.
+It was [fixed later](bugs/long-chains-split-between-hosts.md), and not in the way that this page proposes.
 
 Seed 20, which took 51 s, was traced batch by batch:
 

@@ -7,7 +7,7 @@ mvn -pl verification/conformance -am test -Dtest=LongRequestsTest
 ## The problem
 
 A request is known to be heavy only once it has exceeded the budget on a host. It then left its origin's window, and joined a slow host's backlog, which had no bound, turns or expiry.
-Fifteen seconds of overload left [over twenty minutes of work](bug-stress-2-backlog-of-long-calls.md), and [clients that resent long reads](bug-stress-8-resent-long-reads.md) were never answered.
+Fifteen seconds of overload left [over twenty minutes of work](bugs/stress-2-backlog-of-long-calls.md), and [clients that resent long reads](bugs/stress-8-resent-long-reads.md) were never answered.
 
 ## Options
 
@@ -29,7 +29,7 @@ An origin has one `HeavyQueue` for each slow host that it uses.
 - A client that has had no turn for a second, and is more than 2 s from the next, gets "retry". A client alone is never refused.
 - A write that nobody awaits is dropped after a second, and a read after 200 ms. If it is at the slow host and has not begun, it is withdrawn.
 - While there is a backlog, every other turn goes to the newest request. In a plain queue, clients that wait for less than the queue takes all give up just as their turn comes.
-  So does [the one turn](bug-cohorts-1-one-timeout-starves-long-calls.md) after a client has given up, unless the next in line has outlasted that client.
+  So does [the one turn](bugs/cohorts-1-one-timeout-starves-long-calls.md) after a client has given up, unless the next in line has outlasted that client.
 - A slow host sends what it has to say before it begins a run.
 
 A referred request has given back its luggage, and its runs were undone. So refusing it needs no manifest.

@@ -4,7 +4,7 @@
 mvn -pl verification/simulator -am test -Dtest='ClockTest,WakeTest'
 ```
 
-**The problem.** The time was the median of the leader and its children in the tree. Above 24 workers those are mostly one row, and a row is on purpose one host ([fleet-1](bug-fleet-1-one-hosts-clock-sets-the-time.md)).
+**The problem.** The time was the median of the leader and its children in the tree. Above 24 workers those are mostly one row, and a row is on purpose one host ([fleet-1](bugs/fleet-1-one-hosts-clock-sets-the-time.md)).
 
 | option | |
 | --- | --- |

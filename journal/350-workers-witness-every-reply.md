@@ -1,7 +1,7 @@
 # The workers witness every reply
 
 **The problem.** Log disks that all come back a moment old are, bit for bit, those of a cluster that stopped a moment earlier. Only a disk outside the log can tell, and a worker's knew only its last snapshot.
-`lognode-5` and `check-1` lost up to 107 acknowledged requests that way. [An earlier page](bug-log-11-12-workers-are-witnesses.md) rejected a synced note for a cost that nobody had measured.
+`lognode-5` and `check-1` lost up to 107 acknowledged requests that way. [An earlier page](bugs/log-11-12-workers-are-witnesses.md) rejected a synced note for a cost that nobody had measured.
 
 ## Who writes the note
 

@@ -28,5 +28,5 @@ Only the sender can tell them apart, and `replaces` is how it does. Requiring th
 
 ## An enclosing object that goes out of use
 
-javac drops `this$0` when the last method stops reading it. Asking for `--drop` there [was itself a bug](bug-user-10-11-enclosing-objects.md), since editing a method is fine.
+javac drops `this$0` when the last method stops reading it. Asking for `--drop` there [was itself a bug](bugs/user-10-11-enclosing-objects.md), since editing a method is fine.
 An entity is kept all the same. For any other enclosing object the deploy says that it cannot be undone, and a later use is refused, so no code reads a null.

@@ -4,7 +4,7 @@
 mvn -pl runtime/log-node -am test -Dtest='PledgeTest,TwoNodesTest' -Dbaton.long=true
 ```
 
-**The problem.** Log node G falls silent. Seconds later R is killed, and starts on its own disk. R and the survivor S then waited for G, since they give [pledges](bug-log-13-restart-while-another-is-down.md) only after a minute.
+**The problem.** Log node G falls silent. Seconds later R is killed, and starts on its own disk. R and the survivor S then waited for G, since they give [pledges](bugs/log-13-restart-while-another-is-down.md) only after a minute.
 
 The wait had a reason. Let the cut move from G to S, let R and G acknowledge a record and die, and let R return on a copy of its disk from before.
 R's disk and all that S has heard are then the same. Only something outside both can tell.

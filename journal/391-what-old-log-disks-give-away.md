@@ -8,7 +8,7 @@ mvn -pl runtime/log-node -am test -Dtest='LostDiskTest,AdmissionTest,ControllerL
 
 ## Damage beside an old disk and a laggard
 
-A and B acknowledge records while C is down. The first of them is damaged on A, and B returns on an old copy. If that stream was idle since the copy was made, the log went on without them, [however old the copy was](bug-log-1-records-behind-damage.md#what-cannot-be-seen).
+A and B acknowledge records while C is down. The first of them is damaged on A, and B returns on an old copy. If that stream was idle since the copy was made, the log went on without them, [however old the copy was](bugs/log-1-records-behind-damage.md#what-cannot-be-seen).
 
 But the controllers' log is never idle, and A notes twice a second how far it is committed. If neither peer reaches that note, one has gone back (`RejoinCheck.showsAnOldDisk`).
 Records that only A's damage hides then count as acknowledged, and the log waits. The sign is gone once the controllers run, so A first writes the verdict into `baton-cuts`.
@@ -19,7 +19,7 @@ One bad disk cannot raise it, since A counts itself as having the position.
 **What is left.** B's copy is younger than A's last note, about 0.7 s, or C's controller kept up while its broker lagged. The disks are then those of a log whose leader died under load, with B just behind. That log has one bad disk, and must serve.
 A note that is synced before each acknowledgment would tell them apart. The workers [now keep one](350-workers-witness-every-reply.md) and refuse this log, so we did not put a second sync on every append.
 
-Among five log nodes that sign is missing. [A second one](bug-pledges-1-five-nodes-miss-an-old-disk.md) shows a copy that is over 2 s old among any number, and also if only C's broker lagged.
+Among five log nodes that sign is missing. [A second one](bugs/pledges-1-five-nodes-miss-an-old-disk.md) shows a copy that is over 2 s old among any number, and also if only C's broker lagged.
 
 ## A fork that is old
 
@@ -37,7 +37,7 @@ and a disk knows nothing that was trimmed before it was formatted or upgraded, o
 
 ## Two disks of an earlier log
 
-They outvoted the right disk if [clocks had been set back](bug-log-9-a-disk-that-disagrees.md#what-cannot-be-seen) between the two logs.
+They outvoted the right disk if [clocks had been set back](bugs/log-9-a-disk-that-disagrees.md#what-cannot-be-seen) between the two logs.
 
 | option | result |
 | --- | --- |

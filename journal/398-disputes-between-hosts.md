@@ -8,7 +8,7 @@ mvn -pl verification/conformance -am test -Dtest=SlowLoansTest
 
 ## The problem
 
-The recording check sends 28,800 calls at once to cold workers, and [they waited 37 to 68 s](bug-overload-long-waits.md) where 30 are allowed.
+The recording check sends 28,800 calls at once to cold workers, and [they waited 37 to 68 s](bugs/overload-long-waits.md) where 30 are allowed.
 It counts from a call's first sending until it runs. So no refusal helps: the whole backlog must be worked off in that time.
 
 Kept records, the workers' counters and the kernel's times for each thread showed three things.
@@ -25,7 +25,7 @@ Hot objects were then used so seldom that they weighed nothing, and the limit on
 
 - **A request that has waited a second at a host, and lacks an object that another holder has or took, goes to the highest host** (`Disputes`). It pulls its objects there. No two requests of one host take anything from each other.
 - **The window has a floor while the quicker requests run within a second** (`AdmissionWindow`). That is 512 at most, and 4,096 for the whole cluster. Beyond a second it falls with the square, since clients give up on single calls.
-- **Of the posts that have waited two seconds, the shortest begins every other batch** (`AdmissionQueue`). [An earlier form](bug-K51-batches-shrink-for-nothing.md) favoured new posts too, and in every batch, so that a stream of them starved the rest.
+- **Of the posts that have waited two seconds, the shortest begins every other batch** (`AdmissionQueue`). [An earlier form](bugs/K51-batches-shrink-for-nothing.md) favoured new posts too, and in every batch, so that a stream of them starved the rest.
 
 ## Options
 
@@ -47,7 +47,7 @@ The floor got its square and its condition on the mean after these runs, to keep
 Three options of the JVM were each tried once on real processes, with the floor alone: a lower priority for the compilers, only two compiler threads, and ten times the second compiler's thresholds.
 The backlog took 61, 65 and 62 s, and with the first two nobody was answered for about 10 s. The host's load average was 97 to 138, so that says little. The third began much sooner, and is worth a try on a quiet host.
 
-The new timing made one seed of `LongRequestsTest` exceed [its thin margin](bug-long-chains-split-between-hosts.md): 12,294 calls overtook five walks, where 12,000 are allowed.
+The new timing made one seed of `LongRequestsTest` exceed [its thin margin](bugs/long-chains-split-between-hosts.md): 12,294 calls overtook five walks, where 12,000 are allowed.
 A request now also counts as a straggling chain if other holders have delayed a quarter of its pins. The worst of those 100 seeds then had 8,011.
 Counting any delay, or eight of them, did as well there, but cost a chain of 1,000 links 38 runs without effect.
 
@@ -55,7 +55,7 @@ Counting any delay, or eight of them, did as well there, but cost a chain of 1,0
 
 The rules were undone once, because three seeds failed with them. We guessed at a hang in the scheduler, and there was none.
 
-Seed 119 of `baton simulate faults --races --eager` had only been redrawn onto [an older bug of cold starts](bug-leave-waited-for-a-joiner-that-had-gone.md).
+Seed 119 of `baton simulate faults --races --eager` had only been redrawn onto [an older bug of cold starts](bugs/leave-waited-for-a-joiner-that-had-gone.md).
 
 Seeds 54 and 122 of `SlowLoansTest` took 573 and 382 round trips of cohorts, where 300 are allowed. In both, the hot object and its queue moved to the highest host, and about 460 requests stayed behind in a cohort. That had two causes.
 

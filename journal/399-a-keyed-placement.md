@@ -1,6 +1,6 @@
 # An attempt at a secret hash for placement
 
-**Problem.** [Keys with one `hashCode` all go to one worker](bug-K50-K52-K48-silences-and-one-hash.md). A better public hash would not help, since one key in eight that a caller tries lands on a chosen worker of eight.
+**Problem.** [Keys with one `hashCode` all go to one worker](bugs/K50-K52-K48-silences-and-one-hash.md). A better public hash would not help, since one key in eight that a caller tries lands on a chosen worker of eight.
 
 **What was built.** [A patch](prototypes/keyed-placement.patch) takes the partition from SipHash, under a secret that it reads from a system property.
 

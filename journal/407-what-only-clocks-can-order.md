@@ -16,4 +16,4 @@ While any worker keeps running, its monotonic clock tells the first two apart, a
 | Note each restore in its backup | A backup may be a copy, or read-only. A restore would also become a second writer beside `backup --follow` |
 | Begin a restore at a random position | Positions must rise from one restore to the next, and stay below 2^53, so a few restores would use them up |
 
-A mark of the feed has a name that no clock decides, so a reader that sends it [is refused](bug-operations-8-feed-across-a-restore.md) in the other history.
+A mark of the feed has a name that no clock decides, so a reader that sends it [is refused](bugs/operations-8-feed-across-a-restore.md) in the other history.

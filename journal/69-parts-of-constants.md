@@ -11,4 +11,4 @@ It did: in `DeployTest`, putting a plan in the middle was accepted, and a custom
 
 The first version refused an edit to a list that only repeated a singleton, because each second name of an object had a number of its own in the dictionary. A second name is now only an alias.
 
-The price is that a stored part can never be edited. The JDK's own functions, such as `Comparator.comparing(...)`, show no contents, so two of one kind that swap places were not noticed until [record-2](bug-data-2-names-change-meaning.md).
+The price is that a stored part can never be edited. The JDK's own functions, such as `Comparator.comparing(...)`, show no contents, so two of one kind that swap places were not noticed until [record-2](bugs/data-2-names-change-meaning.md).

@@ -3,7 +3,7 @@
 **To repeat it:** `sudo benchmarks/faults/run.py brief` and `dev-power`; for a planted bug, make the edit in the table and run the test beside it.
 
 A review of 0.2.0 planted thirteen bugs, and the build passed with eight of them. It also found judges that could not fail. This page says what catches each now.
-Somebody other than their author read the changes to the judges, and [that for record-4](bug-record-4-expiry-excuses-a-lost-reply.md), and found each as strict as before or stricter.
+Somebody other than their author read the changes to the judges, and [that for record-4](bugs/record-4-expiry-excuses-a-lost-reply.md), and found each as strict as before or stricter.
 
 ## Planted bugs
 

@@ -8,7 +8,7 @@ This is the full list, as it was written at the release. [The changelog](../CHAN
   behind starts its broker after its controller, and no longer beside it. This holds once all log nodes run 0.2.1; their status has new fields at its end.
 - While one of three log nodes is down, either of the others can restart. If the missing one is silent (cut off, frozen or without power), that holds at once for a graceful stop, and after a minute for a crash.
   In return, a node that was silent for over a minute counts towards a majority again only once both others have noticed its return, which takes up to a second.
-  If one of them fails before that, [the log waits for it](bug-log-13-restart-while-another-is-down.md#the-trade), where 0.2.0 served. A graceful stop beside a missing node takes a few seconds longer.
+  If one of them fails before that, [the log waits for it](bugs/log-13-restart-while-another-is-down.md#the-trade), where 0.2.0 served. A graceful stop beside a missing node takes a few seconds longer.
 - Two lost log disks: `--trust-disk` on the third [brings the log back](../docs/recovery.md#when-two-log-disks-are-lost).
 - The log [refuses to serve](../docs/recovery.md#when-the-only-copy-is-damaged) if records that may have been acknowledged are only in a damaged file. For this Kafka notes what is
   committed four times a second, and no longer every five seconds.
@@ -34,7 +34,7 @@ This is the full list, as it was written at the release. [The changelog](../CHAN
 
 ## Workers and their log
 
-- No acknowledgment or answer rests on a control record that was only read, since [a blackout can drop one](bug-log-read-but-never-acknowledged.md). A worker that has seen a snapshot which the log then lacks stops, and a feed breaks.
+- No acknowledgment or answer rests on a control record that was only read, since [a blackout can drop one](bugs/log-read-but-never-acknowledged.md). A worker that has seen a snapshot which the log then lacks stops, and a feed breaks.
 - **A worker whose disk holds state refuses a log that is empty, has gone back, or is another cluster's,** where it used to erase the disk.
   So does one that ran a deploy which the log lacks. To use such a worker for another cluster, delete `store` in its data folder. After `baton restore` from a backup of its own cluster it still empties the store by itself,
   but keeps a copy in `store-set-aside-*` until a purge, and serves the old log again only once `store` is deleted. Each restore adds a copy. A damaged store keeps its last stamp, in `lasting-*` files.
@@ -153,7 +153,7 @@ This is the full list, as it was written at the release. [The changelog](../CHAN
 
 - From the next deploy, a request aborts if it unlocks a lock that it does not hold, ends with a read lock held, or holds over 1,000 at once. `tryLock` on a write lock is false under its own read lock (record-3).
   A stored lock has a new field of 8 bytes, which that deploy lists.
-  That `tryLock` aborts where [the two halves cannot be told to be a pair](bug-record-3-locks.md), as when 0.2.0 stored both.
+  That `tryLock` aborts where [the two halves cannot be told to be a pair](bugs/record-3-locks.md), as when 0.2.0 stored both.
 - More caches abort a request when they are first filled through a copy: a library's, and one whose input changes under another name or on a path that does not clear it, which may be that of a caught exception (compiler-11).
   So does a request that catches an unforeseen exception which came between a change and the clearing of such a cache, and then would commit.
   Clearing another cache, or another object's, does not make up for it, and nor does a second change, unless it undoes the first exactly.

@@ -16,4 +16,4 @@ Single runs showed two larger costs. A round of orders over 160 price lists of 0
 entities as decoded. Overload with heavy conflict ran at 24,590 requests a second on a busy host, against 33,760.
 
 On four cores of a busy host, a burst of 60,000 calls in posts of 1,500 starts more slowly than with 0.2.0, since posts are now shed and sent again. The longest chain waited
-26 to 39 s in four runs, against 25 to 29 s in three ([the runs](../bug-overload-long-waits.md#posts-that-were-shed-and-resent-at-once)).
+26 to 39 s in four runs, against 25 to 29 s in three ([the runs](../bugs/overload-long-waits.md#posts-that-were-shed-and-resent-at-once)).

@@ -1,7 +1,7 @@
 # The first fixes of 0.3.1, and their tests
 
 Everything ran on one host of 32 cores, whose load was mostly 100 to 300. Only [the cost to the main job](../310-digests-of-writes.md) was measured on a quiet one.
-Each fix has [a page](../README.md#fixes-of-031), and [the known issues](../../docs/known-issues.md) have what is open.
+Each fix has [a page](../bugs/README.md), and [the known issues](../../docs/known-issues.md) have what is open.
 
 ## The scripts of the known bugs
 
@@ -43,7 +43,7 @@ Of the open ones, `restores-3`, `stalls-3`, `second-6` and the rest of `losses-1
 | `smoke` | 70714 | 197696d7 | 116,187 | none |
 | `moves`, `destroyed`, `storm`, `beyond` | one each | around a0914db9 | | none |
 
-By reading, the check would flag a stalled cluster's backup, which now [prints the settled position](../bug-tools-1-backup-printed-an-open-position.md).
+By reading, the check would flag a stalled cluster's backup, which now [prints the settled position](../bugs/tools-1-backup-printed-an-open-position.md).
 
 ## Tests that are weaker or fragile
 

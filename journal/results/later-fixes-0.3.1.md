@@ -1,7 +1,7 @@
 # The later fixes of 0.3.1, and their tests
 
 This follows [the first fixes](fixes-0.3.1.md), from 92917dc6 on. All but the cost ran on one host of 32 cores, whose load was mostly 50 to 200.
-Each fix has [a page](../README.md#fixes-of-031), and [the known issues](../../docs/known-issues.md) have what is open.
+Each fix has [a page](../bugs/README.md), and [the known issues](../../docs/known-issues.md) have what is open.
 
 ## The scripts of the known bugs
 

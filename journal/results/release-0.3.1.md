@@ -25,7 +25,7 @@ Nobody else has read the case of `PurgeCommandTest` that the fix of `recheck-1` 
 - **P13.** [The changes for floods](../398-disputes-between-hosts.md) failed a fresh seed again, and are not merged.
 - **A dry run's wait for a snapshot,** and a deploy with a very slow comparator. Fixes were written, and were tested too late.
 - **A lone leader on a narrow path.** Its unmerged fix was lost, and was not written again.
-- **N101 and N102.** [Both](../392-what-only-a-missing-witness-knows.md) [attempts](../bug-log-read-but-never-acknowledged.md) were dropped.
+- **N101 and N102.** [Both](../392-what-only-a-missing-witness-knows.md) [attempts](../bugs/log-read-but-never-acknowledged.md) were dropped.
 
 ## Checks of earlier commits
 

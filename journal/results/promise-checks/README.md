@@ -47,7 +47,7 @@ No run showed lost data or a wrong answer. Three runs broke a limit on time. All
 
 - **P8, P50, P61 and P62** broke together, by one silence in each of two runs. After every node had lost power, and two their disks, nothing was answered for over the 60 s that are allowed.
   Nothing hung: each step of the start was slow, and the workers served after 53 and 55 s. So on too few processors this promise does not hold.
-- **P13** (seed 4110) is [open](../../../journal/bug-overload-long-waits.md). On the cold cluster a walk waited 43 s, where 30 are allowed.
+- **P13** (seed 4110) is [open](../../bugs/overload-long-waits.md). On the cold cluster a walk waited 43 s, where 30 are allowed.
 - Those three plans were then run once more, with new seeds, on seven cores that nothing else used. The same silences lasted 35 s (`default`, as in earlier runs) and 17 s (`ballast`), and the slowest walk waited 18 s.
 
 All sixteen plans ran on one of the two commits, and `controls` did not. On these two, `lonely`, `minority`, `wipe`, `beyond` and `logs` had three seeds each. The runs with the seeds 4141 to 4144 were started by an author of one of the fixes.
@@ -79,7 +79,7 @@ All sixteen plans ran on one of the two commits, and `controls` did not. On thes
 
 No run showed lost data or a wrong answer.
 
-- **P13** is [open](../../../journal/bug-overload-long-waits.md), and breaks where processors are short. It allows a walk 30 s. In `wide` one waited 37 s on a cold cluster of twelve nodes.
+- **P13** is [open](../../bugs/overload-long-waits.md), and breaks where processors are short. It allows a walk 30 s. In `wide` one waited 37 s on a cold cluster of twelve nodes.
   In `smoke`, which `controls` also runs, one waited 38 to 53 s under overload on three or four cores, and 13 s on seven.
 - **On four cores that is worse than in 0.2.0,** whose walks waited 27 and 29 s. In that spell 0.2.1 turned away 1.9 million calls, which the clients sent again after 0.2 s, and 0.2.0 at most 41,000.
   But 0.2.0 answered no client for 4.2 and 5.4 s, where **P11** allows 5, and 0.2.1 for at most 1.7 s. These are two runs of each, and the host's load varied.

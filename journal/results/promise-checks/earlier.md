@@ -29,7 +29,7 @@ Each had its cores to itself, but other work kept the rest of the host's 32 core
 | 7bfee231 | [ballast](ballast-3019.txt) | 3019 | 8 | 19, 20 |  | stopped, not judged |
 | 033ea9f2 | [default](default-3020.txt) | 3020 | 8 | 27, 12 | 461,667 | none |
 
-No run showed lost data or a wrong answer. Outside these runs, [four small programs](../../../journal/bug-compiler-11-cache-forgets-first-value.md) did give wrong answers, which has been fixed since.
+No run showed lost data or a wrong answer. Outside these runs, [four small programs](../../bugs/compiler-11-cache-forgets-first-value.md) did give wrong answers, which has been fixed since.
 
 The judge crashed on the record of `storm` (seed 3005). A worker had been killed between an effect's headers and its body, and the checker's receiver had recorded the empty body as a delivery,
 although the headers announced 189 bytes. The effect arrived whole 0.3 s later. On a copy of the record without that one line, [the same judge found nothing broken](storm-3005-judged.txt) in 218,251 request IDs.
@@ -88,14 +88,14 @@ From 62d8e0f3 on, `lonely`, `minority`, `wipe`, `beyond` and `logs` each ran wit
 
 No run showed lost data or a wrong answer. What broke:
 
-- **P13** is [open](../../../journal/bug-overload-long-waits.md). In the first heavy load on a cold cluster, the slowest walk waited 32 to 57 s, where 30 are allowed, and plain checkouts 20 to 47 s. No silence without a fault lasted 3 s.
+- **P13** is [open](../../bugs/overload-long-waits.md). In the first heavy load on a cold cluster, the slowest walk waited 32 to 57 s, where 30 are allowed, and plain checkouts 20 to 47 s. No silence without a fault lasted 3 s.
   With the seeds 2025 and 2037, whose cores had no second run, it held at 17 and 18 s.
 - **P66** (seed 2006). Damage left a wrong but well-formed topic ID in the controller's `partition.metadata`, and that log node stopped at every start. 83993f87 is the fix. The same seed was run again after it, damaged the same file, and broke nothing.
 - **P60** (seeds 2005 and 2006) came from the host. Its own date stepped forward by 9, 9 and 60 s during those two runs, as the two columns of times in their output show. The judge assumes that it does not. The replies' times were ahead by just those steps.
 
 What the table does not show:
 
-- **P64** now holds in `default` and `logs`. But there a node that has lost power is silent for only a second, and then its host refuses connections. If it stays silent, and a second node crashes within a minute, [the log still waits](../../../journal/bug-log-13-restart-while-another-is-down.md#what-must-still-wait).
+- **P64** now holds in `default` and `logs`. But there a node that has lost power is silent for only a second, and then its host refuses connections. If it stays silent, and a second node crashes within a minute, [the log still waits](../../bugs/log-13-restart-while-another-is-down.md#what-must-still-wait).
 - In `beyond`, the cluster waited and did not return once two log nodes had empty disks, which the checker allows. The plan does not try the operator's step that brings it back.
 - The planted error that the judge missed (seed 2014) changed nothing. It turns a batch's answers into "retry", and met an overloaded batch whose answers were all "retry" already.
 
@@ -138,4 +138,4 @@ No run showed lost data or a wrong answer. What broke:
   With the seed 1019 another log node's disk was slow meanwhile, and nothing was answered for 24 s (**P58**). The cause is not confirmed. Kafka's timers use the wall clock, which makes them the suspect.
   0.2.0 has this bug too (seed 1021).
 
-A run stops at P66. So of these only the seed 1031 reached the damage to files (P52, P56) on the fixed code. It was run by an author of some of the fixes. The bug with the clock [has been fixed since](../../../journal/bug-controller-clock-jump.md).
+A run stops at P66. So of these only the seed 1031 reached the damage to files (P52, P56) on the fixed code. It was run by an author of some of the fixes. The bug with the clock [has been fixed since](../../bugs/controller-clock-jump.md).
