@@ -116,6 +116,7 @@
           <include>pom.xml</include>
           <include>sdk/api/pom.xml</include>
           <include>runtime/steps/pom.xml</include>
+          <include>runtime/review/pom.xml</include>
           <include>tools/compiler/pom.xml</include>
           <include>sdk/client/pom.xml</include>
           <include>sdk/testkit/pom.xml</include>

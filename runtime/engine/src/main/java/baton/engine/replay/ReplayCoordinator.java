@@ -5,7 +5,7 @@ import baton.engine.batch.ReplayInput;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;

@@ -6,7 +6,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.pending.PendingIndex;
 import baton.engine.state.Overlay;
 import baton.engine.state.Placement;

@@ -6,6 +6,7 @@ import baton.Entity;
 import baton.client.BatonClient;
 import baton.compiler.Compiler;
 import baton.maven.Jdks;
+import baton.review.Compatibility;
 import baton.steps.program.Program;
 import baton.testkit.Testkit;
 import java.io.ByteArrayOutputStream;
@@ -39,6 +40,7 @@ final class BundledBaton {
       Map.of(
           "sdk/api", Entity.class,
           "runtime/steps", Program.class,
+          "runtime/review", Compatibility.class,
           "tools/compiler", Compiler.class,
           "sdk/client", BatonClient.class,
           "sdk/testkit", Testkit.class,

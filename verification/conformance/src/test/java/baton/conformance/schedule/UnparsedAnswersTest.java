@@ -15,7 +15,7 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;

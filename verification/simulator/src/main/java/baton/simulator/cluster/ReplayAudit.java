@@ -5,7 +5,7 @@ import static baton.simulator.cluster.LogOracle.require;
 import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.replay.ReplayCoordinator;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;

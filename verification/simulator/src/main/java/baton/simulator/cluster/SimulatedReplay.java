@@ -5,7 +5,7 @@ import static baton.simulator.cluster.LogOracle.require;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.pending.PendingIndex;
 import baton.engine.replay.ReplayCoordinator;
 import baton.engine.replay.ReplayEnvironment;

@@ -8,7 +8,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.scheduler.common.SchedulerTuning;
 import baton.engine.scheduler.wire.Topology;
 import baton.engine.settings.Tuning;

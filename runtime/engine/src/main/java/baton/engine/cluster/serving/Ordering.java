@@ -17,6 +17,7 @@ import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.scheduling.ExpiryHorizon;
 import baton.engine.cluster.scheduling.OrderProgress;
 import baton.engine.cluster.scheduling.Ready;
@@ -52,13 +53,6 @@ import java.util.function.Supplier;
  * positions still close, at the latest when a deadline or a lease ends, so the snapshot can finish.
  */
 public final class Ordering {
-  /**
-   * The state that a snapshot holds, which is that of all requests before the position.
-   *
-   * @param digest the sum of the hashes of those requests' outcomes
-   */
-  public record CutPoint(long position, long timeMillis, long horizonMillis, long digest) {}
-
   private final SchedulerContext context;
   private final BatchSettings settings;
   private final WorkerClock clock;

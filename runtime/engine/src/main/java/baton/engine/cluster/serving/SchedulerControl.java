@@ -4,7 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.ProtoCodec;
-import baton.engine.cluster.serving.Ordering.CutPoint;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.scheduler.common.BatchReport;
 import baton.steps.bytes.Tag;
 import java.util.List;

@@ -17,6 +17,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.serving.Ordering;
 import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.cluster.storage.SnapshotIndex;
@@ -60,7 +61,7 @@ public final class SnapshotCoordinator {
   /** A snapshot under way. */
   private static final class Draft {
     /** Null until the batches before the cut have run. */
-    Ordering.CutPoint progress;
+    CutPoint progress;
 
     List<Long> marks;
 

@@ -115,7 +115,7 @@ class HostDriverTest implements HostDriver.Results {
     driver.receive(toHost(topology.sequencer(), new ActorMessage.Cut(1)));
     takeTurn(driver);
 
-    assertThat(sent).containsExactly("Seal", "Seal", "1 ran at 0", "2 ran at 1", "Mark");
+    assertThat(sent).containsExactly("Seal", "Seal", "1 ran at 0", "2 ran at 1", "Barrier");
   }
 
   @Test
