@@ -3,8 +3,7 @@
  * baton.steps.Runner}, which runs transactions one visit at a time, asks its {@link
  * baton.steps.Host} for entities, and ends each visit with an {@link baton.steps.Outcome}.
  *
- * <p>{@code run} loads a program, {@code calls} turns JSON into arguments and results into JSON,
- * and {@code upgrade} compares two versions of an application. What compiled code itself calls is
- * in {@code baton.abi}.
+ * <p>{@code run} loads a program, and {@code calls} turns JSON into arguments and results into
+ * JSON. What compiled code itself calls is in {@code baton.abi}.
  */
 package baton.steps;

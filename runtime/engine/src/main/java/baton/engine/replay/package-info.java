@@ -1,5 +1,25 @@
 /**
  * Runs logged batches again, in bounded memory, and checks them against the log. It knows no
  * scheduler.
+ *
+ * <p>A replay strikes nothing, and runs side by side, on threads of its own. The log says who ran
+ * each batch, and which keys it read and wrote. One runner's batches go to one worker, as a
+ * <em>lane</em> ({@code LaneAssignment}). Each owner plans how the versions of its objects pass
+ * from lane to lane ({@code VersionRouter}), so a batch waits only for those that wrote what it
+ * reads.
+ *
+ * <p>A crowded lane keeps some objects only as stored. If even that does not fit, nothing of that
+ * stretch is kept, and one worker runs it in order, in <em>slices</em> of as many calls as fit its
+ * memory. So it does with a log that names no runners, as those of 0.2 do. If the owners fill up
+ * with changes, the replay stops for a snapshot, even within a batch. So one worker can replay what
+ * many ran. A request that ran on a larger worker, and would fill this one's heap, stops the replay
+ * ({@code CallFootprint}, {@code AllocationCap}). The leader then takes in each worker that
+ * applies, and tries again.
+ *
+ * <p>A batch's <em>digest</em> covers its replies, and each entity that it changed, with its timers
+ * and effects ({@code EntityChange}). A replay stops if its digest differs from the first run's.
+ * The owners hash the writes of a request that stands, and tell its origin. A host hashes its own,
+ * but leaves out large, busy entities that it has no time for ({@code DigestBudget}), and names
+ * those in the log.
  */
 package baton.engine.replay;

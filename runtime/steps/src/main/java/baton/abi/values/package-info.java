@@ -15,5 +15,9 @@
  *       baton.abi.values.PermanentFreezes} what stays so for good.
  *   <li>{@code SizeAccounting} holds each entity to its size limit.
  * </ul>
+ *
+ * <p>An object is <em>borrowed</em> when an entity passes it and still holds it. It is then frozen
+ * for that transaction, and for good if two entities hold it at the commit. What happens to a copy,
+ * such as the filling of a cache, is told to its owner ({@code BorrowNotes}).
  */
 package baton.abi.values;

@@ -1,5 +1,15 @@
 /**
  * Finds workers that answer their pings but hold the others up: the slow, and those that cannot
  * reach the log. Each member measures itself, and the leader compares them.
+ *
+ * <p>A slow worker delays every request that needs its objects. So each measures its own thread,
+ * its host's, its disk and its connection to the log, and the leader dismisses a
+ * <em>straggler</em>, which stays far behind the median, though not while a replay advances. An
+ * outsider must reach all its neighbours to return.
+ *
+ * <p>Whoever waits for a peer watches it. A member reports for how long its disk has made no
+ * progress ({@code StalledMembers}), the leader pings those that a plan waits for, and a link that
+ * is in doubt gets a ping of full size ({@code Links}). A link that breaks again accuses one of its
+ * ends ({@code BrokenLinks}).
  */
 package baton.engine.cluster.health;

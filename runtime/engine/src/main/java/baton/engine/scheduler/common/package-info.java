@@ -1,5 +1,5 @@
 /**
- * What the async scheduler's actors have in common. No instance here is shared between them, unless
- * it is immutable.
+ * What the scheduler's actors have in common. No instance here is shared between them, unless it is
+ * immutable.
  */
 package baton.engine.scheduler.common;

@@ -1,2 +1,2 @@
-/** The addresses of the async scheduler's actors, what they say to each other, and its bytes. */
+/** The addresses of the scheduler's actors, what they say to each other, and its bytes. */
 package baton.engine.scheduler.wire;
