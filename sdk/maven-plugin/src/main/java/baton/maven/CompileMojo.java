@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.maven.plugin.AbstractMojo;
 import org.apache.maven.plugin.MojoExecutionException;
 import org.apache.maven.plugin.MojoFailureException;
@@ -65,8 +66,16 @@ public final class CompileMojo extends AbstractMojo {
         String.join(File.pathSeparator, jarsOfThisPlugin()),
         "baton.compiler.BuildStep",
         String.join(File.pathSeparator, classPath),
-        String.join(File.pathSeparator, sourceRoots),
+        String.join(File.pathSeparator, sourceRootsWithKotlins()),
         output.getPath());
+  }
+
+  /** Kotlin's plugin may be given that folder without Maven knowing of it. */
+  private List<String> sourceRootsWithKotlins() {
+    return sourceRoots.stream()
+        .flatMap(root -> Stream.of(root, Path.of(root).resolveSibling("kotlin").toString()))
+        .distinct()
+        .toList();
   }
 
   private static List<String> jarsOfThisPlugin() throws URISyntaxException {

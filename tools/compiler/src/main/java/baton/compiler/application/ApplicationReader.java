@@ -3,8 +3,6 @@ package baton.compiler.application;
 import baton.compiler.diagnostics.CompileFailed;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,9 +68,11 @@ public final class ApplicationReader {
     Path mavenSources = app.resolve("src/main/java");
     Path sourceRoot = Files.isDirectory(mavenSources) ? mavenSources : app;
     if (dependencies.isEmpty() && MavenProject.needsMaven(app)) {
-      return readClasses(MavenProject.build(app), List.of(sourceRoot));
+      List<Path> roots =
+          Stream.of(sourceRoot, app.resolve("src/main/kotlin")).filter(Files::exists).toList();
+      return readClasses(MavenProject.build(app), roots);
     }
-    Map<String, String> sources = isJar ? Map.of() : sourcesIn(sourceRoot);
+    Map<String, String> sources = isJar ? Map.of() : SourceFiles.java(sourceRoot);
     if (sources.isEmpty()) {
       return readClasses(entries, List.of());
     }
@@ -80,7 +80,10 @@ public final class ApplicationReader {
     return new Application(classPath, byPackagePath(sources));
   }
 
-  /** Reads jars and folders of classes. The sources only lend their lines to errors. */
+  /**
+   * Reads jars and folders of classes. The sources lend their lines to errors, and must be UTF-8,
+   * since Maven builds classes from others with only a warning.
+   */
   public static Application read(List<Path> classPath, List<Path> sourceRoots) {
     return CompileFailed.guarding(() -> readClasses(classPath, sourceRoots));
   }
@@ -92,7 +95,10 @@ public final class ApplicationReader {
       throw new CompileFailed(where + " holds no Java sources or classes.");
     }
     Map<String, String> sources = new TreeMap<>();
-    sourceRoots.forEach(root -> sources.putAll(sourcesIn(root)));
+    for (Path root : sourceRoots) {
+      sources.putAll(SourceFiles.java(root));
+      SourceFiles.checkKotlin(root);
+    }
     return new Application(files, byPackagePath(sources));
   }
 
@@ -124,22 +130,6 @@ public final class ApplicationReader {
         .map(matcher -> matcher.group(1))
         .findFirst()
         .orElse("Main");
-  }
-
-  private static Map<String, String> sourcesIn(Path root) {
-    Map<String, String> sources = new TreeMap<>();
-    try {
-      for (Path file : ClassPath.filesIn(root, ".java")) {
-        if (!file.endsWith("module-info.java")) {
-          Path name = file.equals(root) ? file.getFileName() : root.relativize(file);
-          sources.put(
-              name.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
-        }
-      }
-    } catch (IOException | UncheckedIOException e) {
-      throw new CompileFailed(root + " cannot be read (" + e.getMessage() + ").");
-    }
-    return sources;
   }
 
   /** Class files know their package and file name, but not the folder that the source was in. */

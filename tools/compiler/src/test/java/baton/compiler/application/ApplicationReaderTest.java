@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.diagnostics.CompileFailed;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,40 @@ class ApplicationReaderTest {
           .map(type -> type.name)
           .containsExactly("shop/Cart");
     }
+  }
+
+  @Test
+  void aSourceThatIsNotUtf8IsRefusedByName() throws IOException {
+    Path source = folder.resolve("Cart.java");
+    for (String charset : List.of("windows-1252", "UTF-16")) {
+      Files.writeString(source, SOURCE + "// Zoë", Charset.forName(charset));
+
+      assertThatThrownBy(() -> ApplicationReader.read(folder))
+          .isInstanceOf(CompileFailed.class)
+          .hasMessage(source + " is not UTF-8 text; save it with that encoding.");
+    }
+  }
+
+  @Test
+  void soIsOneFromWhichAnotherCompilerMadeTheClasses() throws IOException {
+    Path classes = folder.resolve("classes");
+    writeClasses(ApplicationReader.fromSources(SOURCE), classes);
+    for (String name : List.of("Cart.java", "Cart.kt")) {
+      Path source = Files.createTempDirectory(folder, "src").resolve(name);
+      Files.writeString(source, "// Zoë", Charset.forName("windows-1252"));
+
+      assertThatThrownBy(
+              () -> ApplicationReader.read(List.of(classes), List.of(source.getParent())))
+          .hasMessageStartingWith(source + " is not UTF-8");
+    }
+  }
+
+  @Test
+  void aByteOrderMarkAndWindowsLineEndsChangeNothing() throws IOException {
+    Files.writeString(folder.resolve("Cart.java"), "\uFEFF" + SOURCE.replace("\n", "\r\n"));
+
+    assertThat(ApplicationReader.read(folder).originalBytes().get("shop/Cart"))
+        .isEqualTo(ApplicationReader.fromSources(SOURCE).originalBytes().get("shop/Cart"));
   }
 
   @Test
