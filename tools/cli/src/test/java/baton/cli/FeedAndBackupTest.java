@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,6 +135,69 @@ class FeedAndBackupTest {
     showsAWakeAndTheDeletionThatItMakes(data);
     showsAnAnswer();
     readsNothingAndHoldsNobodyUp();
+  }
+
+  @Test
+  void anExportAndTheFeedEqualANewExportAfterEachDeploy() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addUntilBases(2);
+    add(List.of("never changed again"), 1);
+    call(
+        List.of(
+            Map.of("id", "h", "class", "Hold", "method", "open", "args", List.of("h", 9_000_000))));
+    Exported first = export(data);
+
+    String renamed = "@Renamed(\"email\") private String address";
+    deployTally(
+        text -> text.replace("email", "address").replace("private String address", renamed));
+    Exported second = export(data); // No request has run since the deploy.
+    assertThat(second.entities).isNotEqualTo(first.entities);
+    assertThat(follow(first, second)).isEqualTo(second.entities);
+    assertThat(feed("--after", first.mark, "--until", second.mark)).doesNotContain("Hold/h");
+
+    deployTally(
+        text -> text.replace("String email = \"\"", "long visits").replace("email = next;", ""),
+        "--drop",
+        "Tally.address");
+    addSome();
+    Exported third = export(data);
+    addUntilBases(2);
+    Exported last = export(data);
+    assertThat(follow(second, third)).isEqualTo(third.entities);
+    assertThat(follow(first, last)).isEqualTo(last.entities);
+  }
+
+  private record Exported(String mark, Map<String, JsonNode> entities) {}
+
+  private Exported export(Path data) throws IOException {
+    Path files = Files.createTempDirectory(folder, "export");
+    Exported export =
+        new Exported(run("export", "--log", data, "-o", files).strip(), new HashMap<>());
+    for (String name : List.of("Tally.jsonl", "Hold.jsonl")) {
+      parse(Files.readString(files.resolve(name)))
+          .forEach(line -> export.entities.put(line.path("entity").asText(), line.get("fields")));
+    }
+    return export;
+  }
+
+  /** One export, and then the feed in two shards up to the mark of another. */
+  private Map<String, JsonNode> follow(Exported from, Exported to) throws IOException {
+    Map<String, JsonNode> copy = new HashMap<>(from.entities);
+    for (String shard : List.of("0/2", "1/2")) {
+      parse(feed("--after", from.mark, "--until", to.mark, "--only", "change", "--shard", shard))
+          .stream()
+          .filter(line -> line.has("entity"))
+          .forEach(line -> copy.put(line.path("entity").asText(), line.get("fields")));
+    }
+    return copy;
+  }
+
+  private void deployTally(UnaryOperator<String> edit, Object... flags) throws IOException {
+    Path sources = Tallies.writeSource(Files.createTempDirectory(folder, "next"), "two");
+    Path tally = sources.resolve("Tally.java");
+    Files.writeString(tally, edit.apply(Files.readString(tally)));
+    run(Stream.concat(Stream.of("deploy", sources, "--url", url), Stream.of(flags)).toArray());
   }
 
   @Test

@@ -14,6 +14,7 @@ import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,8 @@ public final class LogReader {
   private long readAtNanos;
   private BlobRef loadedCode;
   private Program program;
+  private BlobRef replacedCode;
+  private WeakReference<Program> replacedProgram;
 
   /** Its methods throw {@link LogUnavailable} once the log has failed them for that long. */
   public LogReader(Log log, Duration timeout) {
@@ -110,7 +113,7 @@ public final class LogReader {
     return logState.tailOfCheckedSnapshot();
   }
 
-  /** A deploy is refused unless its code reads all earlier state, so the latest code will do. */
+  /** Keeps the last that it loaded, which is for the latest code. */
   public Program program(DeployedCode code) {
     synchronized (programLock) {
       if (!code.blobRef().equals(loadedCode)) {
@@ -118,6 +121,19 @@ public final class LogReader {
         loadedCode = code.blobRef();
       }
       return program;
+    }
+  }
+
+  /** Readers cross a deploy at about one time, so they share the last that was asked for. */
+  public Program replacedProgram(BlobRef blobRef) {
+    synchronized (programLock) {
+      Program loaded = blobRef.equals(replacedCode) ? replacedProgram.get() : null;
+      if (loaded == null) {
+        loaded = Programs.load(code(blobRef));
+        replacedProgram = new WeakReference<>(loaded);
+        replacedCode = blobRef;
+      }
+      return loaded;
     }
   }
 

@@ -75,11 +75,17 @@ public final class RetainedSnapshots {
   public void forEachIndex(Consumer<SnapshotIndex> visitor) {
     Snapshot.Base base = latest.base();
     if (base.number() > 0) {
-      visitor.accept(SnapshotIndex.CODEC.decode(log.state(base.number(), base.index())));
+      visitor.accept(baseOf(latest));
     }
     for (long number = base.number() + 1; number <= latest.number(); number++) {
       visitor.accept(delta(number));
     }
+  }
+
+  /** The index of that snapshot's base, which must not be the empty one. */
+  public SnapshotIndex baseOf(Snapshot snapshot) {
+    Snapshot.Base base = snapshot.base();
+    return SnapshotIndex.CODEC.decode(log.state(base.number(), base.index()));
   }
 
   public List<Change> changes(SnapshotIndex index, SnapshotPart part) {

@@ -1,7 +1,9 @@
 package baton.server.feed;
 
 import baton.engine.batch.RequestRecord;
+import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -14,18 +16,29 @@ import baton.server.archive.LogTrimmed;
 import baton.server.archive.RetainedSnapshots;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
+import baton.steps.program.Program;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Streams the change feed to one reader, as lines of JSON made from the deltas in the log. It
  * decodes one part of a delta at a time, so its memory depends neither on the size of the state nor
  * on how far behind its reader is.
+ *
+ * <p>A deploy changes how stored entities read, though no delta has them. So the first lines after
+ * one are those of each entity that the newest code shows otherwise than the replaced code did.
  */
 public final class Feed {
   private static final int WRITE_BYTES = 64 << 10;
+  private static final long MOST_KEY_BYTES = 16 << 20;
+
+  /** About a second of reading, where comparing an entity counts as a kilobyte. */
+  private static final long MOST_SILENT_BYTES = 128 << 20;
+
+  private static final int BYTES_PER_COMPARISON = 1 << 10;
 
   /** What a reader may ask for. Marks are always sent. */
   public enum Kind {
@@ -48,6 +61,8 @@ public final class Feed {
   private final long after;
   private JsonWriter out = new JsonWriter();
   private volatile Snapshot reached;
+  private BlobRef replacedCode;
+  private Program replacedProgram;
 
   private Feed(LogReader log, Set<Kind> kinds, BitSet partitions, Snapshot start, long after) {
     this.log = log;
@@ -117,75 +132,197 @@ public final class Feed {
   private void writeDelta(
       LogHead head, RetainedSnapshots snapshots, Output output, LargeValues large)
       throws IOException {
-    FeedLines lines = new FeedLines(log.program(head.code()));
     SnapshotIndex delta = snapshots.delta(reached.number() + 1);
-    for (SnapshotPart part : delta.parts()) {
-      if (part.partitions().intersects(partitions)) {
-        try (LargeValues.Turn turn = large.new Turn()) {
-          boolean isLarge = part.plainBytes() >= LargeValues.MIN_BYTES;
-          if (isLarge) {
-            turn.take();
-          }
-          writeLines(snapshots.changes(delta, part), lines, output, turn, isLarge);
-        }
-      }
-    }
     Snapshot next = snapshots.get(delta.number());
+    try (LargeValues.Turn turn = large.new Turn()) {
+      Stretch stretch = new Stretch(head, snapshots, next, output, turn);
+      stretch.writeRedeployed();
+      stretch.writeChanges(delta);
+    }
     if (next.position() > reached.position()) {
       FeedLines.mark(head.markAt(next.position() - 1), out);
     }
     flush(output);
     reached = next;
-  }
-
-  /** The turn is held for the whole of a large part, and otherwise for each large entity. */
-  private void writeLines(
-      List<Change> changes, FeedLines lines, Output output, LargeValues.Turn turn, boolean isLarge)
-      throws IOException {
-    for (Change change : changes) {
-      if (partitions.get(change.partition())) {
-        writeLine(change, lines, turn);
-      }
-      if (out.size() >= WRITE_BYTES) {
-        flush(output);
-      }
-      if (!isLarge) {
-        turn.close();
-      }
+    if (next.number() == head.snapshot().number()) {
+      replacedCode = null;
+      replacedProgram = null;
     }
   }
 
-  private void writeLine(Change change, FeedLines lines, LargeValues.Turn turn) throws IOException {
-    StateKey name = StateKey.decode(change.key());
-    if (!name.isRequest()) {
-      if (FeedLines.isShown(name) && kinds.contains(Kind.CHANGE)) {
-        if (change.value() != null && LargeValues.mayBeLarge(change.value())) {
-          turn.take();
-        }
-        lines.change(name, change.value(), out);
-      }
-      return;
+  /** A reader that is behind needs the same one for many snapshots. */
+  private Program replacedProgram(BlobRef code) {
+    if (!code.equals(replacedCode)) {
+      replacedProgram = log.replacedProgram(code);
+      replacedCode = code;
     }
-    RequestRecord record = RequestRecord.decode(change.value());
-    InternalCall call =
-        record.internalCall() == null ? null : InternalCall.decode(record.internalCall());
-    Kind kind =
-        call == null ? Kind.REPLY : call instanceof InternalCall.Wake ? Kind.WAKE : Kind.ANSWER;
-    if (call instanceof InternalCall.Rewrite
-        || !kinds.contains(kind)
-        || record.reply().position() <= after) {
-      return;
-    } else if (call == null) {
-      FeedLines.reply(name.key(), record.reply(), out);
-    } else {
-      FeedLines.wakeOrAnswer(call, record.reply(), out);
-    }
+    return replacedProgram;
   }
 
   private void flush(Output output) throws IOException {
     if (out.size() > 0) {
       output.write(out.array(), out.size());
       out = new JsonWriter();
+    }
+  }
+
+  /** Writes the lines between two marks. */
+  private final class Stretch {
+    private final LogHead head;
+    private final RetainedSnapshots snapshots;
+    private final Snapshot next;
+    private final Output output;
+    private final LargeValues.Turn turn;
+    private final FeedLines lines;
+    private Change lastRedeployed;
+    private long silentBytes;
+
+    Stretch(
+        LogHead head,
+        RetainedSnapshots snapshots,
+        Snapshot next,
+        Output output,
+        LargeValues.Turn turn) {
+      this.next = next;
+      this.head = head;
+      this.snapshots = snapshots;
+      this.output = output;
+      this.turn = turn;
+      lines = new FeedLines(log.program(head.code()), this::programOfItsTime);
+    }
+
+    /** Empty if that is the newest. */
+    private Optional<Program> programOfItsTime() {
+      return Optional.of(head.code().lineageAt(next.position() - 1).getFirst())
+          .filter(code -> !code.equals(head.code().blobRef()))
+          .map(Feed.this::replacedProgram);
+    }
+
+    void writeChanges(SnapshotIndex delta) throws IOException {
+      for (SnapshotPart part : delta.parts()) {
+        if (part.partitions().intersects(partitions)) {
+          read(delta, part, this::writeLine);
+        }
+      }
+    }
+
+    /**
+     * Writes what the deploys between the marks have changed, but for the entities of the delta. It
+     * compares what the two versions show, so it needs to know nothing of edits or migrations.
+     * After several deploys at once it writes every entity, rather than load them all.
+     */
+    void writeRedeployed() throws IOException {
+      long from = Math.max(reached.position(), after + 1);
+      List<DeployedCode.Ancestor> replaced =
+          head.code().ancestors().stream()
+              .filter(old -> old.endPosition() >= from && old.endPosition() < next.position())
+              .toList();
+      if (replaced.isEmpty() || !kinds.contains(Kind.CHANGE)) {
+        return;
+      }
+      Optional<FeedLines> before =
+          replaced.size() == 1
+              ? Optional.of(new FeedLines(replacedProgram(replaced.getFirst().blobRef())))
+              : Optional.empty();
+      // If its base is gone, the latest snapshot has the entities for which no line will follow.
+      boolean isKept = next.base().number() >= head.snapshot().oldestKeptNumber();
+      new UntouchedEntities(
+              snapshots,
+              isKept ? next : head.snapshot(),
+              next.number(),
+              MOST_KEY_BYTES,
+              (index, part, visitor) -> {
+                read(index, part, visitor);
+                countSilence(part.plainBytes());
+              })
+          .forEach(partitions, change -> writeIfShownOtherwise(change, before));
+    }
+
+    private void writeIfShownOtherwise(Change change, Optional<FeedLines> before)
+        throws IOException {
+      takeTurnIfLarge(change);
+      StateKey name = StateKey.decode(change.key());
+      byte[] stored = change.value();
+      Optional<String> old = before.flatMap(each -> each.fieldsOf(name, stored));
+      if (old.isEmpty() || !old.equals(lines.fieldsOf(name, stored))) {
+        lines.change(name, stored, out);
+        lastRedeployed = change;
+      }
+      countSilence(BYTES_PER_COMPARISON);
+    }
+
+    /**
+     * Readers and proxies give up on a silent stream, and would then never get past a deploy. So a
+     * long search repeats the last line, which means the same to them a second time.
+     */
+    private void countSilence(long bytes) throws IOException {
+      silentBytes += bytes;
+      if (silentBytes < MOST_SILENT_BYTES) {
+        return;
+      }
+      if (out.size() == 0 && lastRedeployed != null) {
+        writeLine(lastRedeployed);
+      } else if (out.size() == 0) {
+        FeedLines.mark(head.markAt(Math.max(after, through())), out);
+      }
+      send();
+    }
+
+    private void send() throws IOException {
+      flush(output);
+      silentBytes = 0;
+    }
+
+    /** The turn is held for the whole of a large part, and otherwise for each large entity. */
+    private void read(SnapshotIndex index, SnapshotPart part, UntouchedEntities.Visitor visitor)
+        throws IOException {
+      boolean isLarge = part.plainBytes() >= LargeValues.MIN_BYTES;
+      if (isLarge) {
+        turn.take();
+      }
+      for (Change change : snapshots.changes(index, part)) {
+        if (partitions.get(change.partition())) {
+          visitor.visit(change);
+        }
+        if (out.size() >= WRITE_BYTES) {
+          send();
+        }
+        if (!isLarge) {
+          turn.close();
+        }
+      }
+      turn.close();
+    }
+
+    private void takeTurnIfLarge(Change change) throws IOException {
+      if (!change.isDeletion() && LargeValues.mayBeLarge(change.value())) {
+        turn.take();
+      }
+    }
+
+    private void writeLine(Change change) throws IOException {
+      StateKey name = StateKey.decode(change.key());
+      if (!name.isRequest()) {
+        if (FeedLines.isShown(name) && kinds.contains(Kind.CHANGE)) {
+          takeTurnIfLarge(change);
+          lines.change(name, change.value(), out);
+        }
+        return;
+      }
+      RequestRecord record = RequestRecord.decode(change.value());
+      InternalCall call =
+          record.internalCall() == null ? null : InternalCall.decode(record.internalCall());
+      Kind kind =
+          call == null ? Kind.REPLY : call instanceof InternalCall.Wake ? Kind.WAKE : Kind.ANSWER;
+      if (call instanceof InternalCall.Rewrite
+          || !kinds.contains(kind)
+          || record.reply().position() <= after) {
+        return;
+      } else if (call == null) {
+        FeedLines.reply(name.key(), record.reply(), out);
+      } else {
+        FeedLines.wakeOrAnswer(call, record.reply(), out);
+      }
     }
   }
 }

@@ -13,13 +13,26 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Writes the lines of the feed and of an export, each one JSON object. */
 final class FeedLines {
   private final Program.StateWriter states;
   private final Map<String, EntityType> types = new HashMap<>();
 
+  private final Supplier<Optional<Program>> earlier;
+
   FeedLines(Program program) {
+    this(program, Optional::empty);
+  }
+
+  /**
+   * The earlier code is for stored forms that migrations have replaced so long ago that the program
+   * no longer reads them. The migration's own change follows such a line.
+   */
+  FeedLines(Program program, Supplier<Optional<Program>> earlier) {
+    this.earlier = earlier;
     states = program.newStateWriter();
     program.entityTypes().forEach(type -> types.put(type.name(), type));
   }
@@ -60,16 +73,23 @@ final class FeedLines {
     out.ascii(isCommitted ? ",\"result\":" : ",\"error\":").raw(reply.body()).ascii("}\n");
   }
 
+  /** The fields as this code shows them. Empty if it cannot decode them. */
+  Optional<String> fieldsOf(StateKey entity, byte[] stored) {
+    try {
+      return Optional.ofNullable(types.get(entity.typeName()))
+          .map(type -> states.json(type, entity.key(), stored));
+    } catch (UnreadableState _) {
+      return earlier.get().flatMap(code -> new FeedLines(code).fieldsOf(entity, stored));
+    }
+  }
+
   /**
    * The stored form is null after a deletion. Returns false if it cannot be decoded, and then
    * writes a line of another kind, which no reader can take for a deletion.
    */
   boolean change(StateKey entity, byte[] stored, JsonWriter out) {
-    String fields;
-    try {
-      fields =
-          stored == null ? "null" : states.json(types.get(entity.typeName()), entity.key(), stored);
-    } catch (UnreadableState _) {
+    String fields = stored == null ? "null" : fieldsOf(entity, stored).orElse(null);
+    if (fields == null) {
       out.ascii("{\"kind\":\"unreadable\",\"entity\":").string(entity.toString());
       out.ascii(",\"stored\":").string(Base64.getEncoder().encodeToString(stored)).ascii("}\n");
       return false;

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +58,28 @@ class ExportTest {
     new FeedLines(TILLS).change(BAD, new byte[] {1, 2, 3}, out);
 
     assertThat(new String(out.toByteArray(), UTF_8)).isEqualTo(BAD_LINE);
+  }
+
+  @Test
+  void unlessTheCodeOfItsTimeReadsIt() {
+    Program earlier =
+        new Program() {
+          @Override
+          public List<EntityType> entityTypes() {
+            return TILLS.entityTypes();
+          }
+
+          @Override
+          public Runner newRunner(Host host) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    JsonWriter out = new JsonWriter();
+
+    new FeedLines(TILLS, () -> Optional.of(earlier)).change(BAD, new byte[] {1, 2, 3}, out);
+
+    assertThat(new String(out.toByteArray(), UTF_8))
+        .isEqualTo("{\"kind\":\"change\",\"entity\":\"Till/bad\",\"fields\":{}}\n");
   }
 
   @Test
