@@ -287,7 +287,6 @@ def test_the_reply_to_an_upper_case_uuid_expires(control):
     promise(status == 410, "the reply is kept, though a later ID has expired")
 
 
-@known_issue("library-transient")
 def test_an_export_leaves_out_a_librarys_transient_field(control):
     jdk("javac", "-d", "library", write("Login.java", """
       package lib;

@@ -7,7 +7,8 @@ import java.lang.annotation.Target;
 
 /**
  * The compiler puts this on a dependency's class that serialises itself, as Guava's collections do.
- * Such a class keeps its contents in transient fields, so feeds and exports must show those.
+ * Such a class keeps its contents in transient fields, so feeds and exports read it through the
+ * JDK's interfaces.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)

@@ -48,7 +48,8 @@ import java.util.stream.Stream;
 
 /**
  * An entity's fields as JSON, cut short with "…" where they lead back to themselves or pass a
- * {@link Length}. It calls no method of the application's.
+ * {@link Length}. It calls no method of the application's, except through a view or a library's
+ * container.
  */
 public final class StateJson {
   /** How much is written. */
@@ -195,6 +196,9 @@ public final class StateJson {
       write(contents, declared);
     } else if (value instanceof LibraryCollections.Entries entries) {
       writeMap(entries.all(), declared);
+    } else if (value.getClass().isAnnotationPresent(OwnSerialForm.class)
+        && libraryContentsOf(value) instanceof Object contents) {
+      writeLibraryContents(contents, contents == value ? declared : UNKNOWN);
     } else if (StoredClasses.isOwn(value.getClass()) || value instanceof Throwable) {
       writeFields(value, declared);
     } else if (value.getClass().isArray()) {
@@ -259,6 +263,11 @@ public final class StateJson {
     if (StoredClasses.standInBeneath(owner.getClass()) instanceof Class<?> base) {
       json.writeFieldName("$contents");
       writeContents(owner, base);
+    } else if (libraryContentsOf(owner) instanceof Object contents) {
+      json.writeFieldName("$contents");
+      writeLibraryContents(contents, UNKNOWN);
+    } else if (omitsSerialFields(owner)) {
+      json.writeBooleanField("$partial", true);
     }
     if (owner instanceof Throwable thrown) {
       writeMessageAndCause(thrown);
@@ -288,21 +297,65 @@ public final class StateJson {
   }
 
   /**
-   * A transient field stays out of feeds and exports, unless a dependency keeps its contents there.
-   * An outdated jar does not mark such classes, so there any other package's may be one.
+   * A transient field stays out of feeds and exports. Jars before 0.4.0 show those of a dependency
+   * that serialises itself, so that workers of two releases give the same lines. An outdated jar
+   * does not mark such classes, so there any other package's may be one.
    */
   private boolean isExported(Field field, Object owner) {
     Class<?> declaring = field.getDeclaringClass();
     if (!Modifier.isTransient(field.getModifiers())) {
       return true;
+    } else if (compiler.isAtLeast(CompilerRelease.V0_4_0)) {
+      return false;
     } else if (compiler == CompilerRelease.V0_2) {
       return owner instanceof Serializable
           && !(owner instanceof Entity)
           && !declaring.getPackageName().equals(root.getClass().getPackageName());
     }
+    return isInOwnSerialForm(owner, declaring);
+  }
+
+  /** Whether a dependency's class that serialises itself has that part of the object. */
+  private static boolean isInOwnSerialForm(Object owner, Class<?> part) {
     return Stream.<Class<?>>iterate(
-            owner.getClass(), declaring::isAssignableFrom, Class::getSuperclass)
+            owner.getClass(),
+            type -> type != null && part.isAssignableFrom(type),
+            Class::getSuperclass)
         .anyMatch(type -> type.isAnnotationPresent(OwnSerialForm.class));
+  }
+
+  private boolean hidesSerialFields() {
+    return length == Length.WHOLE && compiler.isAtLeast(CompilerRelease.V0_4_0);
+  }
+
+  /** Null unless it is a container whose contents would be left out with its transient fields. */
+  private Object libraryContentsOf(Object value) {
+    return hidesSerialFields()
+            && !(value instanceof Entity)
+            && isInOwnSerialForm(value, Object.class)
+        ? CollectionViews.of(value).orElse(null)
+        : null;
+  }
+
+  /** Such fields may be a secret or the object's whole value, so the reader is told. */
+  private boolean omitsSerialFields(Object owner) {
+    return hidesSerialFields()
+        && isInOwnSerialForm(owner, Object.class)
+        && FIELDS.get(owner.getClass()).values().stream()
+            .anyMatch(
+                field ->
+                    Modifier.isTransient(field.getModifiers())
+                        && isInOwnSerialForm(owner, field.getDeclaringClass()));
+  }
+
+  private void writeLibraryContents(Object contents, Type declared) throws IOException {
+    if (contents instanceof Map<?, ?> map) {
+      writeMap(map.entrySet(), declared);
+    } else if (contents instanceof LibraryCollections.Entries entries) {
+      writeMap(entries.all(), declared);
+    } else {
+      writeElements(((Collection<?>) contents).iterator(), argumentOf(declared, 0));
+    }
   }
 
   private void writeMessageAndCause(Throwable thrown) throws IOException {

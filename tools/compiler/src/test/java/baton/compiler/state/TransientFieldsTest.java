@@ -24,7 +24,14 @@ class TransientFieldsTest {
       import java.io.*;
       public class Lib {
         public static class Base implements Serializable { public transient String contents; }
-        public static class Bag extends Base { private void writeObject(ObjectOutputStream out) {} }
+        public static class Bag extends Base {
+          private void writeObject(ObjectOutputStream out) {}
+          public java.util.List<String> asList() { return java.util.List.of(contents); }
+        }
+        public static class Vault implements Serializable {
+          public transient String password = "secret";
+          private void writeObject(ObjectOutputStream out) {}
+        }
         public static class User implements Serializable { public transient String password = "secret"; }
       }
       """;
@@ -45,7 +52,7 @@ class TransientFieldsTest {
         static class OwnBag extends Bag { transient String password = "secret"; }
         transient String password = "secret";
         final Bag bag = new OwnBag();
-        final List<Object> nested = new ArrayList<>(List.of(new Login(), new User()));
+        final List<Object> nested = new ArrayList<>(List.of(new Login(), new User(), new Vault()));
         final OffsetDateTime when = OffsetDateTime.parse("2031-05-06T09:30+02:00");
         Main(String key) { super(key); bag.contents = "goods"; }
         @Workflow public static void open() { new Main("a"); }
@@ -55,14 +62,15 @@ class TransientFieldsTest {
   @TempDir Path folder;
 
   @Test
-  void transientFieldsStayOutUnlessADependencyKeepsItsContentsThere() throws IOException {
+  void transientFieldsStayOutAndALibrarysContainerShowsItsContents() throws IOException {
     Program program = compile();
     OneWorker worker = new OneWorker(program, Map.of());
     assertThat(worker.run("open", "[]")).isEqualTo("null");
     byte[] state = worker.store().values().iterator().next();
 
     assertThat(program.newStateWriter().json(program.entityTypes().getFirst(), "a", state))
-        .contains("\"ann\"", "\"goods\"", "\"2031-05-06T09:30:00+02:00\"")
+        .contains("\"ann\"", "\"$contents\":[\"goods\"]", "\"2031-05-06T09:30:00+02:00\"")
+        .contains("{\"@type\":\"Vault\",\"$partial\":true}")
         .doesNotContain("password", "secret");
     assertThat(program.stateJson(program.entityTypes().getFirst(), "a", state)).contains("secret");
   }

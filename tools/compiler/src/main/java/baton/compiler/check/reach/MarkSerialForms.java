@@ -13,17 +13,32 @@ import org.objectweb.asm.tree.ClassNode;
 final class MarkSerialForms {
   private static final Set<String> METHODS = Set.of("writeObject", "writeReplace", "writeExternal");
 
+  private static final String MARK = Type.getDescriptor(OwnSerialForm.class);
+
   private MarkSerialForms() {}
 
   static void run(Application application) {
     for (ClassNode type : application.classes()) {
       if (application.isDependency(type)
-          && application.hierarchy().superclasses(type.name).stream()
-              .filter(application::isDependency)
-              .flatMap(each -> each.methods.stream())
-              .anyMatch(method -> METHODS.contains(method.name))) {
-        type.visitAnnotation(Type.getDescriptor(OwnSerialForm.class), true);
+          && !isMarked(type)
+          && hasOwnSerialForm(application, type)) {
+        type.visitAnnotation(MARK, true);
       }
     }
+  }
+
+  /** Whether it is, or extends, a dependency's class that serialises itself. */
+  static boolean hasOwnSerialForm(Application application, ClassNode type) {
+    return application.hierarchy().superclasses(type.name).stream()
+        .filter(application::isDependency)
+        .anyMatch(
+            each ->
+                isMarked(each)
+                    || each.methods.stream().anyMatch(method -> METHODS.contains(method.name)));
+  }
+
+  private static boolean isMarked(ClassNode type) {
+    return type.visibleAnnotations != null
+        && type.visibleAnnotations.stream().anyMatch(each -> each.desc.equals(MARK));
   }
 }

@@ -21,6 +21,7 @@ import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.digests.FindIndexUses;
+import baton.steps.calls.CollectionViews;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -353,16 +354,24 @@ public final class Reachability {
                   visit(hierarchy.select(type.name, call.method()), call.initialising(), from));
     }
     // The JDK and Baton may call whatever overrides one of their methods, and a record's accessors.
+    boolean isReadByViews = MarkSerialForms.hasOwnSerialForm(application, type);
     for (String supertype : hierarchy.supertypes(type.name)) {
       boolean isOutside = !application.contains(supertype);
       for (Method method : methodsOf(List.of(hierarchy.find(supertype)))) {
         if (isOutside
             ? !method.is(ACC_STATIC | ACC_PRIVATE) && !method.isConstructor()
-            : isAccessor(method)) {
+            : isAccessor(method) || (isReadByViews && isCollectionView(method))) {
           visit(hierarchy.select(type.name, method), false, step);
         }
       }
     }
+  }
+
+  /** Feeds and exports call these. */
+  private static boolean isCollectionView(Method method) {
+    return !method.is(ACC_STATIC | ACC_PRIVATE)
+        && method.node().desc.startsWith("()")
+        && CollectionViews.METHODS.contains(method.node().name);
   }
 
   private void reflect(ClassNode type) {
