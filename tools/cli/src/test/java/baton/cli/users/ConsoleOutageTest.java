@@ -64,6 +64,41 @@ class ConsoleOutageTest {
     }
   }
 
+  @Test
+  void aPageOpenedAfterAWorkersDeathSaysThatItIsMissing() throws Exception {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src")).resolve("Desk.java"),
+        "public class Desk { @baton.Workflow public static void open() {} }");
+    int port = FreePorts.run(1_000);
+    browser = Browsers.newBrowser();
+    try (Terminal terminal = new Terminal(folder)) {
+      try {
+        require(
+            terminal,
+            "baton cluster up src --dir cluster --workers 2 --worker-memory 700 --port " + port);
+        require(
+            terminal,
+            "kill -9 $(baton cluster status --dir cluster | awk '$1 == \"worker-1\" {print $3}')");
+        String status = "baton status --url http://127.0.0.1:" + port;
+        Browsers.await(() -> terminal.run(status).text(), "Only 1 of the 2 workers");
+
+        browser.get("http://127.0.0.1:" + port + "/console");
+        Browsers.await(() -> textOf("phase"), "serving");
+        assertThat(textOf("phase")).isEqualTo("serving, 1 of 2 workers");
+        assertThat(browser.findElement(By.id("phase")).getDomAttribute("class")).contains("bad");
+        assertThat(textOf("warnings")).contains("1 of 2 workers");
+        assertThat(browser.executeScript("return document.getElementById('events').textContent"))
+            .asString()
+            .contains("serving")
+            .doesNotContain("baton init");
+      } finally {
+        terminal.run("baton cluster down --dir cluster");
+      }
+    } finally {
+      browser.quit();
+    }
+  }
+
   private String metrics() {
     return (String) browser.executeScript("return fetch('metrics').then(answer => answer.text())");
   }

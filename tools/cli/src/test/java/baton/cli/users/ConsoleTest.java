@@ -86,7 +86,7 @@ class ConsoleTest {
     browser.findElement(By.name("callId")).sendKeys("too/much");
     browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
     type("arguments", "[\"bob\", \"ada\", 9007199254740993]");
-    await("#call-reply", "aborted.*bob has only 0");
+    await("#call-reply", "aborted: IllegalStateException: bob has only 0");
     await("#abort-groups", "Bank.transfer java.lang.IllegalStateException 1");
     browser.executeScript("document.querySelector('#abort-groups button').click()");
     await(
@@ -234,7 +234,7 @@ class ConsoleTest {
     List<Number> point =
         (List<Number>)
             browser.executeScript(
-                "const button = [...document.querySelectorAll('#slowest button')].at(-1); button.scrollIntoView({block: 'center'}); const box = button.getBoundingClientRect(); return [box.x + box.width / 2, box.y + 5]");
+                "const button = [...document.querySelectorAll('#slowest button')].find(each => each.textContent === 'Survey/..'); button.scrollIntoView({block: 'center'}); const box = button.getBoundingClientRect(); return [box.x + box.width / 2, box.y + 5]");
     new Actions(browser, Duration.ZERO)
         .moveToLocation(point.get(0).intValue(), point.get(1).intValue())
         .clickAndHold()
@@ -323,6 +323,89 @@ class ConsoleTest {
     await("#state", "cents");
     assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
     assertThat(textOf("#call-reply")).startsWith("This is the first reply");
+  }
+
+  @Test
+  void aCallInDoubtKeepsItsIdAndItsWarningThroughAReload() throws Exception {
+    openConsole();
+    await("#signature", "\\w");
+    browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    loseNextReply();
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "may or may not have run");
+
+    browser.get(bank.url + "/console");
+    await("#signature", "\\w");
+    assertThat(textOf("#call-reply")).contains("may or may not have run");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    type("arguments", "[\"ada\", \"bob\", 1]");
+    await("#call-reply", "committed");
+    type("key", "bob");
+    await("#state", "cents");
+    assertThat(textOf("#state")).containsPattern("\"cents\": 1\\b");
+
+    browser.get(bank.url + "/console");
+    await("#signature", "\\w");
+    assertThat(textOf("#call-reply")).isEmpty();
+  }
+
+  @Test
+  void nothingFromBeforeAGapPassesForLive() throws Exception {
+    openConsole();
+    await("#hottest", "Account/<img");
+    await("#p99", "\\d ms");
+    editStatus("status.logNodes = [{id: 2, up: false}]");
+    await("#warnings", "Log node 2");
+
+    browser.executeScript("sessionStorage.clear()");
+    Browsers.await(() -> textOf("#phase"), "locked");
+    assertThat(textOf("#warnings")).isEmpty();
+
+    // Half a minute passes on the page's clock. The first poll after it is the last.
+    browser.executeScript("const now = Date.now; Date.now = () => now() + 30_000");
+    editStatus(
+        """
+        status.members.forEach(member => (member.report = {answersPerSecond: 5, hottest: []}));
+        status.http.committed += 100;
+        window.setTimeout = () => 0;
+        """);
+    type("token", GuardedBank.ADMIN_TOKEN);
+    Browsers.await(() -> textOf("#phase"), "serving");
+    assertThat(textOf("#hottest")).doesNotContain("Account/");
+    assertThat(List.of(textOf("#throughput"), textOf("#p99"))).containsOnly("–");
+    String rightmost =
+        """
+        const chart = document.getElementById('throughput-chart');
+        const xs = [...chart.querySelectorAll('polyline')].flatMap(line => [...line.points].map(point => point.x));
+        return Math.max(...xs) / chart.getBoundingClientRect().width;
+        """;
+    assertThat(((Number) browser.executeScript(rightmost)).doubleValue()).isBetween(0.0, 0.6);
+  }
+
+  @Test
+  void theSlowestComeFirstAndTheAlarmAndASelectionStay() throws Exception {
+    openConsole();
+    editStatus(
+        """
+        const call = (workflow, runMillis) =>
+          ({workflow, id: 'first', ageMillis: 0, stages: {queueMillis: 0, runMillis, commitMillis: 0, replyMillis: 0}});
+        status.http.slowest = [call('A.quick', 1), call('Z.slow', 900)];
+        status.logNodes = [{id: 2, up: false}];
+        """);
+    await("#slowest", "Z.slow.*A.quick");
+
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('#slowest td'))");
+    Await.until(() -> !browser.findElements(By.cssSelector("#slowest.held")).isEmpty());
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("Z.slow");
+
+    browser.executeScript("document.querySelector('#slowest button').click()");
+    await("#reply", "committed");
+    assertThat(
+            browser.executeScript(
+                "return scrollY > 0 && document.getElementById('warnings').getBoundingClientRect().top >= 0"))
+        .isEqualTo(true);
   }
 
   @Test
@@ -420,6 +503,7 @@ class ConsoleTest {
             evaluate(
                 """
         const {showTraffic} = await import('./console/traffic.js');
+        showTraffic({hasAllReports: false, counters: {}, http: {}});
         const members = [60, 40].map(answersPerSecond => ({report: {answersPerSecond}}));
         showTraffic({hasAllReports: true, members, counters: {requests_ordered: 1e12}, http: {}});
         return text('throughput');
@@ -459,6 +543,22 @@ class ConsoleTest {
             "const text = id => document.getElementById(id).innerText; return (async () => {"
                 + body
                 + "})()");
+  }
+
+  /** Runs those statements on each later {@code status} that the worker gives. */
+  private void editStatus(String statements) {
+    browser.executeScript(
+        """
+        const send = (window.realFetch ??= fetch);
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (path !== 'v1/admin/status' || !response.ok) return response;
+          const status = await response.json();
+          %s;
+          return Response.json(status);
+        };
+        """
+            .formatted(statements));
   }
 
   private void loseNextReply() {

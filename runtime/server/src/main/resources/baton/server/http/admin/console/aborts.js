@@ -1,7 +1,7 @@
 // Recent aborts by workflow and error. A group leads to its requests, and a request to its stack trace.
 
 import {get} from './api.js';
-import {byId, formatCount, formatTime, html, replaceRows, replaceUnlessPressed} from './dom.js';
+import {byId, formatCount, formatTime, html, replaceRows, replaceUnlessInUse} from './dom.js';
 
 /** Every poll asks every worker. */
 const POLL_MILLIS = 3000;
@@ -72,7 +72,7 @@ async function showRequests(group) {
     return button;
   });
   byId('abort-title').textContent = openGroup;
-  replaceUnlessPressed(byId('abort-requests'), buttons);
+  replaceUnlessInUse(byId('abort-requests'), buttons);
   if (openRequest) return;
   byId('abort').replaceChildren(status === 200 ? 'These have been forgotten meanwhile.' : body.error.message);
   byId('abort-details').hidden = false;

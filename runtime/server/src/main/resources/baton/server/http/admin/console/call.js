@@ -4,22 +4,36 @@ import {indent, post} from './api.js';
 import {byId, formatTime, replaceOptions, showWaiting} from './dom.js';
 
 const HORIZON_MARGIN_MILLIS = 60_000;
+const STORED_CALL = 'baton-call-in-doubt';
+const IN_DOUBT = 'The call may or may not have run. Press Call to send it again with the same ID, or New call for another.';
 const form = byId('call');
 const fields = form.elements;
 const output = byId('call-reply');
 let workflows = [];
 let made = {};
-let idInDoubt;
+/** The call that has no final reply. The tab stores it from before it is sent, so that a reload keeps its ID. */
+let inDoubt = JSON.parse(sessionStorage.getItem(STORED_CALL));
 let answeredId;
 let horizonMillis = 0;
 
 const chosen = () => workflows[fields.workflow.selectedIndex];
 
 export function showCallable(deployed) {
+  const isFirst = workflows.length === 0;
   workflows = deployed;
   replaceOptions(fields.workflow, workflows.map(({name}) => name));
+  if (isFirst && inDoubt) showCallInDoubt();
   fields.workflow.onchange();
 }
+
+function showCallInDoubt() {
+  for (const name of ['workflow', 'target', 'arguments']) fields[name].value = inDoubt[name];
+  fields.callId.value = inDoubt.id;
+  made = inDoubt.isIdMade ? {id: inDoubt.id} : {};
+  Object.assign(output, {textContent: IN_DOUBT, className: 'bad', hidden: false});
+}
+
+const store = call => sessionStorage.setItem(STORED_CALL, JSON.stringify(call));
 
 fields.workflow.onchange = () => {
   fields.target.hidden = chosen()?.isStatic ?? true;
@@ -30,6 +44,8 @@ fields.workflow.onchange = () => {
 byId('new-call').onclick = () => {
   fields.callId.value = '';
   output.hidden = true;
+  inDoubt = null;
+  store(null);
 };
 
 form.onsubmit = async event => {
@@ -39,6 +55,10 @@ form.onsubmit = async event => {
   const path = [className, ...(chosen().isStatic ? [] : [fields.target.value]), method];
   fields.callId.value = fields.callId.value.trim();
   const id = idFor(JSON.stringify([path, withoutSpaces(fields.arguments.value)]));
+  const sent = id === inDoubt?.id ? inDoubt : {
+    id, isIdMade: id === made.id, workflow: chosen().name, target: fields.target.value, arguments: fields.arguments.value,
+  };
+  store(sent);
   showWaiting(output);
   setBusy(true);
   const {status, body, text} = await post(fields.callToken.value, id, fields.arguments.value, 'v1', 'call', ...path);
@@ -46,23 +66,28 @@ form.onsubmit = async event => {
   horizonMillis = body.horizon ?? horizonMillis;
   // A read only echoes its ID, so it says nothing of a call that has the same.
   const isFinal = (status === 200 || status === 422) && body.status !== 'read';
-  if (status === 0 || status >= 500) idInDoubt = id;
-  else if (isFinal && id === idInDoubt) idInDoubt = undefined;
+  if (status === 0 || status >= 500) inDoubt = sent;
+  else if (isFinal && sent === inDoubt) inDoubt = null;
+  store(inDoubt);
   // The reason comes first, since the box may be too short for the whole reply.
-  output.textContent = [body.error?.message, noteOn(id, status, body), text && indent(text)].filter(Boolean).join('\n');
+  output.textContent = [reasonIn(body), noteOn(id, status, body), text && indent(text)].filter(Boolean).join('\n');
   if (isFinal) answeredId = id;
   output.className = status === 200 ? '' : 'bad';
 };
 
 const withoutSpaces = json => json.replace(/("(?:[^"\\]|\\.)*")|\s/g, '$1');
 
+/** An exception's message, such as a key, may mean nothing without its class. */
+function reasonIn({status, error}) {
+  if (status !== 'aborted') return error?.message;
+  return ['aborted', error.type.split(/[.$]/).at(-1), error.message].filter(Boolean).join(': ');
+}
+
 /** Says whether and when the call ran, since a stored reply looks just like a new one. */
 function noteOn(id, status, reply) {
   if (reply.status === 'read') return null;
   if (status === 409) return 'An earlier call has run under this ID. Press New call to send another.';
-  if (id === idInDoubt) {
-    return 'The call may or may not have run. Press Call to send it again with the same ID, or New call for another.';
-  }
+  if (id === inDoubt?.id) return IN_DOUBT;
   if (reply.position === undefined || reply.time === undefined) return null;
   return id === answeredId
     ? `This is the first reply, of ${formatTime(reply.time)}. Press New call to run it again.`
@@ -75,7 +100,7 @@ function noteOn(id, status, reply) {
  */
 function idFor(call) {
   const id = fields.callId.value;
-  if (id === made.id && id === idInDoubt) made.call = call;
+  if (id === made.id && id === inDoubt?.id) made.call = call;
   if (id === '' || (id === made.id && call !== made.call)) {
     made = {id: datedId(), call};
     fields.callId.value = made.id;

@@ -2,13 +2,14 @@
 
 import {byId, formatCount, html, replaceRows} from './dom.js';
 import {linkTo} from './lookups.js';
+import {Recent} from './recent.js';
 
 const HOTTEST_SHOWN = 6;
-const HOTTEST_POLLS = 5;
+const HOTTEST_SECONDS = 5;
 const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped|failed|quarantined/;
 const UNKNOWN = 'Unknown, until every worker serves and has reported.';
 
-let recentHottest = [];
+const recentHottest = new Recent(HOTTEST_SECONDS);
 
 export function showCluster(status) {
   showWorkers(status);
@@ -49,7 +50,7 @@ function showWorkers({members, name}) {
     meter((member.report?.visitsPerSecond ?? 0) / busiest, 'second'),
     html('td', {class: 'number'}, formatCount(member.report?.visitsPerSecond))));
   byId('worker-count').textContent = members.length;
-  byId('workers').replaceChildren(head, ...rows);
+  replaceRows('workers', [head, ...rows]);
 }
 
 function showLogNodes({logNodes, hasLogNodes}) {
@@ -79,8 +80,7 @@ export function showVersions(deployPositions, codeHash) {
 function showHottest({members, hasAllReports}) {
   const reported = members.flatMap(member =>
     (member.report?.hottest ?? []).map(key => ({...key, worker: member.name})));
-  recentHottest = [...recentHottest, reported].slice(-HOTTEST_POLLS);
-  const keys = recentHottest.flat()
+  const keys = recentHottest.add({reported}).flatMap(poll => poll.reported)
     .sort((a, b) => b.transactionCount - a.transactionCount)
     .slice(0, 100)
     .filter((key, index, all) => all.findIndex(other => other.name === key.name) === index)
@@ -106,8 +106,11 @@ function showDeferrals({members, hasAllReports}) {
   showReported('deferrals', rows, hasAllReports, 'Every request has fitted its first batch.');
 }
 
+/** Every new cluster's workers wait at an empty log. Once one has served, the advice of that wait is wrong. */
 function showEvents(events) {
-  const rows = events.toReversed().map(event => html('tr', {},
+  const served = events.findLastIndex(event => event.what === 'serving');
+  const isOutdated = (event, index) => index < served && event.detail.includes('the log is empty');
+  const rows = events.filter((event, index) => !isOutdated(event, index)).toReversed().map(event => html('tr', {},
     html('td', {class: 'quiet'}, new Date(event.timeMillis).toLocaleTimeString('en-GB')),
     html('td', {},
       html('span', {class: TROUBLE.test(event.what) ? 'bad' : ''}, event.what), ' ',

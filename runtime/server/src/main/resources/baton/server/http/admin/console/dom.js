@@ -25,15 +25,18 @@ function fill(element, attributes, children) {
   return element;
 }
 
-/** A click needs its element to outlive the press, so rows stay while one is pressed. The focus moves to the new row. */
+/** Rows stay while one is pressed or has selected text, which replacing it would undo. The focus moves to the new row. */
 export function replaceRows(id, rows, whenEmpty) {
   const note = html('tr', {}, html('td', {class: 'quiet'}, whenEmpty));
-  return replaceUnlessPressed(byId(id), rows.length > 0 ? rows : [note]);
+  return replaceUnlessInUse(byId(id), rows.length > 0 ? rows : [note]);
 }
 
 /** Returns whether it replaced them. */
-export function replaceUnlessPressed(parent, children) {
-  if (parent.contains(pressed)) return false;
+export function replaceUnlessInUse(parent, children) {
+  const selection = getSelection();
+  const isHeld = !selection.isCollapsed && parent.contains(selection.anchorNode);
+  parent.classList.toggle('held', isHeld);
+  if (isHeld || parent.contains(pressed)) return false;
   const focused = parent.contains(document.activeElement) ? nameOf(document.activeElement) : null;
   parent.replaceChildren(...children);
   [...parent.querySelectorAll('button')].find(button => nameOf(button) === focused)?.focus({preventScroll: true});

@@ -18,6 +18,12 @@ form.onsubmit = event => {
   showPage(form.elements.listed.value, '');
 };
 
+form.elements.listed.onchange = () => {
+  latestAsked = undefined;
+  next.hidden = true;
+  byId('keys').replaceChildren();
+};
+
 async function showPage(className, cursor) {
   next.hidden = true;
   byId('keys').replaceChildren(html('li', {class: 'quiet'}, 'Reading the log…'));

@@ -18,6 +18,15 @@ export function linkTo(name) {
     : html('button', {class: 'link', onclick: () => inspect(name)}, name);
 }
 
+export function linkToRequest(id) {
+  const onclick = () => {
+    requestForm.elements.requestId.value = id;
+    requestForm.requestSubmit();
+    requestForm.scrollIntoView({block: 'center'});
+  };
+  return html('button', {class: 'link', onclick}, id);
+}
+
 /** The name is "Class/key". */
 export function inspect(name) {
   const slash = name.indexOf('/');

@@ -4,18 +4,20 @@ import {pollAborts} from './aborts.js';
 import {get, hasToken, keepToken} from './api.js';
 import {showCallable} from './call.js';
 import {showCluster, showVersions} from './cluster.js';
-import {byId} from './dom.js';
+import {byId, formatTime} from './dom.js';
 import {showListableClasses} from './keys.js';
 import {showEntityClasses} from './lookups.js';
 import {showRunClasses} from './runs.js';
 import {showSlowest} from './slowest.js';
 import {showWorkflows} from './steps.js';
 import {showTraffic} from './traffic.js';
-import {showWarnings} from './warnings.js';
+import {replaceWarnings, shortfallOf, showWarnings} from './warnings.js';
 
 const POLL_MILLIS = 1000;
 const STALE_MILLIS = 2000;
 let shownCode;
+let nextPoll;
+let shownAtMillis;
 
 async function poll() {
   const overdue = setTimeout(showUnreachable, STALE_MILLIS);
@@ -26,22 +28,26 @@ async function poll() {
   document.querySelector('main').hidden = isLockedOut;
   if (isLockedOut) {
     showPhase('locked', 'quiet');
-    if (hasToken()) byId('sign-in-note').textContent = `Refused: ${body.error.message}.`;
+    replaceWarnings('');
+    byId('about').textContent = '';
+    byId('sign-in-note').textContent = `${hasToken() ? 'Refused' : 'The worker says'}: ${body.error.message}.`;
     return;
   }
-  setTimeout(poll, POLL_MILLIS);
+  clearTimeout(nextPoll);
+  nextPoll = setTimeout(poll, POLL_MILLIS);
   if (status !== 200) {
     showUnreachable();
     return;
   }
   document.body.classList.remove('stale');
-  showPhase(body.phase, body.ready ? 'good' : 'bad');
+  shownAtMillis = Date.now();
+  const hasProblems = showWarnings(body);
+  showPhase([body.phase, shortfallOf(body)].filter(Boolean).join(', '), body.ready && !hasProblems ? 'good' : 'bad');
   byId('about').textContent =
     `${body.name} · generation ${body.generation} · code ${body.codeHash.slice(0, 10) || 'unknown'}`;
   showTraffic(body);
   showCluster(body);
   showSlowest(body.http.slowest);
-  showWarnings(body);
   pollAborts();
   if (body.ready && body.codeHash !== shownCode) await showApplication(body.codeHash);
 }
@@ -61,6 +67,7 @@ async function showApplication(codeHash) {
 
 function showUnreachable() {
   showPhase('unreachable, so these figures are old', 'bad');
+  replaceWarnings(`This worker does not answer.${shownAtMillis ? ` All below is as of ${formatTime(shownAtMillis)}.` : ''}`);
   document.body.classList.add('stale');
 }
 

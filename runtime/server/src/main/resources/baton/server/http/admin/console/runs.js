@@ -12,6 +12,11 @@ export function showRunClasses(names) {
   replaceOptions(form.elements.counted, names);
 }
 
+form.elements.counted.onchange = () => {
+  latestAsked = undefined;
+  counts.replaceChildren();
+};
+
 form.onsubmit = async event => {
   event.preventDefault();
   showNote('quiet', 'Reading the log…');

@@ -2,18 +2,16 @@
 
 import {WINDOW_SECONDS, drawChart} from './chart.js';
 import {byId, formatCount, formatMillis} from './dom.js';
+import {GAP_SECONDS, Recent} from './recent.js';
 
-let samples = [];
-let previous;
+const statuses = new Recent(GAP_SECONDS);
+const chartSamples = new Recent(WINDOW_SECONDS);
 
 export function showTraffic(status) {
-  const seconds = performance.now() / 1000;
-  if (previous) {
-    samples.push(sample(previous.status, status, seconds - previous.seconds, seconds));
-    samples = samples.filter(each => seconds - each.seconds <= WINDOW_SECONDS);
-  }
-  previous = {status, seconds};
-  const last = samples.at(-1) ?? {};
+  const [after, before] = statuses.add(status).toReversed();
+  // After a gap the sample is empty, which breaks the chart's line.
+  const samples = chartSamples.add(before ? sample(before, after) : {});
+  const last = samples.at(-1);
   for (const id of ['throughput', 'answered', 'aborted', 'retried']) {
     byId(id).textContent = formatCount(last[id]);
   }
@@ -26,14 +24,14 @@ export function showTraffic(status) {
   ]);
 }
 
-function sample(before, after, elapsedSeconds, seconds) {
+function sample(before, after) {
+  const elapsedSeconds = after.seconds - before.seconds;
   const rate = (group, name) => {
     const growth = after[group][name] - before[group][name];
-    return growth >= 0 ? growth / elapsedSeconds : NaN;
+    return growth >= 0 && elapsedSeconds > 0 ? growth / elapsedSeconds : NaN;
   };
   const hasReplies = rate('http', 'committed') + rate('http', 'aborted') + rate('http', 'read') > 0;
   return {
-    seconds,
     // Answers and not positions, since a deferred request takes a position for each try.
     throughput: after.hasAllReports
       ? after.members.reduce((sum, {report}) => sum + (report.answersPerSecond ?? NaN), 0) : NaN,
