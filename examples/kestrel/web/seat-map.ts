@@ -1,28 +1,27 @@
-import { Aborted, BatonClient, Rejected } from "baton-client";
+import { Aborted, BatonClient, Expired, Rejected } from "baton-client";
 import { Checkout, SeatMaps } from "./kestrel.js";
-import { type Actions, draw, nameOfSeat, type Page } from "./view.js";
+import { type Actions, type Choice, draw, nameOfSeat, type Page } from "./view.js";
 
 const POLL_MILLIS = 500;
 /** The map is no longer live once a read has taken this long. */
 const OVERDUE_MILLIS = 2_000;
 
-/** A purchase that has no reply yet. The tab stores it, so that a reload sends it again under the same ID. */
-interface Purchase {
-  readonly id: string;
-  readonly section: number;
-  readonly numbers: number[];
-}
+/** What the tab stores, so that a reload shows the same basket, and sends a purchase again under the same ID. */
+type Kept = Pick<Page, "section" | "basket" | "purchaseId">;
 
 // Kestrel has no sign-in. A real shop would choose the buyer on its own server.
 const query = new URLSearchParams(location.search);
+const event = query.get("event") ?? "gala";
+const buyer = query.get("buyer") ?? "ada";
+const storageKey = JSON.stringify(["basket", event, buyer]);
+const kept: Kept = JSON.parse(sessionStorage.getItem(storageKey) ?? "null") ?? { section: 0, basket: [] };
 const page: Page = {
-  event: query.get("event") ?? "gala",
-  buyer: query.get("buyer") ?? "ada",
+  ...kept,
+  event,
+  buyer,
   freeBySection: [],
-  section: 0,
-  centsPerSeat: 0n,
+  centsPerSeat: 0,
   seats: "",
-  chosen: new Set(),
   isBuying: false,
   connection: "Connecting…",
   problem: "",
@@ -34,8 +33,13 @@ const baton = new BatonClient({
   deadlineMillis: Number.POSITIVE_INFINITY,
   token: import.meta.env.VITE_BATON_TOKEN,
 });
-const purchaseKey = JSON.stringify(["purchase", page.event, page.buyer]);
 let following: AbortController | undefined;
+
+function update(news: Partial<Page>): void {
+  const { section, basket, purchaseId } = Object.assign(page, news);
+  sessionStorage.setItem(storageKey, JSON.stringify({ section, basket, purchaseId } satisfies Kept));
+  draw(page, actions);
+}
 
 /**
  * Reads the section again and again, until another is shown. A watch would hold a connection, and with only
@@ -51,86 +55,97 @@ async function showSection(section: number): Promise<void> {
   }
 }
 
+/** It reads the basket's sections too, since a seat may go while another section is shown. */
 async function refresh(section: number, superseded: AbortSignal): Promise<void> {
-  const update = (news: Partial<Page>): void => {
-    if (superseded.aborted) return;
-    Object.assign(page, news);
-    dropTakenSeats();
-    draw(page, actions);
-  };
-  const overdue = setTimeout(() => update({ connection: "Reconnecting…" }), OVERDUE_MILLIS);
+  const overdue = setTimeout(() => superseded.aborted || update({ connection: "Reconnecting…" }), OVERDUE_MILLIS);
   try {
-    const map = await baton.call(SeatMaps.forBuyer({ buyerId: page.buyer, event: page.event, sectionNumber: section }));
-    const move = section === page.section ? {} : { section, chosen: new Set<number>(), notice: "" };
-    const seats = map?.seats ?? "";
-    const freeBySection = map?.freeBySection ?? [];
-    update({ ...move, seats, freeBySection, centsPerSeat: map?.centsPerSeat ?? 0n, connection: "Live", problem: "" });
+    const sections = [...new Set([section, ...page.basket.map((choice) => choice.section)])];
+    const maps = await Promise.all(
+      sections.map((sectionNumber) => baton.call(SeatMaps.forBuyer({ buyerId: buyer, event, sectionNumber }))),
+    );
+    if (superseded.aborted) return;
+    dropTakenSeats((choice) => maps[sections.indexOf(choice.section)]?.seats?.[choice.number]);
+    update({
+      section,
+      seats: maps[0]?.seats ?? "",
+      freeBySection: maps[0]?.freeBySection ?? [],
+      centsPerSeat: Number(maps[0]?.centsPerSeat ?? 0),
+      connection: "Live",
+      problem: "",
+    });
   } catch (error) {
+    if (superseded.aborted) return;
     update({ connection: "Not live", problem: `The seats cannot be shown: ${(error as Error).message}` });
   } finally {
     clearTimeout(overdue);
   }
 }
 
-function tell(notice: string): void {
-  page.notice = notice;
-  draw(page, actions);
-}
-
-/** During a purchase, the seats may be taken by this very buyer, and its reply will say so. */
-function dropTakenSeats(): void {
-  for (const seat of page.isBuying || page.seats === "" ? [] : page.chosen) {
-    if (page.seats[seat] !== ".") {
-      page.chosen.delete(seat);
-      const who = page.seats[seat] === "o" ? "You have" : "Someone has";
-      page.notice = `${who} just taken seat ${nameOfSeat(seat)}.`;
+/**
+ * It adds to the notice, which may say that nothing was bought. Until a purchase has its reply, the seats may be
+ * taken by that very purchase, and the basket must stay as it was sent.
+ */
+function dropTakenSeats(markOf: (choice: Choice) => string | undefined): void {
+  for (const choice of page.purchaseId ? [] : page.basket) {
+    const mark = markOf(choice) ?? ".";
+    if (mark !== ".") {
+      page.basket = page.basket.filter((other) => other !== choice);
+      page.notice += ` ${mark === "o" ? "You have" : "Someone has"} just taken seat ${nameOfSeat(choice.number)}.`;
     }
   }
 }
 
-function toggleSeat(seat: number): void {
-  if (!page.chosen.delete(seat)) page.chosen.add(seat);
-  tell("");
+function toggleSeat(number: number): void {
+  const { section, centsPerSeat: cents } = page;
+  const others = page.basket.filter((choice) => choice.section !== section || choice.number !== number);
+  update({ basket: others.length < page.basket.length ? others : [...others, { section, number, cents }], notice: "" });
 }
 
-/** The client repeats the call under one ID for as long as it takes, so the buyer pays once. */
-async function buy(earlierId?: string): Promise<void> {
-  const { section } = page;
-  const numbers = [...page.chosen];
-  const seats = numbers.map((number) => ({ section, number }));
-  const call = Checkout.pick({ buyer: page.buyer, walletIndex: 0, event: page.event, seats });
-  const purchase: Purchase = { id: earlierId ?? call.id, section, numbers };
-  sessionStorage.setItem(purchaseKey, JSON.stringify(purchase));
-  page.isBuying = true;
-  tell("");
-  void showSection(section); // Another section may be on its way.
+/** The basket keeps one ID until the cluster has said what became of it, so the buyer pays once. */
+async function buy(): Promise<void> {
+  const { basket, purchaseId: earlierId } = page;
+  const seats = basket.map(({ section, number }) => ({ section, number }));
+  const call = Checkout.pick({ buyer, walletIndex: 0, event, seats });
+  const purchaseId = earlierId ?? call.id;
+  update({ purchaseId, isBuying: true, notice: "" });
+  void showSection(page.section); // Another section may be on its way.
   try {
-    await baton.call(call.withId(purchase.id));
+    await baton.call(call.withId(purchaseId));
+    const notice = `You have bought ${basket.map((choice) => nameOfSeat(choice.number)).join(", ")}. Enjoy the show!`;
     // The reply to an earlier try may be old, and its order cancelled since.
-    if (!earlierId) page.seats = Array.from(page.seats, (mark, seat) => (page.chosen.has(seat) ? "o" : mark)).join("");
-    page.chosen.clear();
-    page.notice = `You have bought ${numbers.map(nameOfSeat).join(", ")}. Enjoy the show!`;
+    update({ seats: earlierId ? page.seats : seatsWith(basket), basket: [], purchaseId: undefined, notice });
   } catch (error) {
-    page.notice = explain(error, earlierId !== undefined);
+    update(afterFailure(error, earlierId !== undefined));
   }
-  sessionStorage.removeItem(purchaseKey);
-  page.isBuying = false;
-  dropTakenSeats();
-  draw(page, actions);
-  void showSection(section); // A read that is under way may be older than the purchase.
+  update({ isBuying: false });
+  void showSection(page.section); // A read that is under way may be older than the purchase.
 }
 
-function explain(error: unknown, mayHaveRunEarlier: boolean): string {
-  if (error instanceof Aborted)
-    return `Nothing was bought: ${error.type === "kestrel.SoldOut" ? "a seat has just gone" : error.detail}.`;
-  if (error instanceof Rejected && !mayHaveRunEarlier) return `Nothing was bought: ${error.message}.`;
-  return "We could not confirm your purchase. Check your orders before you try again.";
+function seatsWith(bought: Choice[]): string {
+  const numbers = bought.filter((choice) => choice.section === page.section).map((choice) => choice.number);
+  return Array.from(page.seats, (mark, number) => (numbers.includes(number) ? "o" : mark)).join("");
 }
 
-const unanswered: Purchase | null = JSON.parse(sessionStorage.getItem(purchaseKey) ?? "null");
-if (unanswered) {
-  Object.assign(page, { section: unanswered.section, chosen: new Set(unanswered.numbers) });
-  void buy(unanswered.id);
+/** A rejection is of one try, and says nothing of an earlier one. */
+function afterFailure(error: unknown, mayHaveRunEarlier: boolean): Partial<Page> {
+  if (error instanceof Aborted) {
+    const reason = error.type === "kestrel.SoldOut" ? "a seat has just gone" : error.detail;
+    return { purchaseId: undefined, notice: `Nothing was bought: ${reason}.` };
+  }
+  if (error instanceof Rejected && !mayHaveRunEarlier) {
+    return { purchaseId: undefined, notice: `Nothing was bought: ${error.message}.` };
+  }
+  if (error instanceof Expired) {
+    return { purchaseId: undefined, notice: "This purchase is too old to check. The map shows which seats are yours." };
+  }
+  return {
+    notice: "You may have paid for these seats already. Check the purchase to find out; it is never paid twice.",
+  };
+}
+
+if (page.purchaseId) {
+  void buy();
 } else {
-  void showSection(0);
+  draw(page, actions);
+  void showSection(page.section);
 }

@@ -1,4 +1,17 @@
 const SEATS_IN_A_ROW = 25;
+const STEP_OF_KEY: Readonly<Record<string, number>> = {
+  ArrowLeft: -1,
+  ArrowRight: 1,
+  ArrowUp: -SEATS_IN_A_ROW,
+  ArrowDown: SEATS_IN_A_ROW,
+};
+
+/** A seat in the basket, at the price that the buyer saw. */
+export interface Choice {
+  readonly section: number;
+  readonly number: number;
+  readonly cents: number;
+}
 
 /** Everything that the page shows. */
 export interface Page {
@@ -6,10 +19,12 @@ export interface Page {
   readonly buyer: string;
   freeBySection: number[];
   section: number;
-  centsPerSeat: bigint;
+  centsPerSeat: number;
   /** The section's seats, as in `SeatMaps.BuyersMap`. It is empty until they have arrived. */
   seats: string;
-  chosen: Set<number>;
+  basket: Choice[];
+  /** The ID under which the basket was sent, until it is known whether that bought it. */
+  purchaseId?: string | undefined;
   isBuying: boolean;
   connection: "Connecting…" | "Live" | "Reconnecting…" | "Not live";
   /** Why the last read failed, or empty. */
@@ -57,47 +72,75 @@ function drawSections(page: Page, actions: Actions): void {
   }
 }
 
+/** The map is one stop of the Tab key, and the arrows move within it. */
 function drawSeats(page: Page, actions: Actions): void {
   const buttons = byId("seats").getElementsByTagName("button");
   for (let seat = buttons.length; seat < page.seats.length; seat++) {
     if (seat % SEATS_IN_A_ROW === 0) append(byId("seats"), "span").textContent = rowOf(seat);
-    append(byId("seats"), "button").onclick = (): void => actions.toggleSeat(seat);
+    Object.assign(append(byId("seats"), "button"), {
+      textContent: String((seat % SEATS_IN_A_ROW) + 1),
+      title: `Seat ${nameOfSeat(seat)}`,
+      ariaLabel: `Seat ${nameOfSeat(seat)}`,
+      tabIndex: -1,
+      onclick: (): void => actions.toggleSeat(seat),
+      onfocus: (): void => setTabStop([...buttons], buttons[seat]),
+      onkeydown: (event: KeyboardEvent): void => moveFocus([...buttons], seat, event),
+    });
   }
-  for (const [seat, button] of Array.from(buttons).entries()) {
+  for (const [seat, button] of [...buttons].entries()) {
     const state = stateOfSeat(page, seat);
     button.className = state;
-    button.title = `Seat ${nameOfSeat(seat)}`;
     button.ariaPressed = String(state === "chosen");
-    button.disabled = page.isBuying || state === "taken" || state === "mine";
+    button.disabled = page.purchaseId !== undefined || state === "taken" || state === "mine";
   }
+  const enabled = [...buttons].filter((button) => !button.disabled);
+  setTabStop([...buttons], enabled.find((button) => button.tabIndex === 0) ?? enabled[0]);
+}
+
+function setTabStop(buttons: HTMLButtonElement[], stop: HTMLButtonElement | undefined): void {
+  for (const button of buttons) button.tabIndex = button === stop ? 0 : -1;
+}
+
+function moveFocus(buttons: HTMLButtonElement[], from: number, event: KeyboardEvent): void {
+  const step = STEP_OF_KEY[event.key];
+  if (step === undefined) return;
+  event.preventDefault();
+  let seat = from + step;
+  while (buttons[seat]?.disabled) seat += step;
+  buttons[seat]?.focus();
 }
 
 function stateOfSeat(page: Page, seat: number): "chosen" | "free" | "mine" | "taken" {
-  if (page.chosen.has(seat)) return "chosen";
+  if (page.basket.some(({ section, number }) => section === page.section && number === seat)) return "chosen";
   if (page.seats[seat] === ".") return "free";
   return page.seats[seat] === "o" ? "mine" : "taken";
 }
 
 function drawBasket(page: Page, actions: Actions): void {
   byId("basket").replaceChildren();
-  for (const seat of page.chosen) {
+  for (const { section, number, cents } of page.basket) {
     const item = append(byId("basket"), "li");
-    append(item, "span").textContent = `Section ${page.section + 1}, seat ${nameOfSeat(seat)}`;
-    append(item, "span").textContent = dollars(page.centsPerSeat);
+    append(item, "span").textContent = `Section ${section + 1}, seat ${nameOfSeat(number)}`;
+    append(item, "span").textContent = dollars(cents);
   }
-  const count = page.chosen.size;
-  byId("total").textContent = dollars(page.centsPerSeat * BigInt(count));
-  byId("buy").textContent = page.isBuying ? "Buying…" : count === 0 ? "Select seats" : `Buy ${countOfSeats(count)}`;
-  byId("buy").toggleAttribute("disabled", page.isBuying || count === 0);
+  byId("total").textContent = dollars(page.basket.reduce((sum, { cents }) => sum + cents, 0));
+  byId("buy").textContent = labelOfBuy(page);
+  byId("buy").toggleAttribute("disabled", page.isBuying || page.basket.length === 0);
   byId("buy").onclick = (): void => actions.buy();
+}
+
+function labelOfBuy({ isBuying, purchaseId, basket }: Page): string {
+  if (isBuying) return "Buying…";
+  if (purchaseId) return "Check the purchase";
+  return basket.length === 0 ? "Select seats" : `Buy ${countOfSeats(basket.length)}`;
 }
 
 function countOfSeats(count: number): string {
   return count === 1 ? "1 seat" : `${count.toLocaleString("en-US")} seats`;
 }
 
-function dollars(cents: bigint): string {
-  return `$${(cents / 100n).toLocaleString("en-US")}.${String(cents % 100n).padStart(2, "0")}`;
+function dollars(cents: number): string {
+  return (cents / 100).toLocaleString("en-US", { style: "currency", currency: "USD" });
 }
 
 function append<Tag extends keyof HTMLElementTagNameMap>(parent: Element, tag: Tag): HTMLElementTagNameMap[Tag] {

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.interactions.Actions;
 
 /** Follows docs/web.md, and then buys seats on Kestrel's seat map in a real browser. */
 @Tag("processes")
@@ -61,6 +63,9 @@ class SeatMapTest {
     outlastAFrozenWorker();
     seeOnlyOnesOwnSeatsAsOwn();
     reloadDuringAPurchase();
+    checkAPurchaseThatWasRejectedAfterItsReplyWasLost();
+    loseASeatWhileBuying();
+    keepABasketAcrossSectionsByKeyboard();
     buyWithManyTabsOpen();
     openBeforeTheEventExists();
 
@@ -91,7 +96,7 @@ class SeatMapTest {
   }
 
   private void beDeclinedInAnotherSection() throws Exception {
-    browser.findElements(By.cssSelector("#sections button")).get(1).click();
+    showSection(1);
     awaitSeats("mine", "");
     choose("C1", "C2", "C3");
     awaitText("total", "$390.00");
@@ -112,6 +117,8 @@ class SeatMapTest {
 
   private void seeOnlyOnesOwnSeatsAsOwn() throws Exception {
     browser.navigate().refresh();
+    awaitSeats("mine", "C1 C2");
+    showSection(0);
     awaitSeats("mine", "A1 A2 A3 A4 B1 B2");
     String holders = require(terminal, "baton call Section/gala.0.holders");
     String order = new ObjectMapper().readTree(holders).get(26).asText();
@@ -138,11 +145,72 @@ class SeatMapTest {
     choose("D1");
     browser.findElement(By.id("buy")).click();
     await(browser::getTitle, "The reply is lost");
+    require(terminal, "kill -STOP $worker");
     browser.navigate().refresh();
+    awaitText("buy", "Buying");
+    assertThat(browser.findElement(By.id("total")).getText()).isEqualTo("$140.00");
+    require(terminal, "kill -CONT $worker");
     awaitText("notice", "You have bought D1.");
     awaitSeats("mine", "B2 D1");
     assertThat(require(terminal, "baton call Wallet/bob.0.balance"))
         .isEqualTo("" + (before - 14_000));
+  }
+
+  private void checkAPurchaseThatWasRejectedAfterItsReplyWasLost() throws Exception {
+    long before = Long.parseLong(require(terminal, "baton call Wallet/bob.0.balance"));
+    browser.executeScript(
+        """
+        const send = (window.realFetch = fetch);
+        let tries = 0;
+        window.fetch = async (url, options) => {
+          if (!options?.body?.includes('"pick"')) return send(url, options);
+          if (tries++ === 0) return send(url, options).then(() => Promise.reject(new TypeError('The reply is lost')));
+          document.title = `Try ${tries}`;
+          return Response.json({status: 'rejected', error: {type: 'unauthorized', message: 'revoked'}}, {status: 401});
+        };
+        """);
+    choose("E1");
+    browser.findElement(By.id("buy")).click();
+    awaitText("buy", "Check the purchase");
+    browser.findElement(By.id("buy")).click();
+    await(browser::getTitle, "Try 3");
+    awaitText("notice", "You may have paid");
+
+    browser.executeScript("window.fetch = realFetch");
+    browser.findElement(By.id("buy")).click();
+    awaitText("notice", "You have bought E1.");
+    assertThat(require(terminal, "baton call Wallet/bob.0.balance"))
+        .isEqualTo("" + (before - 14_000));
+  }
+
+  private void loseASeatWhileBuying() throws Exception {
+    browser.executeScript(
+        """
+        const rival = [{id: 'quicker', class: 'Checkout', method: 'pick', args: ['cal', 0, 'gala', [{section: 0, number: 125}]]}];
+        window.fetch = async (url, options) => {
+          if (options?.body?.includes('"pick"')) await realFetch(url, {...options, body: JSON.stringify(rival)});
+          return realFetch(url, options);
+        };
+        """);
+    require(terminal, "baton call Setup.buyer cal [900000] 100");
+    choose("F1", "F2");
+    browser.findElement(By.id("buy")).click();
+    awaitText("notice", "Someone has just taken seat F1.");
+    awaitText("notice", "Nothing was bought");
+    awaitSeats("chosen", "F2");
+  }
+
+  private void keepABasketAcrossSectionsByKeyboard() throws Exception {
+    showSection(2);
+    awaitSeats("mine", "");
+    browser.executeScript("document.querySelector('#sections button:last-child').focus()");
+    new Actions(browser).sendKeys(Keys.TAB, Keys.ARROW_DOWN, Keys.SPACE, Keys.TAB).perform();
+    assertThat(browser.switchTo().activeElement().getText()).isEqualTo("Buy 2 seats");
+
+    browser.navigate().refresh();
+    awaitText("basket", "Section 1, seat F2");
+    awaitText("basket", "Section 3, seat B5");
+    awaitSeats("chosen", "B5");
   }
 
   /** A browser has six connections to a server, for all of its tabs. */
@@ -153,7 +221,7 @@ class SeatMapTest {
     }
     choose("D2");
     browser.findElement(By.id("buy")).click();
-    awaitSeats("mine", "B2 D1 D2");
+    awaitSeats("mine", "B2 D1 D2 E1");
   }
 
   private void openBeforeTheEventExists() throws Exception {
@@ -178,6 +246,10 @@ class SeatMapTest {
         """);
     awaitSeats("free", "");
     assertThat(browser.findElements(By.cssSelector("#seats .mine"))).hasSize(500);
+  }
+
+  private void showSection(int section) {
+    browser.findElements(By.cssSelector("#sections button")).get(section).click();
   }
 
   private void choose(String... seats) {
