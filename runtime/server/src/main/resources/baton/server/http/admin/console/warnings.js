@@ -21,7 +21,7 @@ export function showWarnings(status) {
   const suspicion = events.findLast(event =>
     event.what.startsWith('suspected') && Date.now() - event.timeMillis < RECENT_MILLIS);
   const problems = [
-    shortfallOf(status) && `Only ${shortfallOf(status)} of --expect-workers are members.`,
+    shortfallOf(status) && `The cluster has only ${shortfallOf(status)}, by --expect-workers.`,
     gone.length > 0 && `No longer in the cluster, and missing from the aborts below: ${gone.join(', ')}.`,
     status.hasOutdatedCode && 'The code is outdated, and runs no call until it is deployed again.',
     ...members.map(({name, report}) => report?.diskStalledMillis >= MIN_STALL_MILLIS && `The disk of ${name} has stalled.`),
