@@ -42,6 +42,11 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 
 ## Decisions of 0.4.0
 
+- [450. The feed follows deploys](450-the-feed-follows-deploys.md)
+- [451. Libraries' collections without their transient fields](451-collections-without-transient-fields.md)
+- [452. Sources are UTF-8](452-sources-are-utf-8.md)
+- [453. Pages that say only what they know](453-pages-say-what-they-know.md)
+
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)
