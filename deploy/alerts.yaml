@@ -84,3 +84,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A request or a workflow was running when workers crashed, and is refused for a while.
+      - alert: BatonCertificateNotRenewed
+        expr: baton_certificate_renewal_seconds < 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $labels.file }}, which expires soon. Renew it, and look at the log nodes' too."

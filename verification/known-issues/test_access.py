@@ -1,14 +1,19 @@
-"""What another user of the host can do to a cluster that has no token and no certificate."""
+"""What another user of the host can do to a cluster that has no token, and how certificates are renewed."""
+import ctypes
+import errno
+import functools
 import os
 import shutil
 import socket
+import ssl
 import struct
 import subprocess
+import uuid
 from contextlib import suppress
 
 from harness.host import HOME
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
-from rig import COUNTER, Site, app, background, begin, connect, send, wait, write
+from rig import COUNTER, Client, Site, app, background, baton, begin, connect, wait, write
 from toolchains import java_home
 
 NOBODY = 65534
@@ -41,6 +46,13 @@ def listen_as(user, address):
     return listener
 
 
+def overhear(listener, heard):
+    """Notes the first bytes from each caller."""
+    while True:
+        with suppress(OSError), listener.accept()[0] as caller:
+            heard.append(caller.recv(100))
+
+
 def third_port(log):
     return "127.0.0.1", log.ports()[-1]
 
@@ -52,7 +64,6 @@ def status_of(log, user=0):
         return connection.makefile("rb").read()
 
 
-@known_issue("third-port")
 @not_in_ci(NEEDS_KAFKA)
 def test_a_log_node_tells_a_stranger_nothing(control):
     log = Site(app(COUNTER), workers=1).up().logs[0]
@@ -82,35 +93,114 @@ def test_a_log_node_does_not_start_on_the_word_of_a_stranger(control):
     promise(not has_joined(), "it joined the log that the user nobody told it of")
 
 
-@known_issue("taken-port")
 def test_a_worker_does_not_talk_to_a_stranger_at_the_logs_port(control):
     heard = []
     listener = listen_as(0 if control else NOBODY, ("127.0.0.1", 9070))
-    background(lambda: heard.append(wait(lambda: listener.accept()[0].recv(100))))
+    background(overhear, listener, heard)
     worker = begin("worker", "--name", "w", "--address", "127.0.0.1:8990", "--port", 8080, "--dir", "w", "--log", "127.0.0.1:9070")
-    assert wait(lambda: heard or worker.poll() is not None)
+    assert wait(lambda: len(heard) >= 5 or any(heard) or worker.poll() is not None) and heard
     promise(any(heard) == control, "the worker takes the listener of the user nobody for its log")
 
 
 @not_in_ci(NEEDS_KAFKA)
-def test_a_worker_of_root_joins_the_cluster_of_an_ordinary_user(control):
+def test_no_node_talks_to_a_stranger_at_the_ports_of_nodes_that_have_died(control):
+    site = Site(app(COUNTER), workers=2).up()
+    dead, heard = [site.controller_first()[0], site.workers[1]], {}
+    for node in dead:
+        node.kill()
+    for port in *dead[0].ports()[:2], *dead[1].ports():
+        background(overhear, listen_as(0 if control else NOBODY, ("127.0.0.1", port)), heard.setdefault(port, []))
+    assert Client(site.url).call("Shop/next") == 1
+    site.workers[0].kill()
+    site.workers[0].start()
+    assert Client(site.url).call("Shop/next") == 2
+    assert all(heard[port] for port in dead[0].ports()[:2]), "nobody called the dead log node"
+    promise(any(map(any, heard.values())) == control, {port: set(said) for port, said in heard.items()})
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_a_worker_of_root_does_not_run_the_code_in_an_ordinary_users_log(control):
     for folder in "bin", "target/lib":
         shutil.copytree(HOME / folder, "copy/" + folder)
     site = Site(app(COUNTER), workers=2)
     launcher = os.path.abspath(write("as-nobody", f"""#!/bin/sh
       JAVA_HOME={java_home()} exec setpriv --reuid={NOBODY} {os.getcwd()}/copy/bin/baton "$@"
     """))
-    # The lower address calls, so the last worker is the one that must admit the other.
     for node in *site.logs, *site.workers[:2 if control else 1]:
         node.baton = launcher
     os.chmod(launcher, 0o755)
     subprocess.run(["chown", "-R", str(NOBODY), "."], check=True)
-    last, url = site.workers.pop(), site.urls.pop()
+    last = site.workers.pop()
+    site.urls.pop()
     site.up()
     last.start()
-    has_joined = wait(lambda: send(url, "/v1/call/Shop/next", [], "a", 3)[0] == 200, 90)
-    assert last.is_alive(), last.last_words()
-    promise(has_joined, "the last worker takes no calls")
+    has_joined = functools.partial(site.serves, last)
+    assert wait(lambda: has_joined() or "Another user listens" in last.since_start()), last.last_words()
+    promise(bool(wait(has_joined, 10)) == control, "root's worker has joined the cluster of the user nobody")
+
+
+def hide_socket_owners():
+    """Has the kernel refuse sock_diag to this process and its children, as macOS or a sandbox would."""
+    load, equals, give = 0x20, 0x15, 0x06
+    socket_call = {"x86_64": 41, "aarch64": 198}[os.uname().machine]
+    steps = [(load, 0, 0, 0), (equals, 0, 5, socket_call), (load, 0, 0, 16), (equals, 0, 3, socket.AF_NETLINK),
+             (load, 0, 0, 32), (equals, 0, 1, 4), (give, 0, 0, 0x50000 | errno.EPROTONOSUPPORT), (give, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    set_seccomp, by_filter = 22, 2
+    assert ctypes.CDLL(None).prctl(set_seccomp, by_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+
+
+def test_a_node_needs_a_certificate_where_the_system_names_no_owner(control):
+    if not control:
+        hide_socket_owners()
+    log = "127.0.0.1:9070,127.0.0.1:9073,127.0.0.1:9076"
+    for words in ["log", "--address", "127.0.0.1:9070"], ["worker", "--name", "w", "--address", "127.0.0.1:8990"]:
+        node = begin(*words, "--log", log, "--dir", words[0])
+        assert wait(lambda: node.poll() is not None or os.path.exists(words[0]))
+        node.kill()
+        promise(("--peer-cert" in node.communicate()[0]) != control, f"a {words[0]} starts, and lets every user in")
+
+
+def certify(authority, name):
+    for subject, more in (authority, []), (name, ["-CA", authority + ".pem", "-CAkey", authority + ".key", "-addext", "subjectAltName=IP:127.0.0.1"]):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "400", "-subj",
+                        "/CN=" + uuid.uuid4().hex, "-keyout", subject + ".key", "-out", subject + ".pem", *more], check=True, capture_output=True)
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_nodes_that_go_on_running_take_renewed_certificates(control):
+    """Even the authority is new, so nodes that restart get in only where the new files are in use."""
+    certify("ca", "peer")
+    flags = [f"--peer-cert={os.getcwd()}/peer.pem", f"--peer-key={os.getcwd()}/peer.key", f"--peer-ca={os.getcwd()}/ca.pem"]
+    site = Site(app(COUNTER), *flags, workers=2)
+    for log in site.logs:
+        log.flags += flags
+    site.start(site.logs)
+    assert wait(lambda: all(map(site.serves, site.logs)))
+    baton("init", site.workers[0].app, "--log", site.log, *flags)
+    for worker in site.workers:
+        worker.start()
+    assert site.call("Shop/next") == 1
+    if not control:
+        certify("ca", "peer")
+        wait(lambda: all("Read the certificates" in node.since_start() for node in site.nodes), 20)
+    for node in site.logs[0], site.workers[1]:
+        node.kill()
+        node.start()
+        promise(wait(lambda: site.serves(node), 120), f"{node.name} cannot return with the new files")
+    promise([Client(url).call("Shop/next") for url in site.urls] == [2, 3], "a worker takes no calls")
+
+
+def test_a_worker_serves_its_renewed_certificate_to_new_clients(control):
+    def is_trusted():
+        with suppress(OSError), socket.create_connection(("127.0.0.1", 8080)) as plain:
+            return ssl.create_default_context(cafile="ca.pem").wrap_socket(plain, server_hostname="127.0.0.1").getpeercert()
+    certify("ca", "api")
+    begin("dev", app(COUNTER), "--tls-cert", "api.pem", "--tls-key", "api.key")
+    assert wait(is_trusted)
+    if not control:
+        certify("ca", "api")
+    promise(wait(is_trusted, 60), "it still shows the old certificate")
 
 
 @known_issue("open-page")

@@ -6,8 +6,11 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +25,10 @@ final class AddressChanges {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
 
+  /** With certificates each question costs a handshake, so a peer that knows is asked seldom. */
+  private static final long CERTIFIED_POLL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Map<Integer, Long> informedNanos = new ConcurrentHashMap<>();
   private final Peers peers;
   private final int self;
   private final ReentrantLock deciding = new ReentrantLock();
@@ -34,8 +41,15 @@ final class AddressChanges {
   /** Tells that peer where this node is, unless it knows. */
   void announceTo(int peer) {
     Address own = peers.addressOf(self);
-    Optional<NodeStatus> status = peers.askQuickly(peer, Peers.PATIENT_MILLIS);
-    if (status.isPresent() && status.get().quorum().misplaces(self, own)) {
+    if (peers.tls().isPresent()
+        && informedNanos.get(peer) instanceof Long then
+        && System.nanoTime() - then < CERTIFIED_POLL_NANOS) {
+      return;
+    }
+    Optional<NodeStatus> status = peers.ask(peer, Peers.PATIENT_MILLIS);
+    if (status.isPresent() && !status.get().quorum().misplaces(self, own)) {
+      informedNanos.put(peer, System.nanoTime());
+    } else if (status.isPresent()) {
       try {
         StatusServer.request(
             LogNodePorts.status(peers.addressOf(peer)),

@@ -52,7 +52,7 @@ public final class LocalUserAuthorizer implements Authorizer {
     ServerConnectionId ends = ServerConnectionId.fromString(connectionId).orElseThrow();
     var server = new InetSocketAddress(ends.localHost(), ends.localPort());
     var client = new InetSocketAddress(ends.remoteHost(), ends.remotePort());
-    if (server.getAddress().isLoopbackAddress() && !LocalUsers.trusts(client, server)) {
+    if (!LocalUsers.trustsCaller(client, server)) {
       return false;
     }
     if (trustedConnections.size() >= MAX_REMEMBERED) {

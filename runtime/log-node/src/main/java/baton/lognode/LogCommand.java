@@ -95,6 +95,9 @@ public final class LogCommand implements Callable<Integer> {
     HostNames.await(address);
     try {
       settings.openListener().ifPresent(this::requireConsent);
+      if (peerFiles == null && !open) {
+        PeerFiles.requireNoneNeededOnLoopback();
+      }
       if (peerFiles == null && settings.mayRestrictAccess()) {
         // Records never take a way that is less guarded than Kafka's own.
         throw new UsageException(

@@ -5,7 +5,6 @@ import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
-import baton.server.net.LocalUsers;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -61,24 +60,17 @@ record Peers(
   Optional<NodeStatus> ask(Address node, int timeoutMillis) {
     return tls.isPresent()
         ? StatusServer.askCertified(LogNodePorts.status(node), tls.get(), timeoutMillis)
-        : askPlainly(LogNodePorts.status(node), timeoutMillis, timeoutMillis);
+        : StatusServer.ask(LogNodePorts.status(node), timeoutMillis).filter(NodeStatus::isWhole);
   }
 
-  /** Without a handshake, for answers on which only time depends. */
+  /** Without a handshake, for answers on which only time depends. They may not be whole. */
   Optional<NodeStatus> askQuickly(int node, int timeoutMillis) {
-    return askPlainly(statusServer(node), timeoutMillis, timeoutMillis);
+    return StatusServer.ask(statusServer(node), tls.isEmpty(), timeoutMillis, timeoutMillis);
   }
 
   /** Likewise, but a node whose host takes the connection is only slow, and is waited for. */
   Optional<NodeStatus> askIfReachable(int node, int connectMillis) {
-    return askPlainly(statusServer(node), connectMillis, PATIENT_MILLIS);
-  }
-
-  /** Any user of a host can take the loopback port of a node that is down. */
-  private Optional<NodeStatus> askPlainly(Address port, int connectMillis, int readMillis) {
-    return tls.isEmpty() && port.isLoopback() && !LocalUsers.trustsListenerAt(port)
-        ? Optional.empty()
-        : StatusServer.ask(port, connectMillis, readMillis);
+    return StatusServer.ask(statusServer(node), tls.isEmpty(), connectMillis, PATIENT_MILLIS);
   }
 
   List<LogNodeHealth> healthOfOthers(int timeoutMillis) {

@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.server.kafka.ListenerCheck;
 import baton.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -119,7 +120,7 @@ final class RaftFilter implements RaftMessageQueue {
   /** Starts the controller, with the filter in place before the Raft client's thread runs. */
   void installDuring(Runnable start, SharedServer server) {
     new StartHook(() -> server.raftManager() != null, () -> install(server.raftManager()))
-        .during(start, server.metrics());
+        .during(start, ListenerCheck.addTo(server.metrics()));
   }
 
   private void install(KafkaRaftManager<?> raft) throws ReflectiveOperationException {

@@ -146,6 +146,12 @@ class SecureLogTest {
         assertThat(firstBatches(nodes, Optional.of(files.load()))).isNotEmpty();
         assertThatThrownBy(() -> firstBatches(nodes, Optional.empty()))
             .isInstanceOf(IOException.class);
+        assertThat(certifiedStatus(nodes).quorum().addresses()).hasSize(3);
+        NodeStatus forAnyone = nodes.status(0);
+        assertThat(forAnyone.clusterId()).isEmpty();
+        assertThat(forAnyone.position()).isEqualTo(RaftPosition.NONE);
+        assertThat(forAnyone.holdings().replicas()).isEmpty();
+        assertThat(forAnyone.quorum().addresses()).isEmpty();
         nodes.kill(2);
         while (!nodes.status(0).pledge().orElseThrow().receiptFor(1).held()) {
           Thread.sleep(50);
@@ -157,7 +163,8 @@ class SecureLogTest {
       }
 
       Properties stranger = (Properties) certified.clone();
-      stranger.keySet().removeIf(name -> name.toString().startsWith("ssl.keystore"));
+      stranger.remove("ssl.engine.factory.class"); // It trusts the nodes, and has no key.
+      stranger.load(new StringReader(trust()));
       assertThatThrownBy(() -> Topic.prepare(nodes.settings("baton", stranger)))
           .isInstanceOf(FatalException.class);
 
@@ -196,9 +203,9 @@ class SecureLogTest {
           });
       nodes.start(0, 1);
       while (!asked.tryAcquire(40, 50, TimeUnit.MILLISECONDS)) {
-        assertThat(nodes.status(0).clusterId()).isEmpty();
+        assertThat(certifiedStatus(nodes).clusterId()).isEmpty();
       }
-      assertThat(nodes.status(0).clusterId()).as("the log that it founded").isEmpty();
+      assertThat(certifiedStatus(nodes).clusterId()).as("the log that it founded").isEmpty();
     }
   }
 
@@ -283,12 +290,24 @@ class SecureLogTest {
     return sent.toString();
   }
 
+  /** That of the first node. */
+  private NodeStatus certifiedStatus(LogNodes nodes) throws Exception {
+    PeerTls tls =
+        PeerTls.load(folder.resolve("cert"), folder.resolve("key"), folder.resolve("cert"));
+    for (; ; Thread.sleep(50)) {
+      var status = StatusServer.askCertified(LogNodePorts.status(nodes.address(0)), tls, 10_000);
+      if (status.isPresent()) {
+        return status.get();
+      }
+    }
+  }
+
   /** Asks as a node does that mends a file. */
-  private static byte[] firstBatches(LogNodes nodes, Optional<PeerTls> tls) throws Exception {
+  private byte[] firstBatches(LogNodes nodes, Optional<PeerTls> tls) throws Exception {
     Optional<StreamId> stream = Optional.empty();
     while (stream.isEmpty()) {
       stream =
-          nodes.status(0).holdings().replicas().entrySet().stream()
+          certifiedStatus(nodes).holdings().replicas().entrySet().stream()
               .filter(replica -> replica.getValue().endOffset() > 1)
               .map(Map.Entry::getKey)
               .findFirst();

@@ -86,6 +86,9 @@ public final class ClientSettings {
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
         store.setCertificateEntry("certificate-" + store.size(), each);
       }
+      if (store.size() == 0) {
+        throw new IOException(certificates + " has no certificate.");
+      }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(store);
       SSLContext context = SSLContext.getInstance("TLS");

@@ -1,5 +1,7 @@
 package baton.command;
 
+import baton.server.kafka.PeerSslEngines;
+import baton.server.net.LocalUsers;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +31,15 @@ public final class PeerFiles {
       description = "The PEM certificate of an authority that signs only this cluster's nodes.")
   Path authority;
 
+  /** For a node that has no certificate, and no word from the operator that it may be open. */
+  public static void requireNoneNeededOnLoopback() {
+    if (!LocalUsers.canTell()) {
+      throw new UsageException(
+          "This system does not say whose a connection is, so any of its users could act as a node;"
+              + " give --peer-cert, or --open to go without. `baton cluster up` makes a certificate.");
+    }
+  }
+
   public PeerTls load() throws IOException {
     return PeerTls.load(certificate, key, authority);
   }
@@ -42,11 +53,7 @@ public final class PeerFiles {
   /** Kafka takes one key and one set of authorities, so the operator's replace these whole. */
   public Properties forLogNode(Properties operators) throws IOException {
     Properties kafka = credentials();
-    if (operators.containsKey("ssl.keystore.location")) {
-      kafka.keySet().removeIf(name -> name.toString().startsWith("ssl.keystore."));
-    }
     if (operators.containsKey("ssl.truststore.location")) {
-      kafka.keySet().removeIf(name -> name.toString().startsWith("ssl.truststore."));
       kafka.remove("ssl.endpoint.identification.algorithm");
     }
     kafka.put("listener.security.protocol.map", "BROKER:SSL,CONTROLLER:SSL");
@@ -56,12 +63,7 @@ public final class PeerFiles {
 
   private Properties credentials() throws IOException {
     var _ = load(); // Its complaint about a bad file is plainer than Kafka's.
-    Properties kafka = new Properties();
-    kafka.put("ssl.keystore.type", "PEM");
-    kafka.put("ssl.keystore.certificate.chain", TextFiles.read(certificate));
-    kafka.put("ssl.keystore.key", TextFiles.read(key));
-    kafka.put("ssl.truststore.type", "PEM");
-    kafka.put("ssl.truststore.certificates", TextFiles.read(authority));
+    Properties kafka = PeerSslEngines.settingsFor(certificate, key, authority);
     // As between workers, the authority's signature is what counts, and not a host's name.
     kafka.put("ssl.endpoint.identification.algorithm", "");
     return kafka;

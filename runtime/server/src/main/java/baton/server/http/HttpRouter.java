@@ -71,7 +71,7 @@ final class HttpRouter {
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
     tokens = settings.tokens();
-    LocalUsers.prepare();
+    var _ = LocalUsers.canTell();
     tokenless = new TokenlessAccess(settings.address());
     this.budget = budget;
     this.backend = backend;
@@ -115,7 +115,7 @@ final class HttpRouter {
     Optional<CallRights> rights = tokens.authenticate(route.accessLevel(), authorization);
     if (rights.isEmpty()) {
       tokenless.check(
-          route.accessLevel(), headers, client, () -> LocalUsers.trusts(client, server));
+          route.accessLevel(), headers, client, () -> LocalUsers.trustsCaller(client, server));
     } else if (route.accessLevel() != ANYONE) {
       exchange.rights = rights.get();
       exchange.isStillAdmitted =

@@ -1,10 +1,12 @@
 package baton.server.http;
 
-import baton.server.files.PemFiles;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.HttpMetrics;
 import baton.server.http.exchange.MemoryBudget;
+import baton.server.tls.Credentials;
 import baton.server.tls.HandshakeGate;
+import baton.server.tls.TlsFiles;
+import baton.server.tls.WatchedCredentials;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -25,10 +27,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Listens for clients, and gives each a {@link ClientConnection}. */
 public final class HttpServer implements AutoCloseable {
@@ -110,7 +114,7 @@ public final class HttpServer implements AutoCloseable {
   /** Sets up each new channel. */
   static final class Pipeline extends ChannelInitializer<Channel> {
     private final ClientConnection.Shared shared;
-    private final SslContext tls;
+    private final Supplier<SslContext> tls;
 
     Pipeline(
         HttpSettings settings, Backend backend, PrometheusMeterRegistry registry, Executor parsers)
@@ -122,6 +126,7 @@ public final class HttpServer implements AutoCloseable {
           new HttpRouter(settings, backend, budget, new HttpMetrics(registry, budget));
       shared = new ClientConnection.Shared(router, budget, table, parsers, settings.limits());
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
+      WatchedCredentials.addMetricsTo(registry);
       Gauge.builder("baton.http.connections", table::size)
           .description("Open HTTP connections")
           .register(registry);
@@ -136,7 +141,8 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     protected void initChannel(Channel channel) {
-      MeteredTls encryption = tls == null ? null : new MeteredTls(tls.newEngine(channel.alloc()));
+      MeteredTls encryption =
+          tls == null ? null : new MeteredTls(tls.get().newEngine(channel.alloc()));
       ClientConnection connection =
           new ClientConnection(shared, channel, encryption, AcceptTimes.nanosOf(channel));
       if (!shared.table().add(connection)) {
@@ -151,25 +157,23 @@ public final class HttpServer implements AutoCloseable {
       channel.pipeline().addLast(http.decoder(), new HttpResponseEncoder(), http);
     }
 
-    private static SslContext load(HttpSettings.Tls files) throws IOException {
-      try {
-        return SslContextBuilder.forServer(
-                PemFiles.open(files.certificates()), PemFiles.open(files.key()))
-            .protocols("TLSv1.3", "TLSv1.2")
-            .applicationProtocolConfig(
-                new ApplicationProtocolConfig(
-                    ApplicationProtocolConfig.Protocol.ALPN,
-                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                    ApplicationProtocolNames.HTTP_2,
-                    ApplicationProtocolNames.HTTP_1_1))
-            .build();
-      } catch (IllegalArgumentException e) {
-        throw new IOException(
-            "%s must be a PEM certificate, and %s its PKCS #8 key with no password."
-                .formatted(files.certificates(), files.key()),
-            e);
-      }
+    private static Supplier<SslContext> load(HttpSettings.Tls files) throws IOException {
+      return WatchedCredentials.load(
+              new TlsFiles(files.certificates(), files.key(), Optional.empty()))
+          .follow(Pipeline::contextOf);
+    }
+
+    private static SslContext contextOf(Credentials own) throws IOException {
+      return SslContextBuilder.forServer(own.key(), own.chain())
+          .protocols("TLSv1.3", "TLSv1.2")
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  ApplicationProtocolConfig.Protocol.ALPN,
+                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                  ApplicationProtocolNames.HTTP_2,
+                  ApplicationProtocolNames.HTTP_1_1))
+          .build();
     }
   }
 }

@@ -92,7 +92,7 @@ final class BrokerConnections implements AutoCloseable {
         config,
         serversIn(config),
         name,
-        metrics,
+        settings.checksListeners() ? ListenerCheck.addTo(metrics) : metrics,
         name,
         new LogContext(),
         new ApiVersions(),

@@ -79,6 +79,11 @@ public record KafkaSettings(
     return settings;
   }
 
+  /** An operator who has chosen a protocol, even PLAINTEXT, answers for who listens. */
+  boolean checksListeners() {
+    return !overrides.containsKey("security.protocol");
+  }
+
   private Map<String, Object> with(Map<String, Object> particular) {
     Map<String, Object> settings = new HashMap<>(particular);
     settings.put("retry.backoff.ms", 20);
@@ -92,6 +97,12 @@ public record KafkaSettings(
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     overrides.forEach((name, value) -> settings.put(name.toString(), value));
+    if (checksListeners()) {
+      String operators = overrides.getProperty("metric.reporters", "");
+      settings.put(
+          "metric.reporters",
+          ListenerCheck.class.getName() + (operators.isBlank() ? "" : "," + operators));
+    }
     settings.put("bootstrap.servers", String.join(",", addresses.forNewClient()));
     return settings;
   }

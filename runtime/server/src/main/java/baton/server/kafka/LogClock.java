@@ -78,13 +78,13 @@ public final class LogClock {
   }
 
   private List<Long> askLogNodes() {
-    return StatusPorts.askAll(settings, LogClock::ask).values().stream()
-        .flatMap(List::stream)
-        .toList();
+    return StatusPorts.askAll(settings, this::ask).values().stream().flatMap(List::stream).toList();
   }
 
-  private static List<Long> ask(Address port) {
-    return StatusServer.askForTime(port).stream().mapToObj(LogClock::offsetOf).toList();
+  private List<Long> ask(Address port) {
+    return StatusServer.askForTime(port, settings.checksListeners()).stream()
+        .mapToObj(LogClock::offsetOf)
+        .toList();
   }
 
   private static long monotonicMillis() {

@@ -1,21 +1,28 @@
 package baton.server.net;
 
+import java.util.Set;
+import java.util.EnumSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketAddress;
-import java.util.List;
+import java.time.Duration;
 import java.util.OptionalInt;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards a loopback port that asks for no token or certificate. Every user of the host can reach
- * it, but only the one who runs this process, and root, may have its rights.
+ * Guards connections on loopback that have no token or certificate. Every user of the host can call
+ * such a port, or take it while its node is down. So each end trusts the other only if that belongs
+ * to the same user, or to root.
+ *
+ * <p>A system that {@linkplain #canTell cannot tell} trusts all. A node starts there only with a
+ * certificate, or on the operator's word.
  */
 public final class LocalUsers {
   private static final int ROOT = 0;
+  private static final long WARNING_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Null on any other system. */
   private static final SocketOwners OWNERS =
@@ -24,87 +31,100 @@ public final class LocalUsers {
   /** Empty if this system does not name the owners of sockets. */
   private static final OptionalInt SELF = findSelf();
 
+  private static long warnedNanos = System.nanoTime() - WARNING_NANOS;
+
+  /** Whose the other end of a connection is. */
+  public enum Owner {
+    TRUSTED,
+    STRANGER,
+    /** It has been closed, or its addresses were translated on the way. */
+    UNKNOWN
+  }
+
   private LocalUsers() {}
 
-  /**
-   * Whether the connection that this process has accepted is open, and is its own user's or root's.
-   * It is true of all on a system that cannot tell.
-   */
-  public static boolean trusts(SocketAddress client, SocketAddress server) {
-    return trusts(client, server, OptionalInt.empty());
+  /** A server asks this as it starts, so that its first connection need not wait for the linker. */
+  public static boolean canTell() {
+    return SELF.isPresent();
   }
 
-  /** The same, with one more user who may be trusted. */
-  static boolean trusts(SocketAddress client, SocketAddress server, OptionalInt other) {
-    return SELF.isEmpty()
-        || (client instanceof InetSocketAddress from
+  /** Of a connection that this process has accepted. */
+  public static Owner ownerOfCaller(SocketAddress client, SocketAddress server) {
+    return canTell()
+            && client instanceof InetSocketAddress from
             && server instanceof InetSocketAddress to
-            && OWNERS.userOf(from, to).stream()
-                .anyMatch(user -> isTrusted(user) || other.equals(OptionalInt.of(user))));
+        ? ownerThatIs(OWNERS.userOf(from, to))
+        : Owner.UNKNOWN;
+  }
+
+  /** Whether a connection that this process has accepted may go on. */
+  public static boolean trustsCaller(SocketAddress client, SocketAddress server) {
+    return !isGuarded(server) || ownerOfCaller(client, server) == Owner.TRUSTED;
   }
 
   /**
-   * The user who listens at those loopback addresses, of which some may be vacant. Empty if there
-   * are two, since a stranger may have taken the port of a node that is down.
+   * Whether a connection that this process has made may go on. Ask before anything is sent or read.
+   * It logs a warning if it finds a stranger.
    */
-  public static OptionalInt soleListenerAt(List<Address> addresses) {
-    if (SELF.isEmpty() || !addresses.stream().allMatch(Address::isLoopback)) {
-      return OptionalInt.empty();
+  public static boolean trustsCallee(SocketAddress client, SocketAddress server) {
+    if (!isGuarded(server)
+        || !(client instanceof InetSocketAddress from && server instanceof InetSocketAddress to)) {
+      return true;
     }
-    int[] users =
-        addresses.stream().flatMapToInt(at -> listenerAt(at).stream()).distinct().toArray();
-    return users.length == 1 ? OptionalInt.of(users[0]) : OptionalInt.empty();
+    // A connection has no owner until it is accepted, and its listener may be closed after that.
+    Set<Owner> owners = EnumSet.of(ownerThatIs(OWNERS.userOf(to, from)), ownerOfListener(to));
+    if (owners.contains(Owner.STRANGER) && isWarningDue()) {
+      LoggerFactory.getLogger(LocalUsers.class)
+          .warn(
+              "Another user listens at {}:{}, so it is not used. Run nodes and commands as one user, or give them --peer-cert. For a Kafka of your own, set security.protocol in --kafka-config.",
+              to.getHostString(),
+              to.getPort());
+    }
+    return owners.contains(Owner.TRUSTED) && !owners.contains(Owner.STRANGER);
   }
 
-  /** Whether this user or root listens there. It is true of all on a system that cannot tell. */
-  public static boolean trustsListenerAt(Address loopback) {
-    return SELF.isEmpty() || listenerAt(loopback).stream().anyMatch(LocalUsers::isTrusted);
+  /** False unless it is known that this user or root listens there. */
+  public static boolean isOwnListener(InetSocketAddress address) {
+    return isGuarded(address) && ownerOfListener(address) == Owner.TRUSTED;
   }
 
-  private static OptionalInt listenerAt(Address loopback) {
-    InetSocketAddress at = loopback.resolve();
-    return at.isUnresolved()
-        ? OptionalInt.empty()
-        : OWNERS.userOf(at, new InetSocketAddress(at.getAddress(), 0));
+  private static boolean isGuarded(SocketAddress server) {
+    return canTell()
+        && server instanceof InetSocketAddress at
+        && !at.isUnresolved()
+        && at.getAddress().isLoopbackAddress();
   }
 
-  /** Whether it is known to be another user's, and has not just been closed. */
-  public static boolean isOfAnotherUser(SocketAddress client, SocketAddress server) {
-    return SELF.isPresent()
-        && client instanceof InetSocketAddress from
-        && server instanceof InetSocketAddress to
-        && !OWNERS.userOf(from, to).stream().allMatch(LocalUsers::isTrusted);
+  private static Owner ownerOfListener(InetSocketAddress at) {
+    return ownerThatIs(userListeningAt(at));
   }
 
-  private static boolean isTrusted(int user) {
-    return user == ROOT || user == SELF.getAsInt();
+  private static OptionalInt userListeningAt(InetSocketAddress at) {
+    return OWNERS.userOf(at, new InetSocketAddress(at.getAddress(), 0));
+  }
+
+  private static Owner ownerThatIs(OptionalInt user) {
+    if (user.isEmpty()) {
+      return Owner.UNKNOWN;
+    }
+    return user.getAsInt() == ROOT || user.equals(SELF) ? Owner.TRUSTED : Owner.STRANGER;
+  }
+
+  private static synchronized boolean isWarningDue() {
+    boolean isDue = System.nanoTime() - warnedNanos >= WARNING_NANOS;
+    warnedNanos = isDue ? System.nanoTime() : warnedNanos;
+    return isDue;
   }
 
   /** Asks for the owner of a socket of its own, which also shows whether the kernel answers. */
   private static OptionalInt findSelf() {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket own = new ServerSocket(0, 1, loopback)) {
-      OptionalInt self =
-          OWNERS == null
-              ? OptionalInt.empty()
-              : OWNERS.userOf(
-                  new InetSocketAddress(loopback, own.getLocalPort()),
-                  new InetSocketAddress(loopback, 0));
-      if (self.isEmpty()) {
-        LoggerFactory.getLogger(LocalUsers.class)
-            .warn(
-                "This system does not say whose a connection is, so only tokens and certificates keep its other users out");
-      }
-      return self;
+    if (OWNERS == null) {
+      return OptionalInt.empty();
+    }
+    try (ServerSocket own = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return userListeningAt((InetSocketAddress) own.getLocalSocketAddress());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /**
-   * A server calls this as it starts, so that its first connection need not wait for the linker.
-   */
-  public static void prepare() {
-    // Initialising the class does the work.
   }
 }

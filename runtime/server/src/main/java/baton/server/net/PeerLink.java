@@ -155,7 +155,10 @@ final class PeerLink {
   }
 
   private void connected(ChannelFuture attempt) {
-    if (attempt.isSuccess()) {
+    if (attempt.isSuccess() && !transport.trustsCallee(attempt.channel())) {
+      attempt.channel().close();
+      refused(); // The peer cannot be running, since its port is not its own.
+    } else if (attempt.isSuccess()) {
       forgetFailures();
       Channel made = attempt.channel();
       ChannelFuture hello =
@@ -168,14 +171,20 @@ final class PeerLink {
         hello.addListener(
             _ -> transport.loop().schedule(() -> made.close(), WANTED_NANOS, TimeUnit.NANOSECONDS));
       }
-    } else if (channel == null && Sockets.isRefusal(attempt.cause())) {
-      giveUp();
-      transport.listener().refused(peer);
+    } else if (Sockets.isRefusal(attempt.cause())) {
+      refused();
     } else if (channel == null && ++failureCount >= FAILURES_UNTIL_UNREACHABLE) {
       transport.setUnreachable(peer, true);
     }
     transport.loop().schedule(this::call, retryMillis, TimeUnit.MILLISECONDS);
     retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
+  }
+
+  private void refused() {
+    if (channel == null) {
+      giveUp();
+      transport.listener().refused(peer);
+    }
   }
 
   private void adopt(Channel next) {

@@ -68,7 +68,7 @@ public final class PeerTransport {
   /** May be called on any thread. */
   public ChannelFuture listen() {
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
-    LocalUsers.prepare();
+    var _ = LocalUsers.canTell();
     return Sockets.server(loop)
         .childHandler(pipeline(null))
         .bind(identity.address().plusPorts(portOffset).resolve());
@@ -201,14 +201,19 @@ public final class PeerTransport {
 
   private boolean admits(Channel caller) {
     if (identity.tls().isPresent()
-        || !(caller.parent().localAddress() instanceof InetSocketAddress own
-            && own.getAddress().isLoopbackAddress())
-        || LocalUsers.trusts(caller.remoteAddress(), caller.localAddress(), identity.logUser())) {
+        || LocalUsers.trustsCaller(caller.remoteAddress(), caller.parent().localAddress())) {
       return true;
     }
-    if (LocalUsers.isOfAnotherUser(caller.remoteAddress(), caller.localAddress())) {
+    if (LocalUsers.ownerOfCaller(caller.remoteAddress(), caller.localAddress())
+        == LocalUsers.Owner.STRANGER) {
       rejected(caller.remoteAddress(), new SecurityException("another user needs --peer-cert"));
     }
     return false;
+  }
+
+  /** Whether a connection that this worker has just made may be used. */
+  boolean trustsCallee(Channel callee) {
+    return identity.tls().isPresent()
+        || LocalUsers.trustsCallee(callee.localAddress(), callee.remoteAddress());
   }
 }

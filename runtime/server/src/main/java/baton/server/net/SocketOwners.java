@@ -36,6 +36,9 @@ final class SocketOwners {
   private static final int ALL_STATES = -1;
   private static final long NO_COOKIE = -1;
 
+  /** A look-up by this interface finds a socket that is bound to it, or to none. */
+  private static final int LOOPBACK_INTERFACE = 1;
+
   // A request is an nlmsghdr and an inet_diag_req_v2, and an answer an nlmsghdr and an
   // inet_diag_msg.
   private static final int REQUEST_BYTES = 72;
@@ -90,7 +93,7 @@ final class SocketOwners {
         .putChar((char) remote.getPort());
     out.put(Arrays.copyOf(local.getAddress().getAddress(), ADDRESS_BYTES));
     out.put(Arrays.copyOf(remote.getAddress().getAddress(), ADDRESS_BYTES));
-    out.putInt(0).putLong(NO_COOKIE);
+    out.order(ByteOrder.nativeOrder()).putInt(LOOPBACK_INTERFACE).putLong(NO_COOKIE);
   }
 
   @SuppressWarnings("restricted")

@@ -1,2 +1,5 @@
-/** Bounds the time that strangers can make a network thread spend on TLS handshakes. */
+/**
+ * Reads, checks and renews certificates, and bounds the time that strangers can make a network
+ * thread spend on TLS handshakes.
+ */
 package baton.server.tls;

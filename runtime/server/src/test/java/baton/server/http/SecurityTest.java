@@ -147,6 +147,7 @@ class SecurityTest extends ServerFixture {
     assertThatThrownBy(() -> start(Tokens.NONE, Optional.of(swapped), limits))
         .hasMessageContaining("must be a PEM certificate");
     start(Tokens.NONE, Optional.of(identity.files()), limits);
+    assertThat(registry.scrape()).contains("baton_certificate_renewal_seconds{file=");
 
     assertThatThrownBy(() -> connect().ask(post(SAY, "[\"a\"]"))).isInstanceOf(Exception.class);
     assertThat(backend.submitted).hasValue(0);

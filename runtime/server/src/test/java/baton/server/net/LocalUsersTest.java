@@ -77,7 +77,24 @@ class LocalUsersTest {
     }
   }
 
+  @Test
+  void itsOwnUsersListenerIsTrustedBeforeAndAfterItAccepts() throws IOException {
+    try (Socket client = new Socket(host, server.getLocalPort())) {
+      assertThat(trustsCallee(client)).isTrue();
+      try (Socket _ = server.accept()) {
+        server.close();
+        assertThat(trustsCallee(client)).isTrue();
+      }
+      assertThat(trustsCallee(client)).as("once nobody answers for it").isFalse();
+    }
+  }
+
+  private static boolean trustsCallee(Socket client) {
+    return LocalUsers.trustsCallee(client.getLocalSocketAddress(), client.getRemoteSocketAddress());
+  }
+
   private static boolean trusts(Socket accepted) {
-    return LocalUsers.trusts(accepted.getRemoteSocketAddress(), accepted.getLocalSocketAddress());
+    return LocalUsers.trustsCaller(
+        accepted.getRemoteSocketAddress(), accepted.getLocalSocketAddress());
   }
 }

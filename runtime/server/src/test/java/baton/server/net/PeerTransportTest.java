@@ -3,6 +3,7 @@ package baton.server.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.tls.Certificates;
 import baton.server.tls.HandshakeFlood;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

@@ -15,6 +15,7 @@ import baton.command.UsageException;
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
 import baton.server.net.Address;
+import baton.server.net.LocalUsers;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -332,10 +333,13 @@ final class KeptSettings {
     return worker.withArguments(arguments);
   }
 
-  /** Whoever can reach the log can read it and join, so tokens are worth nothing without this. */
-  void protectLogIfThereAreTokens() throws IOException, InterruptedException {
+  /**
+   * Whoever can reach the log can read it and join. So it gets a certificate if there are tokens,
+   * which are worth nothing without, or if nothing else keeps the host's other users out.
+   */
+  void protectLogIfNeeded() throws IOException, InterruptedException {
     boolean hasTokens = values.keySet().stream().anyMatch(flag -> flag.endsWith("-token-file"));
-    if (hasTokens && peerFlags().isEmpty()) {
+    if ((hasTokens || !LocalUsers.canTell()) && peerFlags().isEmpty()) {
       Path certificate = secrets().resolve("peer.pem");
       Path key = secrets().resolve("peer.key");
       if (!Files.exists(key)) {

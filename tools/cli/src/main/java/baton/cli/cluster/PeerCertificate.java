@@ -2,6 +2,7 @@ package baton.cli.cluster;
 
 import baton.command.UsageException;
 import baton.server.files.DurableFiles;
+import baton.server.tls.PemFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,7 +10,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 
 /** A self-signed certificate that the nodes of one host share, and that is its own authority. */
@@ -38,8 +38,8 @@ final class PeerCertificate {
         throw new UsageException("Cannot make a certificate for the nodes: " + output.strip());
       }
       KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-      write(certificate, "CERTIFICATE", store.getCertificate("peer").getEncoded());
-      write(key, "PRIVATE KEY", store.getKey("peer", PASSWORD.toCharArray()).getEncoded());
+      write(certificate, PemFiles.CERTIFICATE, store.getCertificate("peer").getEncoded());
+      write(key, PemFiles.PRIVATE_KEY, store.getKey("peer", PASSWORD.toCharArray()).getEncoded());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("keytool made a key store that its JDK cannot read", e);
     } finally {
@@ -49,8 +49,6 @@ final class PeerCertificate {
   }
 
   private static void write(Path file, String label, byte[] der) throws IOException {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-    DurableFiles.replace(
-        file, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+    DurableFiles.replace(file, PemFiles.text(label, der));
   }
 }

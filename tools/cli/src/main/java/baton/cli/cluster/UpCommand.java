@@ -237,7 +237,7 @@ final class UpCommand implements Callable<Integer> {
         settings.remoteLog().map(all -> all.stream().map(Address::parse).toList()).orElse(null);
     if (new Address(host, port).isLoopback()) {
       if (remoteLog == null) {
-        settings.protectLogIfThereAreTokens();
+        settings.protectLogIfNeeded();
       }
     } else if (!open && settings.peerFlags().isEmpty()) {
       throw new UsageException(

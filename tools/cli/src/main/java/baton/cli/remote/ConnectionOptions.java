@@ -4,9 +4,13 @@ import baton.cli.cluster.ClusterFolder;
 import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.server.tls.PemFiles;
+import baton.server.tls.Validity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -65,6 +69,14 @@ final class ConnectionOptions {
     }
     List<String> tokens = TokenFiles.read(fileOfToken, tokenVariable);
     settings = tokens.isEmpty() ? settings : settings.withToken(tokens.getFirst());
-    return trusted == null ? settings : settings.withTrusted(trusted);
+    if (trusted == null) {
+      return settings;
+    }
+    if (Files.isRegularFile(trusted)) { // A pipe can be read only once.
+      Validity.ofAuthorities(trusted, PemFiles.certificates(trusted))
+          .warningAt(Instant.now())
+          .ifPresent(warning -> System.err.println("baton: " + warning));
+    }
+    return settings.withTrusted(trusted);
   }
 }

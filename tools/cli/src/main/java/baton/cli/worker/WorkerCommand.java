@@ -5,6 +5,7 @@ import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
 import baton.command.Launcher;
+import baton.command.PeerFiles;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
@@ -23,7 +24,6 @@ import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
 import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
-import baton.server.net.LocalUsers;
 import baton.server.net.PeerIdentity;
 import baton.server.net.PeerTls;
 import baton.server.worker.MappedCrashMarkers;
@@ -155,9 +155,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       String clusterKey = Topic.await(kafka);
-      // The log has answered, so its real user is among those who listen.
-      PeerIdentity identity =
-          new PeerIdentity(address, clusterKey, tls, LocalUsers.soleListenerAt(logNodes));
+      PeerIdentity identity = new PeerIdentity(address, clusterKey, tls);
       LogClock logClock = LogClock.read(kafka);
       times.ended("waiting for the log");
       Thread.ofPlatform().name("connect").daemon().start(log::warmUp);
@@ -196,6 +194,8 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     if (tls.isEmpty() && !http.isOpen && !address.isLoopback()) {
       throw new UsageException(
           address + " can be reached from other hosts; give --peer-cert, or --open to go without.");
+    } else if (tls.isEmpty() && !http.isOpen) {
+      PeerFiles.requireNoneNeededOnLoopback();
     }
     return tls;
   }

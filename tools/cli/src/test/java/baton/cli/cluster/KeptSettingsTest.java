@@ -345,11 +345,11 @@ class KeptSettingsTest {
   @Test
   void tokensBringACertificateForTheLog() throws Exception {
     KeptSettings open = up(null, Map.of());
-    open.protectLogIfThereAreTokens();
+    open.protectLogIfNeeded();
     assertThat(open.peerFlags()).isEmpty();
 
     KeptSettings guarded = up(null, Map.of("BATON_CALL_TOKEN", "t"));
-    guarded.protectLogIfThereAreTokens();
+    guarded.protectLogIfNeeded();
     List<String> flags = guarded.peerFlags();
     assertThat(PeerTls.load(Path.of(flags.get(3)), Path.of(flags.get(5)), Path.of(flags.get(1))))
         .isNotNull();

@@ -64,7 +64,7 @@ class OperatingTest {
           call Bank.open --url localhost:80                     | is not a URL like
           call Bank.open --url URL --token-file ~/none          | Cannot read the token file
           call Bank.open --url URL --token-file ~/empty         | There is no token
-          call Bank.open --url URL --ca ~/wrong                 | is not a PEM certificate
+          call Bank.open --url URL --ca ~/wrong                 | must be a PEM certificate
           call Bank.open --dir ~                                | cluster.json does not exist
           call Bank.open --url http://127.0.0.1:1 --timeout 1   | cannot connect
           inspect Account/bob --url URL --token-file ~/call     | needs an admin token

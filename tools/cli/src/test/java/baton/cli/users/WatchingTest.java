@@ -93,13 +93,13 @@ class WatchingTest {
         .allMatch(line -> line.contains("{status="));
   }
 
-  /** There are no log nodes under baton dev. */
+  /** There are no log nodes under baton dev, and this one has no certificate. */
   @Test
   void exportsWhatTheAlertsUse() throws Exception {
     String rules = Files.readString(Terminal.HOME.resolve("deploy/alerts.yaml"));
     String scraped = bank.get("/metrics");
     assertThat(
-            Pattern.compile("baton_(?!log_node)\\w+")
+            Pattern.compile("baton_(?!log_node|certificate)\\w+")
                 .matcher(rules)
                 .results()
                 .map(MatchResult::group))

@@ -59,8 +59,32 @@ public record NodeStatus(
         clusterId, position, election, false, voting, serving, health, holdings, pledge, quorum);
   }
 
+  /**
+   * What a node with a certificate tells a caller that has shown none: whether it runs, and enough
+   * of its pledge for a peer to see when to ask over TLS. It has no ID, address or position.
+   */
+  NodeStatus forAnyone() {
+    return new NodeStatus(
+        "",
+        RaftPosition.NONE,
+        Election.WITHHELD,
+        running,
+        voting,
+        serving,
+        LogNodeHealth.ABSENT,
+        Holdings.NONE,
+        pledge,
+        QuorumView.UNKNOWN);
+  }
+
+  /** False of what is {@linkplain #forAnyone for anyone}, which must not pass for an empty disk. */
+  public boolean isWhole() {
+    return !election.equals(Election.WITHHELD);
+  }
+
   /** The latest that the node knows of. The leader is -1 if it knows of none. */
   public record Election(int epoch, int leader) {
     public static final Election NONE = new Election(0, -1);
+    private static final Election WITHHELD = new Election(-1, -1);
   }
 }

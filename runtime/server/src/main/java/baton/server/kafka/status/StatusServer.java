@@ -25,12 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A small read-only server that gives a log node's {@link NodeStatus} to whoever connects, and its
- * client. It answers whether or not Kafka runs, since starting nodes need each other's status
- * before they may start Kafka.
+ * A small read-only server that gives a log node's {@link NodeStatus}, and its client. It answers
+ * whether or not Kafka runs, since starting nodes need each other's status before they may start
+ * Kafka.
  *
- * <p>With the peers' certificates, a caller may then begin a TLS handshake, and gets the status a
- * second time. That one comes from a log node, and not from whoever has taken its port.
+ * <p>It is guarded like Kafka's ports. Without the peers' certificates, both ends of a connection
+ * on loopback must pass {@link LocalUsers}. With them, a caller first gets only what is {@linkplain
+ * NodeStatus#forAnyone for anyone}. It may then begin a TLS handshake, and gets the whole status.
+ * That one comes from a log node, and not from whoever has taken its port.
  *
  * <p>A caller that sends a {@link PeerRequest} as it connects gets its answer after the first
  * status, and with certificates both go only over TLS. A batch does not name its stream, so whoever
@@ -73,7 +75,7 @@ public final class StatusServer {
 
   public static void serve(Address address, Optional<PeerTls> tls, Source source, Requests requests)
       throws IOException {
-    LocalUsers.prepare();
+    var _ = LocalUsers.canTell();
     ServerSocket server = new ServerSocket();
     server.setReuseAddress(true);
     server.bind(address.resolve());
@@ -85,7 +87,10 @@ public final class StatusServer {
 
   /** Whether the log node that workers know by this address is ready for them. */
   public static boolean isServing(Address node) {
-    return ask(LogNodePorts.status(node)).filter(NodeStatus::serving).isPresent();
+    return ask(
+            LogNodePorts.status(node), /* checksListener= */ false, TIMEOUT_MILLIS, TIMEOUT_MILLIS)
+        .filter(NodeStatus::serving)
+        .isPresent();
   }
 
   /** Empty if the node is down or cannot be reached. */
@@ -98,8 +103,19 @@ public final class StatusServer {
   }
 
   public static Optional<NodeStatus> ask(Address address, int connectMillis, int readMillis) {
+    return ask(address, /* checksListener= */ true, connectMillis, readMillis);
+  }
+
+  /**
+   * Without a handshake.
+   *
+   * @param checksListener false among nodes with certificates, which may run as different users
+   */
+  public static Optional<NodeStatus> ask(
+      Address address, boolean checksListener, int connectMillis, int readMillis) {
     try (Socket socket = new Socket()) {
       socket.connect(address.resolve(), connectMillis);
+      checkListener(socket, checksListener);
       socket.setSoTimeout(readMillis);
       return Optional.of(StatusCodec.read(new BufferedInputStream(socket.getInputStream())));
     } catch (IOException unreachable) {
@@ -108,24 +124,25 @@ public final class StatusServer {
   }
 
   /** Empty if the node is down or cannot be reached, or is no log node of Baton's. */
-  public static OptionalLong askForTime(Address address) {
-    return askForNumber(address, TIME_REQUEST);
+  public static OptionalLong askForTime(Address address, boolean checksListener) {
+    return askForNumber(address, TIME_REQUEST, checksListener);
   }
 
   /** The number of a node's {@code damaged-*} files. Empty also if it runs 0.3.0. */
-  public static OptionalLong askForSetAsideCount(Address address) {
+  public static OptionalLong askForSetAsideCount(Address address, boolean checksListener) {
     // With certificates, 0.3.0 takes the request for a handshake. Its alert is no count.
-    return askForNumber(address, SET_ASIDE_REQUEST).stream()
+    return askForNumber(address, SET_ASIDE_REQUEST, checksListener).stream()
         .filter(count -> count == (int) count)
         .findFirst();
   }
 
-  private static OptionalLong askForNumber(Address address, int request) {
+  private static OptionalLong askForNumber(Address address, int request, boolean checksListener) {
     for (int attempt = 0; attempt < NUMBER_ATTEMPTS; attempt++) {
       try (Socket socket = new Socket()) {
         socket.setTcpNoDelay(true);
         socket.connect(address.resolve(), TIMEOUT_MILLIS);
         socket.getOutputStream().write(request);
+        checkListener(socket, checksListener);
         socket.setSoTimeout(TIMEOUT_MILLIS);
         DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         var _ = StatusCodec.read(in);
@@ -177,6 +194,7 @@ public final class StatusServer {
       socket.setTcpNoDelay(true);
       socket.connect(address.resolve(), timeoutMillis);
       socket.getOutputStream().write(encoded, 0, tls.isEmpty() ? encoded.length : 1);
+      checkListener(socket, tls.isEmpty()); // The request cannot wait for it, and is no secret.
       socket.setSoTimeout(timeoutMillis);
       InputStream plain = new BufferedInputStream(socket.getInputStream());
       var _ = StatusCodec.read(plain);
@@ -191,6 +209,14 @@ public final class StatusServer {
     }
   }
 
+  private static void checkListener(Socket socket, boolean isWanted) throws IOException {
+    if (isWanted
+        && !LocalUsers.trustsCallee(
+            socket.getLocalSocketAddress(), socket.getRemoteSocketAddress())) {
+      throw new IOException("the port is another user's, or has been closed");
+    }
+  }
+
   private static void answerAll(
       ServerSocket server, Optional<PeerTls> tls, Source source, Requests requests) {
     // The oldest makes way, so that strangers who only hold connections keep no peer out.
@@ -198,7 +224,7 @@ public final class StatusServer {
     while (!server.isClosed()) {
       try {
         Socket socket = server.accept();
-        Optional<byte[]> status = answer(socket, source);
+        Optional<byte[]> status = answer(socket, tls, source);
         if (status.isEmpty() || (tls.isEmpty() && socket.getInputStream().available() == 0)) {
           socket.close();
           continue;
@@ -215,11 +241,20 @@ public final class StatusServer {
     }
   }
 
-  private static Optional<byte[]> answer(Socket socket, Source source) {
+  /** Sends the first status, and returns the whole one. Empty if the caller gets nothing. */
+  private static Optional<byte[]> answer(Socket socket, Optional<PeerTls> tls, Source source) {
+    if (tls.isEmpty()
+        && !LocalUsers.trustsCaller(
+            socket.getRemoteSocketAddress(), socket.getLocalSocketAddress())) {
+      return Optional.empty();
+    }
     try {
-      byte[] status = StatusCodec.encode(source.status());
-      socket.getOutputStream().write(status);
-      return Optional.of(status);
+      NodeStatus status = source.status();
+      byte[] whole = StatusCodec.encode(status);
+      socket
+          .getOutputStream()
+          .write(tls.isEmpty() ? whole : StatusCodec.encode(status.forAnyone()));
+      return Optional.of(whole);
     } catch (IOException | RuntimeException failure) {
       LOG.debug("No status given; the other node will ask again", failure);
       return Optional.empty();
@@ -232,12 +267,6 @@ public final class StatusServer {
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
       if (first == BatchRequest.FIRST_BYTE || first == AddressChange.FIRST_BYTE) {
-        if (tls.isEmpty()
-            && socket.getLocalAddress().isLoopbackAddress()
-            && !LocalUsers.trusts(
-                socket.getRemoteSocketAddress(), socket.getLocalSocketAddress())) {
-          throw new IOException("the caller is another user, or has hung up");
-        }
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
           PeerRequest request =
               first == BatchRequest.FIRST_BYTE

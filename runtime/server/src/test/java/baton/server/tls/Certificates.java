@@ -1,4 +1,4 @@
-package baton.server.net;
+package baton.server.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,14 +11,19 @@ import java.util.Base64;
 import java.util.List;
 
 /** PEM files made with the JDK's keytool. */
-record Certificates(Path certificate, Path key) {
+public record Certificates(Path certificate, Path key) {
   private static final String PASSWORD = "password";
 
-  static Certificates selfSigned(Path folder, String name) throws Exception {
+  public static Certificates selfSigned(Path folder, String name) throws Exception {
+    return selfSigned(folder, name, "-keyalg EC");
+  }
+
+  static Certificates selfSigned(Path folder, String name, String flags) throws Exception {
     Path file = folder.resolve(name + ".p12");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", name, "-dname", "CN=" + name));
+    command.addAll(List.of("-genkeypair", "-alias", name, "-dname", "CN=" + name));
+    command.addAll(List.of(flags.split(" ")));
     command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
