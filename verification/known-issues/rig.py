@@ -18,6 +18,7 @@ from typing import Any, Callable, Optional, Sequence, TypeVar
 from harness.cluster import Cluster, Sizes
 from harness.host import BATON
 from harness.node import Node
+from harness.secret import authorization
 
 T = TypeVar("T")
 Json = Any
@@ -111,11 +112,12 @@ def connect(url: str, seconds: float = PATIENCE_SECONDS) -> http.client.HTTPConn
 
 
 def send(url: str, path: str, body: Json = None, id: str = "", seconds: float = 40) -> tuple[int, str]:
-    """One try. The status is 0 if none came. A body of bytes is sent as it is."""
+    """One try. The status is 0 if none came. A body of bytes is sent as it is, and a change with the worker's secret."""
     data = body if body is None or isinstance(body, bytes) else json.dumps(body, ensure_ascii=False).encode()
+    headers = authorization(url, seconds) if data is not None and path.startswith("/v1/admin/") else {}
     with closing(connect(url, seconds)) as connection:
         try:
-            connection.request("GET" if data is None else "POST", path, data, {"Idempotency-Key": id} if id else {})
+            connection.request("GET" if data is None else "POST", path, data, headers | ({"Idempotency-Key": id} if id else {}))
             response = connection.getresponse()
             return response.status, response.read().decode(errors="replace")
         except (OSError, http.client.HTTPException) as trouble:

@@ -2,7 +2,9 @@
 import ctypes
 import errno
 import functools
+import json
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -10,13 +12,16 @@ import struct
 import subprocess
 import uuid
 from contextlib import suppress
+from pathlib import Path
+from urllib.parse import urlsplit
 
 from harness.host import HOME
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
-from rig import COUNTER, Client, Site, app, background, baton, begin, connect, wait, write
+from rig import COUNTER, Client, Site, app, attempt, background, baton, begin, connect, jar, response, wait, write
 from toolchains import java_home
 
 NOBODY = 65534
+VERSION = "@Workflow(readOnly = true) public static int version() { return %d; }"
 # Version 1 of Kafka's Metadata request, with no client's name, for all topics.
 LIST_TOPICS = struct.pack(">ihhihi", 14, 3, 1, 0, -1, -1)
 
@@ -132,7 +137,11 @@ def test_a_worker_of_root_does_not_run_the_code_in_an_ordinary_users_log(control
     subprocess.run(["chown", "-R", str(NOBODY), "."], check=True)
     last = site.workers.pop()
     site.urls.pop()
-    site.up()
+    site.start(site.logs)
+    assert wait(lambda: all(map(site.serves, site.logs)))
+    site.workers[0].found_cluster()
+    site.workers[0].start()
+    site.await_workers(240)
     last.start()
     has_joined = functools.partial(site.serves, last)
     assert wait(lambda: has_joined() or "Another user listens" in last.since_start()), last.last_words()
@@ -162,9 +171,10 @@ def test_a_node_needs_a_certificate_where_the_system_names_no_owner(control):
 
 
 def certify(authority, name):
-    for subject, more in (authority, []), (name, ["-CA", authority + ".pem", "-CAkey", authority + ".key", "-addext", "subjectAltName=IP:127.0.0.1"]):
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "400", "-subj",
-                        "/CN=" + uuid.uuid4().hex, "-keyout", subject + ".key", "-out", subject + ".pem", *more], check=True, capture_output=True)
+    signed = f"-CA {authority}.pem -CAkey {authority}.key -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    for subject, more in (authority, ""), (name, signed):
+        subprocess.run(f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 400 -subj /CN={uuid.uuid4().hex}"
+                       f" -keyout {subject}.key -out {subject}.pem {more}".split(), check=True, capture_output=True)
 
 
 @not_in_ci(NEEDS_KAFKA)
@@ -203,7 +213,71 @@ def test_a_worker_serves_its_renewed_certificate_to_new_clients(control):
     promise(wait(is_trusted, 60), "it still shows the old certificate")
 
 
-@known_issue("open-page")
+def relay_to(url):
+    """A proxy of root's that passes bytes on, and so adds no header. Returns its URL."""
+    def pump(source, sink):
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve():
+        while True:
+            client, worker = listener.accept()[0], socket.create_connection(("127.0.0.1", urlsplit(url).port))
+            background(pump, client, worker)
+            background(pump, worker, client)
+    listener = listen_as(0, ("127.0.0.1", 0))
+    background(serve)
+    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def status_for_nobody(url, *flags, body=None):
+    return subprocess.run(["curl", "-qsS", "--noproxy", "*", "-o", os.devnull, "-w", "%{http_code}", *flags, url], input=body, user=NOBODY,
+                          group=NOBODY, extra_groups=[], cwd="/", check=True, stdout=subprocess.PIPE).stdout.decode()
+
+
+def test_another_user_cannot_deploy_through_the_owners_proxy_and_the_owner_can(control):
+    site = Site(app(VERSION % 1)).up()
+    url = site.url if control else relay_to(site.url)
+    status = status_for_nobody(url + "/v1/admin/deploy?replaces=any", "--data-binary", "@-", body=Path(jar(VERSION % 2)).read_bytes())
+    promise(site.call("Shop/version") == 1, f"the deploy of the user nobody got {status}")
+    promise(Client(url).deploy(jar(VERSION % 3)) and site.call("Shop/version") == 3, "the worker's own user cannot deploy")
+
+
+@known_issue("own-proxy")
+def test_another_user_cannot_read_through_the_owners_proxy(control):
+    site = Site(app(COUNTER)).up()
+    status = status_for_nobody((site.url if control else relay_to(site.url)) + "/v1/admin/status")
+    promise(status != "200", "the user nobody is given the worker's status")
+
+
+def test_a_command_gives_a_stranger_nothing_that_a_worker_takes(control):
+    """The stranger answers as the worker would, and so names the file of its secret."""
+    site, heard = Site(app(COUNTER)).up(), []
+    refusal = response(401, json.dumps({"tokenFile": f"{site.workers[0].data}/baton-admin-token"}))
+
+    def pose():
+        while True:
+            with listener.accept()[0] as caller:
+                heard.extend(re.findall(r"Bearer \w+", caller.recv(1 << 16).decode()))
+                caller.sendall(refusal)
+    listener = listen_as(0 if control else NOBODY, ("127.0.0.1", 8080))
+    background(pose)
+    assert not attempt("raise-version")[0] and heard
+    connection = connect(site.url)
+    connection.request("POST", "/v1/admin/raise-version", headers={"Authorization": heard[0]})
+    promise((connection.getresponse().status != 401) == control, "the stranger can now administer the worker")
+
+
+def test_commands_find_the_secret_where_the_system_names_no_owner(control):
+    if not control:
+        hide_socket_owners()
+    site = Site(app(VERSION % 1)).up()
+    promise(status_for_nobody(site.url + "/v1/admin/status") in ("401", "403"), "the user nobody is given the worker's status")
+    promise(attempt("status", "--url", site.url)[0], "the worker's own user gets no status")
+    promise(site.deploy(jar(VERSION % 2)) and site.call("Shop/version") == 2, "the worker's own user cannot deploy")
+
+
 def test_a_page_that_changes_its_user_agent_cannot_read_a_reply(control):
     site = Site(app(COUNTER), "--open").up()
     site.call("Shop/next", id="known")

@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 from urllib.parse import urlencode
 
-from marks import known_issue, not_in_ci, promise
-from rig import IMPORTS, Client, Site, app, baton, connect, jar, wait, write
+from marks import not_in_ci, promise
+from rig import IMPORTS, Client, Site, app, baton, connect, jar, send, wait, write
 from toolchains import CLASS_PATH, jdk
 
 UNRELATED = "@Workflow public static void ping() {}"
@@ -184,7 +184,8 @@ def test_a_read_that_writes_still_aborts_after_an_unrelated_deploy(control):
 def begin_deploy(worker, file):
     """Sends the whole request, and leaves the response unread."""
     connection = connect(worker.url)
-    connection.request("POST", "/v1/admin/deploy", Path(file).read_bytes())
+    secret = (worker.data / "baton-admin-token").read_text().strip()
+    connection.request("POST", "/v1/admin/deploy?replaces=any", Path(file).read_bytes(), {"Authorization": "Bearer " + secret})
     return connection
 
 
@@ -232,24 +233,20 @@ def test_an_abandoned_deploy_does_not_replace_a_later_one(control):
         promise(not wait(lambda: Client(other.url).call("Shop/version") != 3, 12), "the cluster left version 3 by itself")
 
 
-@known_issue("late-deploy")
 def test_a_deploy_that_a_proxy_delays_does_not_replace_a_later_one(control):
     first, second, third = (jar(VERSION % number) for number in (1, 2, 3))
     site = Site(first).up()
-    delayed = connect(site.url)
-    delayed.request("POST", "/v1/admin/deploy?preview", Path(second).read_bytes())
-    query = "?" + urlencode({"replaces": json.load(delayed.getresponse())["replaces"]})
-    deploy(site, third)
+    _, preview = send(site.url, "/v1/admin/deploy?preview", Path(second).read_bytes())
+    query = "?" + urlencode({"replaces": json.loads(preview)["replaces"]})
+    deploy(site.workers[0], third)
     assert site.call("Shop/version") == 3
-    delayed = connect(site.url)
-    delayed.request("POST", "/v1/admin/deploy" + (query if control else ""), Path(second).read_bytes())
-    assert delayed.getresponse().status in (200, 409)
+    assert send(site.url, "/v1/admin/deploy" + (query if control else ""), Path(second).read_bytes())[0] in (200, 400, 409)
     promise(site.call("Shop/version") == 3, "a deploy from before version 3 has replaced it")
 
 
 def test_another_user_of_the_host_cannot_deploy(control):
     site = Site(app(VERSION % 1), *(["--admin-token-file", write("admin", secrets.token_hex(32))] if control else [])).up()
-    subprocess.run(["curl", "-qsS", "--noproxy", "*", "--data-binary", "@-", site.url + "/v1/admin/deploy"],
+    subprocess.run(["curl", "-qsS", "--noproxy", "*", "--data-binary", "@-", site.url + "/v1/admin/deploy?replaces=any"],
                    input=Path(jar(VERSION % 2)).read_bytes(), user=65534, group=65534, extra_groups=[], cwd="/", check=True,
                    stdout=subprocess.PIPE)
     promise(site.call("Shop/version") == 1, "root's worker runs the code that the user nobody sent")

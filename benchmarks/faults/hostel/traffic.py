@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
+from harness.secret import authorization
 from pending.client import call
 
 Json = dict[str, Any]
@@ -84,11 +85,14 @@ class Client:
         self.record, self.urls = record, urls
 
     def exchange(self, path: str, body: str | None, request_id: str = "") -> tuple[int, Any]:
-        connection = http.client.HTTPConnection(random.choice(self.urls).removeprefix("http://"), timeout=5)
+        url = random.choice(self.urls)
+        headers = ({"Idempotency-Key": request_id} if request_id else {}) | (authorization(url) if "/admin/" in path else {})
+        connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=5)
         try:
-            connection.request("GET" if body is None else "POST", path, body, {"Idempotency-Key": request_id} if request_id else {})
+            connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
-            return response.status, json.load(response)
+            # A worker that restarts has a new secret.
+            return (503, None) if response.status == 401 else (response.status, json.load(response))
         except NO_ANSWER:
             return 503, None
         finally:

@@ -127,7 +127,8 @@ class Holds(Application):
 
     def begin(self, cluster, cleanup):
         server = subprocess.Popen([HOME / "examples/kestrel/payments/server.py", f"--port={self.payments_port}",
-                                   f"--secret-file={self.secret}", f"--baton={cluster.urls[0]}", "--trouble=0.2"])
+                                   f"--secret-file={self.secret}", f"--baton={cluster.urls[0]}", "--trouble=0.2",
+                                   f"--token-file={cluster.workers[0].data}/baton-admin-token"])
         cleanup.callback(server.kill)
         self.sell(cluster.urls, cleanup)
 

@@ -22,6 +22,7 @@ from typing import Any
 from harness import faults
 from harness.cluster import Cluster, compiled, sized_like_cluster_up
 from harness.host import BATON, HOME, run, say
+from harness.secret import authorization
 from harness.trial import attempt, verdict
 from pending.client import Client, call, get, have_committed
 from pending.holds import Recorder
@@ -109,9 +110,10 @@ class Trial:
     def cancel(self, number: int, force: bool) -> None:
         request, sent, status = call("Permit.$cancel", force, key=str(number)), time.monotonic_ns(), 0
         path = f"/v1/admin/runs/Permit/{number}/cancel{'?force' if force else ''}"
-        while status in (0, 503):
-            status, text = self.cluster.ask(random.choice(self.cluster.workers), path,
-                                            body=b"", headers={"Idempotency-Key": request["id"]}, seconds=10)
+        while status in (0, 401, 503):  # A worker that restarts has a new secret.
+            worker = random.choice(self.cluster.workers)
+            headers = {"Idempotency-Key": request["id"]} | authorization(worker.url)
+            status, text = self.cluster.ask(worker, path, body=b"", headers=headers, seconds=10)
             time.sleep(0 if status == 200 else 0.1)
         self.client.record(request, sent, json.loads(text))
         self.cluster.expect(json.loads(text).get("result") is True, f"cancelling {number} gave {text}")

@@ -7,6 +7,7 @@ import time
 from urllib.parse import urlsplit
 
 from harness.host import BATON
+from harness.secret import authorization
 
 from . import editions
 from .traffic import SHAPES, Traffic
@@ -115,7 +116,9 @@ class Client:
             jar, sent = (self.flags.dir / f"edition-{edition}.jar").read_bytes(), time.monotonic_ns()
             http = 0
             while http != 200 and time.monotonic_ns() - sent < TIMEOUT_SECONDS * 1e9:
-                http, body = await exchange(self.rng.choice(self.flags.urls), "POST", "/v1/admin/deploy", jar, "", 40)
+                url = self.rng.choice(self.flags.urls)
+                header = "".join(f"{name}: {value}\r\n" for name, value in (await asyncio.to_thread(authorization, url)).items())
+                http, body = await exchange(url, "POST", "/v1/admin/deploy?replaces=any", jar, header, 40)
                 self.note(deploy=edition, sent=sent, received=time.monotonic_ns(), http=http, body=body)
                 await asyncio.sleep(0.3)
 

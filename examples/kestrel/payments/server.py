@@ -14,6 +14,7 @@ import contextlib
 import hmac
 import json
 import os
+import pathlib
 import random
 import threading
 import time
@@ -103,7 +104,7 @@ def answer_by_admin_route(event, answer):
     with contextlib.suppress(OSError):
         url = f"{options.baton}/v1/admin/effects/{class_name}/{urllib.parse.quote(key, safe='')}/{event['id']}"
         headers = {"Content-Type": "application/json"}
-        if token := os.environ.get("BATON_ADMIN_TOKEN"):
+        if token := pathlib.Path(options.token_file).read_text().strip() if options.token_file else os.environ.get("BATON_ADMIN_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         urllib.request.urlopen(urllib.request.Request(url, answer, headers), timeout=5).close()
 
@@ -115,6 +116,7 @@ parser.add_argument("--trouble", type=float, default=0.3, help="the share of del
 parser.add_argument("--slow-seconds", type=float, default=5)
 parser.add_argument("--secret-file", help="refuse what is not signed with the secret in it")
 parser.add_argument("--baton", help="the URL of a worker, to which some answers are also posted directly, with BATON_ADMIN_TOKEN")
+parser.add_argument("--token-file", help="holds that token instead, as a worker's baton-admin-token does")
 options = parser.parse_args()
 secret = None
 if options.secret_file:

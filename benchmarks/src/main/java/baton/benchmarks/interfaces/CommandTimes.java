@@ -10,6 +10,7 @@ import baton.benchmarks.cluster.LocalCluster;
 import baton.benchmarks.cluster.NodeProcess;
 import baton.benchmarks.compiler.EditedSources;
 import baton.benchmarks.compiler.RenamedCopies;
+import baton.server.http.AdminSecret;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -78,7 +79,8 @@ final class CommandTimes {
       clients.typeScript(url, scratch);
       calls();
       data();
-      try (RouteTimes routes = new RouteTimes(model, url, table)) {
+      String token = AdminSecret.read(folder.resolve("worker-0/" + AdminSecret.FILE_NAME)).token();
+      try (RouteTimes routes = new RouteTimes(model, url, token, table)) {
         routes.calls();
         routes.descriptions();
         routes.aborts();

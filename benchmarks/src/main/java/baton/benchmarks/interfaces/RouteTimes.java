@@ -22,11 +22,13 @@ final class RouteTimes implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final LibraryModel model;
   private final URI url;
+  private final String adminToken;
   private final TimeTable.Section times;
 
-  RouteTimes(LibraryModel model, URI url, TimeTable table) {
+  RouteTimes(LibraryModel model, URI url, String adminToken, TimeTable table) {
     this.model = model;
     this.url = url;
+    this.adminToken = adminToken;
     this.times = table.section("routes");
   }
 
@@ -120,8 +122,11 @@ final class RouteTimes implements AutoCloseable {
   }
 
   private JsonNode post(String path, String body) throws IOException, InterruptedException {
-    HttpRequest request = request(path).POST(BodyPublishers.ofString(body)).build();
-    return JSON.readTree(http.send(request, BodyHandlers.ofString()).body());
+    HttpRequest.Builder request = request(path).POST(BodyPublishers.ofString(body));
+    if (path.startsWith("/v1/admin/")) {
+      request.header("Authorization", "Bearer " + adminToken);
+    }
+    return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());
   }
 
   private JsonNode firstEvent(String path) throws IOException, InterruptedException {

@@ -31,14 +31,11 @@ class HandWrittenFilesTest {
 
   @Test
   void tokensAreReadAsEditorsSaveThem() throws IOException {
-    String text = MARK + "#production\r\n\r\n  " + TOKEN + " \r\n\t# old\n" + MARK + "p@ss#w0rd!";
+    String other = "p@ss#w0rd!".repeat(4);
+    String text = MARK + "#production\r\n\r\n  " + TOKEN + " \r\n\t# old\n" + MARK + other;
 
-    assertThat(tokens(text)).containsExactly(TOKEN, "p@ss#w0rd!");
-    assertThat(tokens("/a+b9==\nwhsec_QUJD0w==")).containsExactly("/a+b9==", "whsec_QUJD0w==");
-    assertThat(tokens("old\nnew")).containsExactly("old", "new");
-    assertThat(tokens("old1\nnew2")).containsExactly("old1", "new2");
-    assertThat(tokens(TOKEN + "\n9f3b1c7e52aa04d8")).hasSize(2);
-    assertThatThrownBy(() -> tokens("production\nhunter2")).hasMessageStartingWith("Line 1 ");
+    assertThat(tokens(text)).containsExactly(TOKEN, other);
+    assertThat(tokens("/a+" + TOKEN + "==\nwhsec_" + TOKEN + "==")).hasSize(2);
   }
 
   @ParameterizedTest
@@ -63,7 +60,7 @@ class HandWrittenFilesTest {
         "s3cret\u00A0"
       })
   void aLineThatIsNoBareTokenIsNamedAndNotShown(String line) {
-    assertThatThrownBy(() -> tokens(TOKEN + "\n" + line))
+    assertThatThrownBy(() -> tokens(TOKEN + "\n" + line.replace("s3cret", "s3cret" + TOKEN)))
         .isInstanceOf(UsageException.class)
         .hasMessageStartingWith("Line 2 of " + folder.resolve("file"))
         .hasMessageNotContaining("s3cret");
@@ -101,29 +98,26 @@ class HandWrittenFilesTest {
   }
 
   @Test
-  void knownIssueABadlyMisspeltSettingPassesBesideAPlugIn() throws IOException {
-    assertThatThrownBy(() -> settings("secure.proto=SSL")).isInstanceOf(UsageException.class);
+  void aPlugInExcusesOnlyTheNamesThatAreDeclared() {
+    String plugIn = "metric.reporters=shop.Reporter\nbaton.plugin.settings=shop.id\nshop.id=a\n";
 
-    var read = settings("metric.reporters=shop.Reporter\nsecure.proto=SSL");
-
-    assertThatThrownBy(() -> assertThat(read).doesNotContainKey("secure.proto"))
+    assertThatThrownBy(() -> settings(plugIn + "secure.proto=SSL"))
         .hasMessageContaining("secure.proto");
   }
 
   @Test
-  void knownIssueAHeadingBesideAWeakTokenIsAToken() throws IOException {
-    List<String> read = tokens("prod2\nhunter2");
-
-    assertThat(read).contains("hunter2");
-    assertThatThrownBy(() -> assertThat(read).doesNotContain("prod2"))
-        .hasMessageContaining("prod2");
+  void aShortLineIsNoTokenEvenBesideAnother() throws IOException {
+    assertThatThrownBy(() -> tokens("prod2\nhunter2")).hasMessageStartingWith("Line 1 ");
+    assertThatThrownBy(() -> tokens(TOKEN.substring(0, 31))).hasMessageContaining("too short");
+    assertThat(tokens(TOKEN.substring(0, 32))).hasSize(1);
   }
 
   @Test
   void plugInsAndListenersHaveSettingsOfTheirOwn() throws IOException {
     assertThat(settings("config.providers=f\nconfig.providers.f.class=F\nlinger.ms=${f:x}"))
         .hasSize(3);
-    assertThat(settings("metric.reporters=shop.Reporter\nshop.reporter.client.id=a")).hasSize(2);
+    assertThat(settings("baton.plugin.settings=shop.id, shop.key\nshop.id=a\nshop.key=b"))
+        .containsOnlyKeys("shop.id", "shop.key");
     Path broker =
         write(
             """

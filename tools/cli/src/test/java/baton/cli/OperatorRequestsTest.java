@@ -44,6 +44,7 @@ class OperatorRequestsTest {
   private final String url = "http://127.0.0.1:" + port;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private String token = "tulip".repeat(8);
   private DevProcess dev;
 
   @TempDir Path folder;
@@ -59,6 +60,7 @@ class OperatorRequestsTest {
   @Test
   void anEmptyOptionalIsAnAnswerAndItsRetryGetsTheFirstReply() throws Exception {
     start();
+    token = Files.readString(folder.resolve("data/baton-admin-token")).strip();
     Await.until(() -> !dev.get("/v1/admin/pending").path("pending").isEmpty());
     String path =
         "/v1/admin/effects/Loan/l/" + dev.get("/v1/admin/pending").at("/pending/0/effect").asText();
@@ -72,12 +74,12 @@ class OperatorRequestsTest {
 
   @Test
   void aWaitForARunEndsWithItsToken() throws Exception {
-    Path tokens = Files.writeString(folder.resolve("tokens"), "tulip\n");
+    Path tokens = Files.writeString(folder.resolve("tokens"), token + "\n");
     start("--call-token-file=" + tokens);
     var wait = send("/v1/runs/Loan/l?wait=25", null, "wait");
     assertThat(send("/v1/runs/Loan/l", null, "look").join().statusCode()).isEqualTo(200);
 
-    Files.writeString(tokens, "rose\n");
+    Files.writeString(tokens, "rose".repeat(8) + "\n");
 
     assertThat(wait.join().statusCode()).isEqualTo(401);
   }
@@ -107,7 +109,7 @@ class OperatorRequestsTest {
   private CompletableFuture<HttpResponse<String>> send(String path, String body, String id) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
-            .headers("Authorization", "Bearer tulip", "Idempotency-Key", id);
+            .headers("Authorization", "Bearer " + token, "Idempotency-Key", id);
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }

@@ -56,7 +56,7 @@ class OwnFilesTest {
             .formatted(application, folder.resolve("data"), FreePorts.run(1));
     write("data/log"); // It ends each start, just after the point in question.
 
-    assertThat(run(dev + " --call-token-file " + write("tokens"))).contains("in the way");
+    assertThat(run(dev + " --call-token-file " + tokenFile())).contains("in the way");
     assertThat(run(dev)).contains("last served with a call token");
     Files.delete(folder.resolve("data/baton-protections"));
     assertThat(run(dev)).contains("in the way");
@@ -109,7 +109,7 @@ class OwnFilesTest {
   @Timeout(600)
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void aResumedClusterHasItsTopicAndTokensAndKeepsStrangersFromItsLog() throws Exception {
-    Path tokens = write("tokens");
+    Path tokens = tokenFile();
     Path application = Bank.writeSource(folder.resolve("app"), "one");
     Path cluster = folder.resolve("cluster");
     int port = FreePorts.run(1_000);
@@ -143,6 +143,10 @@ class OwnFilesTest {
 
   private static String run(String command) {
     return Commands.run((Object[]) command.split(" ")).errors();
+  }
+
+  private Path tokenFile() throws IOException {
+    return Files.writeString(folder.resolve("tokens"), "mine".repeat(8));
   }
 
   private Path write(String name) throws IOException {

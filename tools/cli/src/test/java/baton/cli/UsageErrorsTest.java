@@ -47,7 +47,7 @@ class UsageErrorsTest {
           WORKER --address 127.0.0.1:BUSY                        | Cannot listen on
           WORKER --address 127.0.0.1:FREE --kafka-config DIR/no  | does not exist
           WORKER --address 127.0.0.1:FREE --peer-cert FILE       | --peer-key
-          WORKER --address 127.0.0.1:FREE --peer-cert FILE --peer-key FILE --peer-ca FILE | valid
+          WORKER --address 127.0.0.1:FREE --peer-cert FILE --peer-key FILE --peer-ca FILE | must be a PEM certificate
           """)
   void getsOneSentence(String command, String clue) throws IOException {
     try (ServerSocket busy =

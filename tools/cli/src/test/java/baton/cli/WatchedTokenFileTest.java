@@ -50,7 +50,7 @@ class WatchedTokenFileTest {
       for (TokenFiles.Line line : settled(watched)) {
         if (!line.token().equals(OLD)) {
           accepted++;
-          assertThat(line.token()).hasSizeGreaterThanOrEqualTo(20);
+          assertThat(line.token()).hasSizeGreaterThanOrEqualTo(32);
           assertThat(line.limits()).containsExactly("Shop.buy");
         }
       }

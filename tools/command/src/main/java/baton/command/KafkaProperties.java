@@ -3,10 +3,8 @@ package baton.command;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;
@@ -23,16 +21,16 @@ import org.apache.kafka.common.config.ConfigException;
  * the connection in the clear.
  */
 public final class KafkaProperties {
-  private static final Pattern PLUG_IN =
-      Pattern.compile(".*\\.(class|class\\.name|classes|providers|reporters)");
+  /** Lists the names that a plug-in reads, such as a callback handler. Kafka cannot know those. */
+  private static final String DECLARED = "baton.plugin.settings";
+
+  /** Every Kafka reads these, though its definitions lack them. */
+  private static final Pattern PROVIDERS = Pattern.compile("config\\.providers(\\.[\\w.-]+)?");
 
   /** A broker's setting may be for one listener, and then for one of its SASL mechanisms. */
   private static final Pattern LISTENER_PREFIX =
       Pattern.compile(
           "^listener\\.name\\.[a-z0-9_-]+\\.([a-z0-9-]+\\.(?=sasl\\.|connections\\.))?");
-
-  /** Two letters that are swapped count as two. */
-  private static final int MOST_TYPOS = 2;
 
   private final Path file;
   private final Map<String, ConfigKey> known = new HashMap<>();
@@ -64,21 +62,17 @@ public final class KafkaProperties {
   private Properties read() throws IOException {
     String text = TextFiles.read(file);
     parse(text);
-    boolean hasPlugIn =
-        settings.stringPropertyNames().stream()
-            .anyMatch(
-                name -> PLUG_IN.matcher(name).matches() && !settings.getProperty(name).isBlank());
+    List<String> declared = List.of(settings.getProperty(DECLARED, "").strip().split("[,\\s]+"));
+    settings.remove(DECLARED);
     for (String name : settings.stringPropertyNames()) {
       if (definitionOf(name) instanceof ConfigKey definition) {
         requireValid(name, definition);
       } else if (!name.matches("[!-~]+")) {
         throw refusal("a setting's name is not plain ASCII; retype it, or save the file as UTF-8");
-      } else if (!hasPlugIn || !name.matches("[\\w-]+(\\.[\\w-]+)+")) {
-        // A plug-in reads settings of its own, which Kafka does not list.
-        throw refusal("Kafka has no setting " + describe(name, text) + "; a comment begins with #");
-      } else if (meantBy(name) instanceof String meant) {
+      } else if (!declared.contains(name) && !PROVIDERS.matcher(name).matches()) {
         throw refusal(
-            "Kafka has no setting '%s', which looks like a slip for '%s'".formatted(name, meant));
+            "Kafka has no setting %s; a comment begins with #, and %s lists those of plug-ins"
+                .formatted(describe(name, text), DECLARED));
       }
     }
     requireNoneJoined(text.lines().toList());
@@ -88,8 +82,8 @@ public final class KafkaProperties {
   /**
    * A name that is like none of Kafka's may be a line of a key or a password, so it is not quoted.
    */
-  private String describe(String name, String text) {
-    if (meantBy(name) != null || name.matches("[a-z]+(\\.[a-z]+)+")) {
+  private static String describe(String name, String text) {
+    if (name.matches("[a-z]+(\\.[a-z]+)+")) {
       return "'" + name + "'";
     }
     return "like that in line "
@@ -117,35 +111,6 @@ public final class KafkaProperties {
 
   private ConfigKey definitionOf(String name) {
     return known.get(LISTENER_PREFIX.matcher(name).replaceFirst(""));
-  }
-
-  /**
-   * The setting of Kafka's that a name is a slip for, or null. That is a misspelling, or the
-   * protocol under another product's prefix, as in {@code spring.kafka.security.protocol}.
-   */
-  private String meantBy(String name) {
-    String bare = LISTENER_PREFIX.matcher(name).replaceFirst("").toLowerCase(Locale.ROOT);
-    return known.keySet().stream()
-        .filter(each -> !settings.containsKey(each))
-        .filter(
-            each ->
-                isWithinEdits(bare, each, MOST_TYPOS)
-                    || (each.startsWith("security.") && bare.endsWith("." + each)))
-        .sorted()
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static boolean isWithinEdits(String first, String second, int edits) {
-    int at = Arrays.mismatch(first.toCharArray(), second.toCharArray());
-    if (at < 0 || edits == 0) {
-      return at < 0;
-    }
-    String firstRest = first.substring(Math.min(at + 1, first.length()));
-    String secondRest = second.substring(Math.min(at + 1, second.length()));
-    return isWithinEdits(firstRest, secondRest, edits - 1)
-        || isWithinEdits(firstRest, second.substring(at), edits - 1)
-        || isWithinEdits(first.substring(at), secondRest, edits - 1);
   }
 
   private void requireValid(String name, ConfigKey definition) {

@@ -28,15 +28,8 @@ public final class TokenFiles {
   private static final Pattern BARE_TOKEN =
       Pattern.compile("(?!//|--|/\\*|[A-Za-z_]+=[^=])[\\w+/-][^\"',]*(?<![:;])");
 
-  /**
-   * What a heading looks like, the most guessable first: plain words, and then anything short or
-   * made of words and numbers, such as {@code prod2} or a date. Beside a token that is harder to
-   * guess, such a line must not become a password.
-   */
-  private static final List<Pattern> HEADINGS =
-      List.of(
-          Pattern.compile("[A-Za-z_.-]{1,31}"),
-          Pattern.compile("[\\w./-]{1,11}|(?=.{1,31}$)([A-Za-z]*+\\d*+([_./-]|$))++"));
+  /** A shorter line may be a heading or a word that anybody could guess. */
+  private static final int MIN_CHARS = 32;
 
   /**
    * A limited token follows its list. If it came first, a line that was cut short would give the
@@ -95,11 +88,9 @@ public final class TokenFiles {
     if (lines.isEmpty()) {
       throw new UsageException("There is no token in " + source + "; a # begins a comment.");
     }
-    int greatestStrength =
-        lines.stream().mapToInt(line -> strengthOf(line.token)).max().orElseThrow();
     Map<String, Line> firsts = new HashMap<>();
     for (Line line : lines) {
-      if (problemWith(line.token, greatestStrength) instanceof String problem) {
+      if (problemWith(line.token) instanceof String problem) {
         throw refusal(
             line.number,
             source,
@@ -136,19 +127,16 @@ public final class TokenFiles {
     return new UsageException("Line %d of %s %s.".formatted(number, source, problem));
   }
 
-  private static int strengthOf(String token) {
-    return (int) HEADINGS.stream().takeWhile(heading -> !heading.matcher(token).matches()).count();
-  }
-
-  private static String problemWith(String token, int greatestStrength) {
+  private static String problemWith(String token) {
     if (token.indexOf(0) >= 0) {
       return "is not UTF-8 text";
     } else if (!token.matches("[!-~]+")) {
       return "has a space, or a character that is not ASCII";
     } else if (!BARE_TOKEN.matcher(token).matches()) {
       return "has punctuation, a quote or a name around its token";
-    } else if (strengthOf(token) < greatestStrength) {
-      return "looks like a heading beside real tokens, and anybody could guess it";
+    } else if (token.length() < MIN_CHARS) {
+      return "is too short for a token, which has %d characters or more, as from `openssl rand -hex 32`"
+          .formatted(MIN_CHARS);
     }
     return null;
   }

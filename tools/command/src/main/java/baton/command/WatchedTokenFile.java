@@ -13,9 +13,6 @@ import java.util.regex.Pattern;
  * but still revokes each token that it no longer grants, so that no slip undoes a revocation.
  */
 public final class WatchedTokenFile {
-  /** The first part of a random token is too long to guess if it has this many characters. */
-  private static final int SAFE_FRAGMENT_CHARS = 20;
-
   /** A comment, as any of the usual kinds of file would mark it. */
   private static final Pattern NOTE = Pattern.compile("(^|\\h)(#|//|--|;|/\\*|<!--).*");
 
@@ -122,8 +119,6 @@ public final class WatchedTokenFile {
   /** Many files of secrets lack their last line break, so that alone is no reason to refuse one. */
   private boolean mayBeCutShort(String last) {
     List<String> known = lastAccepted.stream().map(TokenFiles.Line::token).toList();
-    return !known.contains(last)
-        && (last.length() < SAFE_FRAGMENT_CHARS
-            || known.stream().anyMatch(token -> token.startsWith(last)));
+    return !known.contains(last) && known.stream().anyMatch(token -> token.startsWith(last));
   }
 }

@@ -44,7 +44,8 @@ final class ClientConnection implements ConnectionTable.Member {
       MemoryBudget budget,
       ConnectionTable table,
       Executor parsers,
-      HttpLimits limits) {}
+      HttpLimits limits,
+      boolean allowsH2cUpgrade) {}
 
   /** The handler of one version of HTTP. It is called only on the connection's thread. */
   interface Protocol {
@@ -96,8 +97,9 @@ final class ClientConnection implements ConnectionTable.Member {
     return limits.timeout().toNanos() / 10;
   }
 
-  boolean isEncrypted() {
-    return tls != null;
+  /** With TLS, the handshake has chosen the protocol. */
+  boolean mayBeUpgraded() {
+    return tls == null && shared.allowsH2cUpgrade();
   }
 
   HttpExchange newExchange(HttpRequest head, Consumer<HttpExchange> onResponse) {

@@ -132,7 +132,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void begin() {
     takesRequests = client.countRequest() && HttpUtil.isKeepAlive(arriving.head);
-    upgradeRequest = client.isEncrypted() ? null : upgradeIn(arriving.head.headers());
+    upgradeRequest = client.mayBeUpgraded() ? upgradeIn(arriving.head.headers()) : null;
     boolean expectsContinue = HttpUtil.is100ContinueExpected(arriving.head);
     arriving.begin(client::admit);
     if (!expectsContinue) {

@@ -27,7 +27,6 @@ import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.server.http.watch.WatchTable;
-import baton.server.net.LocalUsers;
 import baton.steps.calls.BadCall;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -71,8 +70,7 @@ final class HttpRouter {
 
   HttpRouter(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
     tokens = settings.tokens();
-    var _ = LocalUsers.canTell();
-    tokenless = new TokenlessAccess(settings.address());
+    tokenless = new TokenlessAccess(settings);
     this.budget = budget;
     this.backend = backend;
     this.metrics = metrics;
@@ -114,8 +112,7 @@ final class HttpRouter {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     Optional<CallRights> rights = tokens.authenticate(route.accessLevel(), authorization);
     if (rights.isEmpty()) {
-      tokenless.check(
-          route.accessLevel(), headers, client, () -> LocalUsers.trustsCaller(client, server));
+      tokenless.check(route.accessLevel(), exchange.head, client, server);
     } else if (route.accessLevel() != ANYONE) {
       exchange.rights = rights.get();
       exchange.isStillAdmitted =

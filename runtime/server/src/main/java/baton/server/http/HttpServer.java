@@ -124,7 +124,9 @@ public final class HttpServer implements AutoCloseable {
       ConnectionTable table = new ConnectionTable(settings.limits());
       HttpRouter router =
           new HttpRouter(settings, backend, budget, new HttpMetrics(registry, budget));
-      shared = new ClientConnection.Shared(router, budget, table, parsers, settings.limits());
+      shared =
+          new ClientConnection.Shared(
+              router, budget, table, parsers, settings.limits(), settings.allowsH2cUpgrade());
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
       WatchedCredentials.addMetricsTo(registry);
       Gauge.builder("baton.http.connections", table::size)

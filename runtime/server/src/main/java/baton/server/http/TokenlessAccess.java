@@ -2,52 +2,82 @@ package baton.server.http;
 
 import baton.server.http.exchange.AccessLevel;
 import baton.server.http.exchange.Refusal;
+import baton.server.net.LocalUsers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The rules for a request that needed no token. Only the network guards such a route, and a browser
- * is inside the network: any web page can post to it (cross-site request forgery), or point its own
- * host name at it and read the answers too (DNS rebinding).
+ * The rules for a request on a route for which the worker was given no token.
+ *
+ * <p>A change by an operator needs the worker's {@link AdminSecret}. An operator's read needs that,
+ * or a connection on loopback that the kernel says is the worker's own user's. That is not enough
+ * for a change, since a proxy that this user runs makes such connections for everybody.
+ *
+ * <p>Only the network guards the rest, and a browser is inside the network: any web page can post
+ * to it (cross-site request forgery), or point its own host name at it and read the answers too
+ * (DNS rebinding).
  */
 final class TokenlessAccess {
-  private final InetSocketAddress listener;
+  /** The public DNS has no such names, so no web page can own one. */
+  private static final List<String> PRIVATE_SUFFIXES =
+      List.of(".localhost", ".local", ".internal", ".home.arpa", ".svc", ".test");
 
-  TokenlessAccess(InetSocketAddress listener) {
-    this.listener = listener;
+  private final Optional<AdminSecret> secret;
+  private final Set<String> ownNames;
+  private final boolean servesOtherHosts;
+
+  TokenlessAccess(HttpSettings settings) {
+    secret = settings.secret();
+    ownNames =
+        Stream.concat(
+                settings.hostNames().stream(),
+                Stream.of("localhost", settings.address().getHostString()))
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+    servesOtherHosts = !settings.address().getAddress().isLoopbackAddress();
+    var _ = LocalUsers.canTell();
   }
 
-  /** Throws a 403 unless the request is allowed. */
+  /** Throws a 401 or a 403 unless the request is allowed. */
   void check(
-      AccessLevel accessLevel,
-      HttpHeaders headers,
-      SocketAddress client,
-      BooleanSupplier isOwnUser) {
+      AccessLevel accessLevel, HttpRequest request, SocketAddress client, SocketAddress server) {
+    HttpHeaders headers = request.headers();
     boolean isForOperators =
         accessLevel == AccessLevel.OPERATORS
             || accessLevel == AccessLevel.FEED_READERS_AND_OPERATORS;
-    if (isForOperators && !isLocal(client, headers)) {
+    if (!isForOperators) {
+      requireNoOtherSite(headers, servesOtherHosts);
+      return;
+    } else if (secret.isPresent()
+        && secret.get().isIn(headers.get(HttpHeaderNames.AUTHORIZATION), server)) {
+      return;
+    } else if (!isLocal(client, headers)) {
       throw forbidden("from another host this needs an admin token, and the worker has none");
-    } else if (isForOperators && !isOwnUser.getAsBoolean()) {
-      throw forbidden("without an admin token, only the user who runs the worker may do this");
     }
-    String host = headers.get(HttpHeaderNames.HOST, "localhost");
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
-    if (origin != null && !origin.endsWith("://" + host)) {
-      throw forbidden("without a token, requests from other sites are refused");
+    requireNoOtherSite(headers, /* mayUsePrivateName= */ false);
+    if (request.method().equals(HttpMethod.POST)) {
+      throw needsSecret(Refusal.Kind.UNAUTHORIZED, "this may change something");
+    } else if (!LocalUsers.canTell()) {
+      throw needsSecret(Refusal.Kind.UNAUTHORIZED, "this system does not say who is calling");
     }
-    // A worker that serves other hosts cannot know all of its names, so programs may use any.
-    boolean mayUseAnyName =
-        !listener.getAddress().isLoopbackAddress()
-            && !isForOperators
-            && origin == null
-            && !headers.get(HttpHeaderNames.USER_AGENT, "").startsWith("Mozilla/");
-    if (!mayUseAnyName && mayBeRebound(host)) {
-      throw forbidden("without a token, name this worker as localhost or by its IP address");
+    switch (LocalUsers.ownerOfCaller(client, server)) {
+      case TRUSTED -> {}
+      case STRANGER -> throw needsSecret(Refusal.Kind.FORBIDDEN, "another user runs the worker");
+      case UNKNOWN ->
+          throw needsSecret(
+              Refusal.Kind.FORBIDDEN,
+              "the caller's user is unknown, as it is behind a redirected port");
     }
   }
 
@@ -58,13 +88,33 @@ final class TokenlessAccess {
         && !ProxyHeaders.areIn(headers);
   }
 
-  private boolean mayBeRebound(String host) {
+  private void requireNoOtherSite(HttpHeaders headers, boolean mayUsePrivateName) {
+    String host = headers.get(HttpHeaderNames.HOST, "localhost");
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + host)) {
+      throw forbidden("without a token, requests from other sites are refused");
+    }
     int colon = host.lastIndexOf(':');
     String name = colon > host.lastIndexOf(']') ? host.substring(0, colon) : host;
-    return !NetUtil.isValidIpV4Address(name)
-        && !name.equalsIgnoreCase("localhost")
-        && !name.equalsIgnoreCase(listener.getHostString())
-        && !NetUtil.isValidIpV6Address(name);
+    if (!NetUtil.isValidIpV4Address(name)
+        && !ownNames.contains(name.toLowerCase(Locale.ROOT))
+        && !NetUtil.isValidIpV6Address(name)
+        && !(mayUsePrivateName && isPrivate(name.toLowerCase(Locale.ROOT)))) {
+      throw forbidden(
+          "without a token, name this worker as localhost, by its IP address, or as in its --host-names");
+    }
+  }
+
+  private static boolean isPrivate(String name) {
+    return !name.contains(".") || PRIVATE_SUFFIXES.stream().anyMatch(name::endsWith);
+  }
+
+  private Refusal needsSecret(Refusal.Kind kind, String why) {
+    if (secret.isEmpty()) {
+      return new Refusal(kind, why + ", so it needs an admin token, and the worker has none");
+    }
+    String file = secret.get().file().toString();
+    return new Refusal(kind, why + ", so send the admin token that is in " + file, file);
   }
 
   private static Refusal forbidden(String why) {

@@ -72,8 +72,7 @@ public final class Tokens {
     } else if (grants.isEmpty()) {
       return Optional.empty();
     }
-    boolean isBearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-    byte[] given = bytes(isBearer ? header.substring(SCHEME.length()).strip() : "");
+    byte[] given = bearerIn(header);
     for (Kind kind : admittedTo(accessLevel)) {
       if (find(given, kind) instanceof Grant grant) {
         return Optional.of(grant.rights);
@@ -84,7 +83,7 @@ public final class Tokens {
     } else if (grants.keySet().stream().anyMatch(kind -> find(given, kind) != null)) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, "this needs " + neededBy(accessLevel));
     }
-    String problem = isBearer ? "the token is wrong" : "send 'Authorization: Bearer TOKEN'";
+    String problem = given.length > 0 ? "the token is wrong" : "send 'Authorization: Bearer TOKEN'";
     throw new Refusal(Refusal.Kind.UNAUTHORIZED, problem);
   }
 
@@ -95,6 +94,12 @@ public final class Tokens {
     } catch (Refusal revoked) {
       return false;
     }
+  }
+
+  /** Empty if the Authorization header is null, or of another scheme. */
+  static byte[] bearerIn(String header) {
+    boolean isBearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+    return bytes(isBearer ? header.substring(SCHEME.length()).strip() : "");
   }
 
   private static List<Kind> admittedTo(AccessLevel accessLevel) {

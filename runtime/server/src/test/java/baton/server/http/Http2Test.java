@@ -93,6 +93,7 @@ class Http2Test extends ServerFixture {
 
   @Test
   void javasClientUpgradesWithItsFirstCallAndThenNeedsOneConnection() throws Exception {
+    allowsH2cUpgrade = true;
     start(Tokens.NONE, Optional.empty(), HttpLimits.forThisMachine());
     String large = "x".repeat(1_000_000);
     try (HttpClient http = HttpClient.newHttpClient()) {

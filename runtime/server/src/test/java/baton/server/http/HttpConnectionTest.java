@@ -127,7 +127,7 @@ class HttpConnectionTest extends ServerFixture {
     backend.keepsCallGroups = true;
     backend.deployOutcome = new CompletableFuture<>();
     RawClient operator = connect();
-    operator.send(post("/v1/admin/deploy", "jar"));
+    operator.send(post("/v1/admin/deploy?replaces=any", "jar", asOperator()));
     for (int i = 0; i < 2; i++) {
       assertThat(connect().ask(post(SAY, "[\"a\"]")).status()).isEqualTo(503);
     }

@@ -1,7 +1,6 @@
 package baton.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +13,7 @@ class ProxiedRequestsTest extends ServerFixture {
 
   @Test
   void onlyARequestThatNamesBothHeadersAsHopByHopIsUpgraded() throws IOException {
+    allowsH2cUpgrade = true;
     assertThat(statusOfUpgrade(FROM_A_CLIENT, "Accept: */*")).isEqualTo(101);
     assertThat(statusOfUpgrade("Connection: upgrade", "Accept: */*")).isEqualTo(200);
     assertThat(statusOfUpgrade("Connection: keep-alive", "Accept: */*")).isEqualTo(200);
@@ -28,16 +28,15 @@ class ProxiedRequestsTest extends ServerFixture {
         "Via: 1.1 edge"
       })
   void aForwardedRequestIsNeitherUpgradedNorLocal(String header) throws IOException {
+    allowsH2cUpgrade = true;
     assertThat(statusOfUpgrade(FROM_A_CLIENT, header)).isEqualTo(200);
     assertThat(connect().ask(RawClient.get("/v1/admin/status", header)).status()).isEqualTo(403);
   }
 
-  /** Nothing tells this request from that of a client. */
+  /** Nothing tells a client's request from that of a proxy which relays it and adds no header. */
   @Test
-  void knownIssueAProxyThatRelaysConnectionAndAddsNoHeaderIsUpgraded() throws IOException {
-    int status = statusOfUpgrade(FROM_A_CLIENT, "Accept: */*");
-
-    assertThatThrownBy(() -> assertThat(status).isEqualTo(200)).hasMessageContaining("101");
+  void nothingIsUpgradedByDefault() throws IOException {
+    assertThat(statusOfUpgrade(FROM_A_CLIENT, "Accept: */*")).isEqualTo(200);
   }
 
   private int statusOfUpgrade(String connection, String other) throws IOException {

@@ -10,6 +10,8 @@ import baton.server.http.exchange.MemoryBudget;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +33,7 @@ class SecurityTest extends ServerFixture {
           GET,  /v1/requests/r,                 401, 404, 404
           GET,  /metrics,                       401, 403, 200
           GET,  /v1/admin/status,               401, 403, 200
-          POST, /v1/admin/deploy,               401, 403, 409
+          POST, /v1/admin/deploy?replaces=any,  401, 403, 409
           POST, /v1/admin/leave,                401, 403, 409
           GET,  /v1/admin/application,          401, 403, 200
           GET,  /v1/admin/entities/Door/d,      401, 403, 404
@@ -113,6 +115,38 @@ class SecurityTest extends ServerFixture {
         Optional.empty(),
         HttpLimits.forThisMachine());
     assertThat(status("POST", "/v1/admin/deploy", "Authorization: Bearer ")).isEqualTo(401);
+  }
+
+  /** This connection is the worker's own user's, as that of a proxy would be. */
+  @Test
+  void withoutTokensEveryChangeNeedsTheWorkersSecret() throws IOException {
+    var refusal = connect().ask(post("/v1/admin/leave", ""));
+    var here = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
+    var elsewhere = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+    MemoryBudget budget = new MemoryBudget(1 << 20, 1 << 20);
+    var metrics = new HttpMetrics(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), budget);
+
+    assertThat(refusal.body())
+        .contains("\"tokenFile\":\"/data/baton-admin-token\"")
+        .doesNotContain(secret.token());
+    assertThat(new HttpRouter(HttpSettings.loopback(0), backend, budget, metrics).routeNames())
+        .filteredOn(route -> route.startsWith("POST /v1/admin/"))
+        .hasSizeGreaterThan(5)
+        .allSatisfy(route -> assertThat(status("POST", route.split(" ", -1)[1])).isEqualTo(401));
+    assertThat(status("POST", "/v1/admin/leave", asOperator())).isEqualTo(409);
+    assertThat(status("POST", "/v1/admin/leave", "Authorization: Bearer " + secret.tokenFor(here)))
+        .isEqualTo(409);
+    assertThat(
+            status(
+                "POST", "/v1/admin/leave", "Authorization: Bearer " + secret.tokenFor(elsewhere)))
+        .isEqualTo(401);
+  }
+
+  @Test
+  void aSwitchMustSayWhatItReplaces() throws IOException {
+    assertThat(status("POST", "/v1/admin/deploy", asOperator())).isEqualTo(400);
+    assertThat(status("POST", "/v1/admin/deploy?preview", asOperator())).isEqualTo(409);
+    assertThat(status("POST", "/v1/admin/deploy?replaces=ab", asOperator())).isEqualTo(409);
   }
 
   @Test

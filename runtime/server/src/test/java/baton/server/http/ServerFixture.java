@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +18,20 @@ abstract class ServerFixture {
   final EchoBackend backend = new EchoBackend();
   final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final List<RawClient> clients = new ArrayList<>();
+  final AdminSecret secret = AdminSecret.newIn(Path.of("/data"));
+  boolean allowsH2cUpgrade;
   HttpServer server;
 
   void start(Tokens tokens, Optional<HttpSettings.Tls> tls, HttpLimits limits) throws IOException {
-    var settings = new HttpSettings(HttpSettings.loopback(0).address(), tokens, tls, limits);
+    var settings =
+        new HttpSettings(
+            HttpSettings.loopback(0).address(),
+            tokens,
+            tls,
+            limits,
+            Optional.of(secret),
+            List.of(),
+            allowsH2cUpgrade);
     server = HttpServer.start(settings, backend, registry);
   }
 
@@ -40,9 +51,14 @@ abstract class ServerFixture {
     return tokens.stream().map(token -> new Tokens.Grant(token, CallRights.ALL)).toList();
   }
 
+  /** The header by which an operator changes a worker that has no tokens. */
+  String asOperator() {
+    return "Authorization: Bearer " + secret.token();
+  }
+
   RawClient connect() throws IOException {
     if (server == null) {
-      server = HttpServer.start(HttpSettings.loopback(0), backend, registry);
+      start(Tokens.NONE, Optional.empty(), HttpLimits.forThisMachine());
     }
     clients.add(new RawClient(new Socket(InetAddress.getLoopbackAddress(), server.port())));
     return clients.getLast();

@@ -53,11 +53,13 @@ class StaleAnswersTest extends ServerFixture {
   void norDoesItSayThatItsCodeRunsAlready() throws Exception {
     backend.deployOutcome =
         CompletableFuture.completedFuture(new DeployResult(List.of(), Optional.empty(), true, "a"));
-    assertThat(connect().ask(post("/v1/admin/deploy", "jar")).body()).contains("already");
+    assertThat(connect().ask(post("/v1/admin/deploy?replaces=any", "jar", asOperator())).body())
+        .contains("already");
 
     backend.isReady = false;
 
-    assertThat(connect().ask(post("/v1/admin/deploy", "jar")).status()).isEqualTo(503);
+    assertThat(connect().ask(post("/v1/admin/deploy?replaces=any", "jar", asOperator())).status())
+        .isEqualTo(503);
   }
 
   @Test

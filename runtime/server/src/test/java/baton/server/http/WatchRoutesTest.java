@@ -41,6 +41,7 @@ class WatchRoutesTest extends ServerFixture {
 
   @BeforeEach
   void startSmall() throws IOException {
+    allowsH2cUpgrade = true; // Java's client has no other way to HTTP/2 in the clear.
     Duration never = Duration.ofMinutes(10);
     start(tokens, Optional.empty(), new HttpLimits(1, 2 * MAX_WATCHERS, 64 << 20, never, never));
     backend.keepsCallGroups = true;

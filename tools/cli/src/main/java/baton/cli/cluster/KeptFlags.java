@@ -53,8 +53,10 @@ final class KeptFlags {
   /** A worker's flags that apply to one start. */
   static final Set<String> ONCE = Set.of(HAD_NO_TOKEN);
 
-  /** It takes no value, so it is kept as {@code true} or {@code false}. */
   static final String OPEN = "--open";
+
+  /** These take no value, so they are kept as {@code true} or {@code false}. */
+  static final Set<String> SWITCHES = Set.of(OPEN, "--h2c-upgrade");
 
   private static final String SET = "--set";
   private static final Set<String> REPEATED =
@@ -62,7 +64,13 @@ final class KeptFlags {
           .collect(Collectors.toUnmodifiableSet());
   private static final Set<String> TEXT_FLAGS =
       Set.of(
-          TOPIC, OPEN, "--listen", "--zone", "--effect-timeout", "--otlp-url", "--drain-seconds");
+          TOPIC,
+          "--listen",
+          "--host-names",
+          "--zone",
+          "--effect-timeout",
+          "--otlp-url",
+          "--drain-seconds");
   private static final Set<String> OTHER_FILE_FLAGS =
       Set.of("--kafka-config", "--tls-cert", "--tls-key");
 
@@ -77,10 +85,11 @@ final class KeptFlags {
       if (!isSingle(flag) && !REPEATED.contains(flag)) {
         others.accept(words.get(i));
         continue;
-      } else if (parts.length == 1 && !flag.equals(OPEN) && isValueMissing(words, i)) {
+      } else if (parts.length == 1 && !SWITCHES.contains(flag) && isValueMissing(words, i)) {
         throw new UsageException(flag + " needs a value.");
       }
-      String value = parts.length == 2 ? parts[1] : flag.equals(OPEN) ? "true" : words.get(++i);
+      String value =
+          parts.length == 2 ? parts[1] : SWITCHES.contains(flag) ? "true" : words.get(++i);
       String[] pair = value.split("=", 2);
       if (!REPEATED.contains(flag)) {
         put(values, flag, value);
@@ -105,8 +114,8 @@ final class KeptFlags {
   /** The words that give a worker that flag again. */
   static List<String> wordsOf(String key, String value) {
     String[] parts = key.split(" ", 2);
-    if (key.equals(OPEN)) {
-      return value.equals("false") ? List.of() : List.of(OPEN);
+    if (SWITCHES.contains(key)) {
+      return value.equals("false") ? List.of() : List.of(key);
     }
     return parts.length == 1 ? List.of(key, value) : List.of(parts[0], parts[1] + "=" + value);
   }
@@ -133,7 +142,7 @@ final class KeptFlags {
   }
 
   private static boolean isSingle(String flag) {
-    return TEXT_FLAGS.contains(flag) || isFile(flag);
+    return TEXT_FLAGS.contains(flag) || SWITCHES.contains(flag) || isFile(flag);
   }
 
   private static boolean isValueMissing(List<String> words, int index) {

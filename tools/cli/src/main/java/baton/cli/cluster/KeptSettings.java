@@ -101,7 +101,7 @@ final class KeptSettings {
       if (key.equals(LOG)) {
         Stream.of(value.split(",", -1)).forEach(Address::parse);
       }
-      return !key.endsWith(KeptFlags.OPEN) || value.matches("true|false");
+      return KeptFlags.SWITCHES.stream().noneMatch(key::endsWith) || value.matches("true|false");
     } catch (IllegalArgumentException _) {
       return false;
     }

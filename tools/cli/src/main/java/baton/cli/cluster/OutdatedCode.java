@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.server.http.AdminSecret;
 import baton.server.http.backend.Backend;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -41,7 +43,7 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
     // The new compiler needs the newest cluster version. If that cannot rise, the deploy says so.
     bodyOf(postUntilServed("/v1/admin/raise-version", new byte[0], deadline));
     HttpURLConnection deploy =
-        postUntilServed("/v1/admin/deploy", Files.readAllBytes(jar), deadline);
+        postUntilServed("/v1/admin/deploy?replaces=any", Files.readAllBytes(jar), deadline);
     String answer = bodyOf(deploy);
     // Another host's `cluster up` may have come first.
     if (deploy.getResponseCode() != HttpURLConnection.HTTP_OK && isRunning(deadline)) {
@@ -69,15 +71,21 @@ record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout
     if (post instanceof HttpsURLConnection secure) {
       trustOnly(fileOf("--tls-cert"), secure);
     }
-    TokenFiles.read(fileOf("--admin-token-file"), TokenFiles.ADMIN_VARIABLE).stream()
-        .findFirst()
-        .ifPresent(token -> post.setRequestProperty("Authorization", "Bearer " + token));
+    adminToken().ifPresent(token -> post.setRequestProperty("Authorization", "Bearer " + token));
     post.setRequestProperty("Content-Type", "application/java-archive");
     post.setDoOutput(true);
     try (OutputStream out = post.getOutputStream()) {
       out.write(body);
     }
     return post;
+  }
+
+  private Optional<String> adminToken() throws IOException {
+    Path secret = Path.of(worker.data(), AdminSecret.FILE_NAME);
+    List<String> given = TokenFiles.read(fileOf("--admin-token-file"), TokenFiles.ADMIN_VARIABLE);
+    return given.isEmpty() && Files.exists(secret)
+        ? Optional.of(AdminSecret.read(secret).token())
+        : given.stream().findFirst();
   }
 
   /** Only a worker that serves can tell, and it stops serving briefly whenever another joins. */

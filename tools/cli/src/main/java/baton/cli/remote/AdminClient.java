@@ -54,6 +54,7 @@ final class AdminClient {
   private final ClientSettings settings;
   private final Duration timeout;
   private final List<URI> workers;
+  private final FoundSecrets secrets = new FoundSecrets();
 
   AdminClient(ConnectionOptions connection) throws IOException {
     this(connection, connection.settings(TokenFiles.ADMIN_VARIABLE));
@@ -149,10 +150,14 @@ final class AdminClient {
       int unreachableInARow = 0;
       for (int attempt = 0; ; attempt++) {
         URI worker = workers().get(attempt % workers().size());
-        HttpRequest.Builder request = settings.request(worker, path);
+        HttpRequest.Builder request = secrets.addTo(settings.request(worker, path), worker);
         request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         try {
           HttpResponse<String> response = exchange.run(http, worker, request);
+          if (secrets.learnFrom(worker, response.statusCode(), response.body())) {
+            attempt--; // The same worker again.
+            continue;
+          }
           return accept(response.statusCode(), response.body(), worker);
         } catch (IOException e) {
           requireWorkingTls(e, worker);
@@ -231,13 +236,17 @@ final class AdminClient {
    */
   HttpResponse<InputStream> open(HttpClient http, URI worker, String path)
       throws IOException, InterruptedException {
-    HttpRequest request = settings.request(worker, path).timeout(OPENING_TIMEOUT).build();
+    HttpRequest request =
+        secrets.addTo(settings.request(worker, path), worker).timeout(OPENING_TIMEOUT).build();
     HttpResponse<InputStream> response =
         http.send(request, HttpResponse.BodyHandlers.ofInputStream());
     if (response.statusCode() != 200) {
       try (InputStream body = response.body()) {
-        accept(
-            response.statusCode(), new String(body.readAllBytes(), StandardCharsets.UTF_8), worker);
+        String refusal = new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        if (secrets.learnFrom(worker, response.statusCode(), refusal)) {
+          return open(http, worker, path);
+        }
+        accept(response.statusCode(), refusal, worker);
       }
     }
     return response;

@@ -52,7 +52,7 @@ public final class DeployCommand implements Callable<Integer> {
     String shown = linesOf(preview);
     PrintWriter out = spec.commandLine().getOut();
     out.append(shown).flush();
-    String message = linesOf(post(admin, isDryRun ? "dry-run" : overCodeOf(preview), jar));
+    String message = linesOf(post(admin, isDryRun ? "dry-run" : overCodeOf(preview, admin), jar));
     out.append(message.startsWith(shown) ? message.substring(shown.length()) : message).flush();
     return 0;
   }
@@ -62,10 +62,14 @@ public final class DeployCommand implements Callable<Integer> {
     return lines.isEmpty() ? "" : lines + "\n";
   }
 
-  /** A post may arrive late, so it names the code that it is to replace, if the preview has. */
-  private static String overCodeOf(JsonNode preview) {
+  /** A post may arrive late, so it names the code that it is to replace. */
+  private static String overCodeOf(JsonNode preview, AdminClient admin)
+      throws IOException, InterruptedException {
     String hash = preview.path("replaces").asText();
-    return hash.isEmpty() ? null : "replaces=" + URLEncoder.encode(hash, UTF_8);
+    if (hash.isEmpty()) {
+      hash = new ObjectMapper().readTree(admin.get("/v1/admin/status")).path("codeHash").asText();
+    }
+    return "replaces=" + URLEncoder.encode(hash, UTF_8);
   }
 
   /**
@@ -83,7 +87,7 @@ public final class DeployCommand implements Callable<Integer> {
     }
   }
 
-  /** The query has the flags and that parameter, which may be null. */
+  /** The query has the flags and that parameter. */
   private JsonNode post(AdminClient admin, String parameter, byte[] jar)
       throws IOException, InterruptedException {
     boolean hasTimeout = connection.timeoutSeconds != null;
@@ -119,11 +123,8 @@ public final class DeployCommand implements Callable<Integer> {
   }
 
   private String path(String parameter) {
-    StringJoiner path =
-        new StringJoiner("&", "/v1/admin/deploy?", "").setEmptyValue("/v1/admin/deploy");
-    if (parameter != null) {
-      path.add(parameter);
-    }
+    StringJoiner path = new StringJoiner("&", "/v1/admin/deploy?", "");
+    path.add(parameter);
     if (consent.isEdited) {
       path.add("edited");
     }

@@ -69,7 +69,7 @@ public final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    HttpSettings httpSettings = http.settings();
+    HttpSettings httpSettings = http.settings(folder);
     KeptEffectSettings keptEffects = new KeptEffectSettings(folder);
     keptEffects.mergeWith(effects);
     Webhooks webhooks = effects.webhooks();

@@ -4,6 +4,7 @@ import baton.command.Flags;
 import baton.command.Protections;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.server.http.AdminSecret;
 import baton.server.http.HttpLimits;
 import baton.server.http.HttpSettings;
 import baton.server.http.Tokens;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The flags that say how a worker serves its clients. */
@@ -36,6 +38,22 @@ final class HttpOptions {
       description =
           "Take calls from other hosts without a token. To inspect or deploy from there still needs an admin token.")
   boolean isOpen;
+
+  @Option(
+      names = "--host-names",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Names in the public DNS by which calls without a token may reach this worker.")
+  List<String> hostNames = List.of();
+
+  // It gives the Java client HTTP/2 without TLS, which saves connections and some CPU. It is off
+  // because a proxy that relays the upgrade no longer sees the requests. Turn it on where no proxy
+  // stands in front. See journal/442-slips-and-tunnels.md.
+  @Option(
+      names = "--h2c-upgrade",
+      description =
+          "Let a connection without TLS upgrade to HTTP/2. Behind a proxy, that can bypass its rules.")
+  boolean allowsH2cUpgrade;
 
   @Option(
       names = "--call-token-file",
@@ -77,7 +95,8 @@ final class HttpOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM key, in PKCS #8.")
   Path key;
 
-  HttpSettings settings() {
+  /** For a worker in that folder, which also goes by those names. */
+  HttpSettings settings(Path folder, String... ownNames) {
     if ((certificates == null) != (key == null)) {
       throw new UsageException("Give both --tls-cert and --tls-key, or neither.");
     }
@@ -86,7 +105,10 @@ final class HttpOptions {
         address(tokens.guardsCalls()),
         tokens,
         Optional.ofNullable(key).map(_ -> new HttpSettings.Tls(certificates, key)),
-        HttpLimits.forThisMachine());
+        HttpLimits.forThisMachine(),
+        hasToken() ? Optional.empty() : Optional.of(AdminSecret.newIn(folder)),
+        Stream.concat(hostNames.stream(), Stream.of(ownNames)).toList(),
+        allowsH2cUpgrade);
   }
 
   boolean hasToken() {

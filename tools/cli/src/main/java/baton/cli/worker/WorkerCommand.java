@@ -131,7 +131,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   public Integer call() throws Exception {
     checkDrain();
     HostNames.await(address);
-    HttpSettings httpSettings = http.settings();
+    HttpSettings httpSettings = http.settings(folder, address.host());
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
     Optional<PeerTls> tls = loadPeerTls();

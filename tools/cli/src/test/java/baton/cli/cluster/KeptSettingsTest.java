@@ -42,7 +42,7 @@ class KeptSettingsTest {
   void whatACommandLeavesOutIsAsBefore() throws IOException {
     String tokens = Files.writeString(path.resolve("tokens"), "t").toString();
     up("a:1,b:1", Map.of(), "--topic=shop", "--set", "maxBatchSize=9", "--call-token-file", tokens);
-    KeptSettings resumed = up(null, Map.of("BATON_CALL_TOKEN", "a-clients"));
+    KeptSettings resumed = up(null, Map.of("BATON_CALL_TOKEN", token("a-clients")));
 
     assertThat(resumed.workerFlags())
         .containsExactly("--call-token-file", tokens, "--set", "maxBatchSize=9", "--topic", "shop");
@@ -277,14 +277,14 @@ class KeptSettingsTest {
 
   @Test
   void aVariableIsKeptUntilItIsGivenAnotherValue() throws IOException {
-    List<String> first = up(null, Map.of("BATON_ADMIN_TOKEN", "one")).workerFlags();
-    assertThat(Path.of(first.get(1))).hasContent("one");
+    List<String> first = up(null, Map.of("BATON_ADMIN_TOKEN", token("one"))).workerFlags();
+    assertThat(Path.of(first.get(1))).hasContent(token("one"));
     assertThat(up(null, Map.of()).workerFlags()).isEqualTo(first);
-    assertThat(up(null, Map.of("BATON_ADMIN_TOKEN", "one")).workerFlags()).isEqualTo(first);
+    assertThat(up(null, Map.of("BATON_ADMIN_TOKEN", token("one"))).workerFlags()).isEqualTo(first);
 
-    List<String> second = up(null, Map.of("BATON_ADMIN_TOKEN", "two")).workerFlags();
+    List<String> second = up(null, Map.of("BATON_ADMIN_TOKEN", token("two"))).workerFlags();
     assertThat(second).as("running workers are replaced").isNotEqualTo(first);
-    assertThat(Path.of(second.get(1))).hasContent("two");
+    assertThat(Path.of(second.get(1))).hasContent(token("two"));
   }
 
   @Test
@@ -314,7 +314,7 @@ class KeptSettingsTest {
   @Test
   void aFolderOfVersion020KeepsAVariableFromItsFirstStartOn() throws IOException {
     folder.list(List.of(worker("worker", "--log", "a:1")));
-    up(null, Map.of("BATON_CALL_TOKEN", "t"));
+    up(null, Map.of("BATON_CALL_TOKEN", token("t")));
 
     assertThat(up(null, Map.of()).workerFlags()).contains("--call-token-file");
   }
@@ -322,23 +322,24 @@ class KeptSettingsTest {
   @Test
   void aWorkerThatIsStartedWithASecretKeepsIt() throws IOException {
     NodeEntry worker =
-        KeptSettings.of(folder).withSecrets(worker("worker"), Map.of("BATON_EFFECT_SECRET", "s"));
+        KeptSettings.of(folder)
+            .withSecrets(worker("worker"), Map.of("BATON_EFFECT_SECRET", token("s")));
 
     assertThat(worker.arguments()).startsWith("worker", "--effect-secret-file");
-    assertThat(Path.of(worker.arguments().getLast())).hasContent("s");
+    assertThat(Path.of(worker.arguments().getLast())).hasContent(token("s"));
   }
 
   @Test
   void aStartWithAnotherSecretIsRefused() throws Exception {
-    KeptSettings settings = up(null, Map.of("BATON_CALL_TOKEN", "leaked"));
+    KeptSettings settings = up(null, Map.of("BATON_CALL_TOKEN", token("leaked")));
 
     assertThat(
             settings
-                .withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", "leaked"))
+                .withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", token("leaked")))
                 .arguments())
         .contains("--call-token-file");
     assertThatThrownBy(
-            () -> settings.withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", "new")))
+            () -> settings.withSecrets(worker("worker"), Map.of("BATON_CALL_TOKEN", token("new"))))
         .hasMessageContaining("BATON_CALL_TOKEN is not what this cluster keeps");
   }
 
@@ -348,7 +349,7 @@ class KeptSettingsTest {
     open.protectLogIfNeeded();
     assertThat(open.peerFlags()).isEmpty();
 
-    KeptSettings guarded = up(null, Map.of("BATON_CALL_TOKEN", "t"));
+    KeptSettings guarded = up(null, Map.of("BATON_CALL_TOKEN", token("t")));
     guarded.protectLogIfNeeded();
     List<String> flags = guarded.peerFlags();
     assertThat(PeerTls.load(Path.of(flags.get(3)), Path.of(flags.get(5)), Path.of(flags.get(1))))
@@ -416,5 +417,9 @@ class KeptSettingsTest {
     settings.take(log, List.of(flags), environment);
     settings.save();
     return settings;
+  }
+
+  private static String token(String word) {
+    return word + "0".repeat(32);
   }
 }

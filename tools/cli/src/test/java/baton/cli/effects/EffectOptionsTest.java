@@ -104,7 +104,7 @@ class EffectOptionsTest {
   @Test
   void aShortSigningSecretIsRefused() throws IOException {
     EffectOptions options = new EffectOptions();
-    options.secretFile = Files.writeString(folder.resolve("secret"), "whsec_c2VjcmV0");
+    options.secretFile = Files.writeString(folder.resolve("secret"), "whsec_" + "c2Vj".repeat(7));
     assertThatThrownBy(options::webhooks).hasMessageContaining("24 bytes");
   }
 }

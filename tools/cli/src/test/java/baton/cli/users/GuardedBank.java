@@ -15,8 +15,8 @@ import java.util.List;
 
 /** The tutorial's first bank under {@code baton dev}, with tokens and two accounts. */
 final class GuardedBank implements AutoCloseable {
-  static final String CALL_TOKEN = "c4ll-s3cret";
-  static final String ADMIN_TOKEN = "4dmin-s3cret";
+  static final String CALL_TOKEN = "c4ll-s3cret".repeat(3);
+  static final String ADMIN_TOKEN = "4dmin-s3cret".repeat(3);
 
   final Terminal terminal;
   final String url;

@@ -36,7 +36,7 @@ class OperatingTest {
     bank.openAccounts();
     Files.writeString(folder.resolve("call"), GuardedBank.CALL_TOKEN + "\n");
     Files.writeString(folder.resolve("admin"), GuardedBank.ADMIN_TOKEN);
-    Files.writeString(folder.resolve("wrong"), "guess");
+    Files.writeString(folder.resolve("wrong"), "guess".repeat(8));
     Files.writeString(folder.resolve("empty"), "\n");
   }
 
@@ -175,7 +175,7 @@ class OperatingTest {
   }
 
   private static String deployWithCurl(String body) {
-    return curl("$BATON_ADMIN_TOKEN", "/v1/admin/deploy", body);
+    return curl("$BATON_ADMIN_TOKEN", "/v1/admin/deploy?replaces=any", body);
   }
 
   private static String curl(String token, String path, String body) {

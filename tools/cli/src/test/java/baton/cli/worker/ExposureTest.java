@@ -27,7 +27,7 @@ class ExposureTest {
     "--open, 0.0.0.0"
   })
   void listensOn(String flags, String host) throws IOException {
-    assertThat(options(flags).settings().address().getHostString()).isEqualTo(host);
+    assertThat(options(flags).settings(folder).address().getHostString()).isEqualTo(host);
   }
 
   @Test
@@ -62,7 +62,7 @@ class ExposureTest {
   }
 
   private HttpOptions options(String flags) throws IOException {
-    Path token = Files.writeString(folder.resolve("token"), "s3cret");
+    Path token = Files.writeString(folder.resolve("token"), "s3cret".repeat(6));
     return CommandLine.populateCommand(
         new HttpOptions(), flags.replace("TOKEN", token.toString()).split(" "));
   }

@@ -46,6 +46,7 @@ public final class AdminRoutes {
   private static final String DROP_WAIT = "drop-wait";
   private static final String EDITED = "edited";
   private static final String REPLACES = "replaces";
+  private static final String ANY_CODE = "any";
   private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
@@ -90,7 +91,7 @@ public final class AdminRoutes {
             query.containsKey(EDITED),
             Set.copyOf(query.getOrDefault(DROP_WAIT, List.of())));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
-    Optional<String> replaced = query.getOrDefault(REPLACES, List.of()).stream().findFirst();
+    Optional<String> replaced = replacedIn(query);
     DeployRequest request = new DeployRequest(jar, consent, modeIn(query), replaced);
     Program program = backend.program();
     var _ =
@@ -140,6 +141,19 @@ public final class AdminRoutes {
               : "Every worker runs the new code.");
     }
     return String.join("\n", lines);
+  }
+
+  /**
+   * A switch must name the code that it replaces. One that a proxy has held up would otherwise undo
+   * a later deploy, and only its sender can tell that from a way back.
+   */
+  private static Optional<String> replacedIn(Map<String, List<String>> query) {
+    Optional<String> named = query.getOrDefault(REPLACES, List.of()).stream().findFirst();
+    if (named.isEmpty() && modeIn(query) == DeployRequest.Mode.SWITCH) {
+      throw Refusal.malformed(
+          "a deploy needs replaces=HASH, as its preview gives it, or replaces=any to replace whatever runs when it arrives");
+    }
+    return named.filter(hash -> !hash.equals(ANY_CODE));
   }
 
   private static DeployRequest.Mode modeIn(Map<String, List<String>> query) {

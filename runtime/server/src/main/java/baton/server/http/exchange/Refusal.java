@@ -28,9 +28,17 @@ public final class Refusal extends RuntimeException {
 
   public final Kind kind;
 
+  /** The file on the worker's host whose token would be admitted, or null. */
+  final String tokenFile;
+
   public Refusal(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public Refusal(Kind kind, String message, String tokenFile) {
     super(message, null, false, false);
     this.kind = kind;
+    this.tokenFile = tokenFile;
   }
 
   public static Refusal of(BadCall call) {

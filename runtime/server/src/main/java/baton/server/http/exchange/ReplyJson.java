@@ -58,6 +58,9 @@ public final class ReplyJson {
     boolean isRetry = refusal.kind == Refusal.Kind.UNAVAILABLE;
     out.ascii(isRetry ? "\"status\":\"retry\"" : "\"status\":\"rejected\"").ascii(",\"error\":");
     out.raw(Errors.json(refusal.kind.name().toLowerCase(Locale.ROOT), refusal.getMessage()));
+    if (refusal.tokenFile != null) {
+      out.ascii(",\"tokenFile\":").string(refusal.tokenFile);
+    }
     out.mark('}');
     return refusal.kind.httpStatus;
   }
