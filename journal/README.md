@@ -47,6 +47,10 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [452. Sources are UTF-8](452-sources-are-utf-8.md)
 - [453. Pages that say only what they know](453-pages-say-what-they-know.md)
 
+- [440. A secret for changes, and the owner for reads](440-a-secret-for-changes.md)
+- [441. Both ends of a connection on loopback](441-both-ends-on-loopback.md)
+- [442. Slips, tunnels, pages and late deploys](442-slips-and-tunnels.md)
+- [443. Renewed certificates](443-renewed-certificates.md)
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)
