@@ -10,6 +10,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +114,69 @@ class LayoutTest {
     int even = Partitions.COUNT / survivors.size();
     assertThat(after.assignments())
         .allMatch(assignment -> assignment.owned().cardinality() <= even * 5 / 4);
+  }
+
+  /** The workers of a machine have one address, or one each, as pods do. */
+  @ParameterizedTest
+  @CsvSource({"4,10,true", "4,10,false", "3,2,false", "64,2,true", "16,8,false"})
+  void theLossOfAMachineLeavesAStandbyOfEachOfItsPartitions(
+      int machines, int each, boolean sharesAddress) {
+    List<ClusterMember> members =
+        IntStream.range(0, machines * each)
+            .mapToObj(i -> worker(i, i / each, sharesAddress ? i / each : i, ClusterVersion.NEWEST))
+            .toList();
+    List<ClusterMember> survivors = members.subList(each, members.size());
+
+    Roster before = Samples.roster(0, members);
+    Roster after =
+        new Roster(1, PlacementPlanner.afterFailure(Optional.of(before), survivors), CODE);
+    Roster back = new Roster(2, PlacementPlanner.balanced(after, members, List.of()), CODE);
+
+    List.of(before, after, back).forEach(roster -> assertApart(roster, ClusterMember::machine));
+    assertStandbysAreEven(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 40})
+  void workersThatSeemToShareOneMachineStillGetStandbys(int hosts) {
+    Roster roster =
+        Samples.roster(
+            0,
+            IntStream.range(0, 40)
+                .mapToObj(i -> worker(i, 7, i % hosts, ClusterVersion.NEWEST))
+                .toList());
+
+    assertApart(roster, hosts == 1 ? ClusterMember::name : ClusterMember::host);
+    assertStandbysAreEven(roster);
+  }
+
+  @Test
+  void anOlderWorkerIsNotTakenForAMachineOfItsOwn() {
+    List<ClusterMember> members = new ArrayList<>();
+    IntStream.range(0, 7).forEach(i -> members.add(worker(i, 7, i, ClusterVersion.NEWEST)));
+    members.add(worker(7, 12_345, 7, ClusterVersion.V0_3_1));
+
+    assertStandbysAreEven(Samples.roster(0, members));
+  }
+
+  private static ClusterMember worker(int number, int machine, int host, int version) {
+    long incarnation = ClusterMember.incarnationOn(machine, -1);
+    String address = "host-" + host + ":" + (7000 + 2 * number);
+    return new ClusterMember("worker-" + number, address, "", incarnation, version);
+  }
+
+  private static void assertApart(Roster roster, Function<ClusterMember, ?> domainOf) {
+    List<ClusterMember> owners = holders(roster, PartitionAssignment::owned);
+    List<ClusterMember> standbys = holders(roster, PartitionAssignment::standby);
+    assertThat(IntStream.range(0, Partitions.COUNT))
+        .noneMatch(p -> domainOf.apply(owners.get(p)).equals(domainOf.apply(standbys.get(p))));
+  }
+
+  private static void assertStandbysAreEven(Roster roster) {
+    int even = Partitions.COUNT / roster.size();
+    assertThat(roster.assignments())
+        .allSatisfy(
+            each -> assertThat(each.standby().cardinality()).isBetween(even / 2, even * 3 / 2));
   }
 
   @ParameterizedTest

@@ -112,8 +112,8 @@ public final class RunningWorker {
   public static RunningWorker inCluster(
       String name, String zone, PeerIdentity identity, Duration drainTime, Parts parts) {
     EngineThread engine = new EngineThread(parts.settings());
-    ClusterMember self =
-        new ClusterMember(name, identity.address().toString(), zone, new SecureRandom().nextLong());
+    long incarnation = ClusterMember.incarnationOn(ThisMachine.id(), new SecureRandom().nextLong());
+    ClusterMember self = new ClusterMember(name, identity.address().toString(), zone, incarnation);
     PeerTransports peers =
         new PeerTransports(
             engine, self, identity, parts.markers(), parts.settings().membership().silenceMillis());

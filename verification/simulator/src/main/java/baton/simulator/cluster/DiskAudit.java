@@ -37,7 +37,8 @@ final class DiskAudit {
             .equals(oracle.requestIds()),
         "the disks do not hold one record for each request ID");
     if (roster.size() > 1) {
-      checkZones(roster);
+      checkApart(roster, ClusterMember::zone, "zone");
+      checkApart(roster, ClusterMember::machine, "machine");
       Map<StateKey, byte[]> spare = contents(cluster, roster, PartitionAssignment::standby);
       require(
           spare.keySet().equals(owned.keySet()), "the standbys have other keys than the owners");
@@ -64,17 +65,16 @@ final class DiskAudit {
     return contents(cluster, oracle.roster().orElseThrow(), PartitionAssignment::owned);
   }
 
-  private static void checkZones(Roster roster) {
-    if (roster.members().stream().map(ClusterMember::zone).distinct().count() > 1) {
+  private static void checkApart(Roster roster, Function<ClusterMember, ?> domainOf, String kind) {
+    if (roster.members().stream().map(domainOf).distinct().count() > 1) {
       int[] owners = roster.holders(PartitionAssignment::owned);
       int[] standbys = roster.holders(PartitionAssignment::standby);
       for (int partition = 0; partition < Partitions.COUNT; partition++) {
         require(
-            !roster
-                .member(owners[partition])
-                .zone()
-                .equals(roster.member(standbys[partition]).zone()),
-            "a standby is in its owner's zone");
+            !domainOf
+                .apply(roster.member(owners[partition]))
+                .equals(domainOf.apply(roster.member(standbys[partition]))),
+            "a standby is in its owner's " + kind);
       }
     }
   }

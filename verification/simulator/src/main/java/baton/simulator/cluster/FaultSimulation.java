@@ -102,6 +102,7 @@ public final class FaultSimulation {
     }
     cluster.isRestored = seed % 13 < 3; // Not drawn either.
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
+    cluster.workersPerMachine = cluster.zoneCount == 1 ? 1 + (int) (seed / 12 % 2) : 1;
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);
     cluster.receiver = oracle.receiver();

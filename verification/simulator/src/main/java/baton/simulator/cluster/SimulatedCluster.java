@@ -44,6 +44,9 @@ final class SimulatedCluster {
   /** New machines are put into this many zones in turn. */
   int zoneCount = 1;
 
+  /** This many new workers in a row tell placement that they share a machine. */
+  int workersPerMachine = 1;
+
   Consumer<LifecycleEvent> noticeObserver = _ -> {};
   BiConsumer<DelayKind, String> delayObserver = (_, _) -> {};
 

@@ -80,7 +80,8 @@ final class SimulatedProcess implements Platform {
             machine.name(),
             machine.address(),
             machine.zone,
-            eventLoop.random.nextLong(),
+            ClusterMember.incarnationOn(
+                machine.number / cluster.workersPerMachine, eventLoop.random.nextLong()),
             machine.newestVersion);
     Log log =
         cluster.log.connect(() -> eventLoop.now() < machine.cutFromLogUntil, () -> timedOut = true);

@@ -10,7 +10,6 @@ import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -251,8 +250,9 @@ public final class PlacementPlanner {
     List<BitSet> owned = setsOf(owners);
     if (members.size() > 1) {
       int[] standbyLoads = new int[members.size()];
+      FailureDomains domains = new FailureDomains(members);
       IntStream.range(0, members.size())
-          .forEach(owner -> scatter(owner, owned.get(owner), standbyLoads));
+          .forEach(owner -> scatter(owned.get(owner), domains.farthestFrom(owner), standbyLoads));
     }
     List<BitSet> standby = setsOf(standbys);
     return IntStream.range(0, members.size())
@@ -303,28 +303,8 @@ public final class PlacementPlanner {
     }
   }
 
-  /**
-   * The workers that may be its standbys, in the order to ask them: those in other zones, if there
-   * are any. The workers of a zone begin at different ones, so that its loss is shared evenly.
-   */
-  private List<Integer> candidatesOf(int owner) {
-    String zone = members.get(owner).zone();
-    List<Integer> inZone = new ArrayList<>();
-    List<Integer> elsewhere = new ArrayList<>();
-    for (int worker = 0; worker < members.size(); worker++) {
-      (members.get(worker).zone().equals(zone) ? inZone : elsewhere).add(worker);
-    }
-    if (elsewhere.isEmpty()) {
-      Collections.rotate(inZone, -owner);
-      return inZone.subList(1, inZone.size());
-    }
-    Collections.rotate(elsewhere, -inZone.indexOf(owner) * elsewhere.size() / inZone.size());
-    return elsewhere;
-  }
-
   /** Keeps the standbys that are not overloaded, and finds the rest among the next candidates. */
-  private void scatter(int owner, BitSet partitions, int[] standbyLoads) {
-    List<Integer> candidates = candidatesOf(owner);
+  private void scatter(BitSet partitions, List<Integer> candidates, int[] standbyLoads) {
     BitSet allowed = new BitSet();
     candidates.forEach(allowed::set);
     int quota = Math.ceilDiv(partitions.cardinality(), Math.min(SCATTER, candidates.size()));
