@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +46,9 @@ import java.util.stream.IntStream;
  * off does not take over from a healthy majority. If only a quarter answer, it claims once the
  * others have shown no sign of life in the log. These rules affect only availability. Safety comes
  * from the order of the control log.
+ *
+ * <p>A worker whose claim has lost watches the winner, and claims again if that one fails before it
+ * has begun its generation.
  */
 public final class FailoverHandler implements Links.Trouble {
   private static final long STAGGER_MILLIS = 60;
@@ -60,6 +64,13 @@ public final class FailoverHandler implements Links.Trouble {
     /** This worker must become an outsider. */
     void gaveUp(String why);
   }
+
+  /**
+   * The member whose claim came before this worker's, and when the log showed that.
+   *
+   * @param hasRoster whether it has committed its roster, which includes this worker
+   */
+  private record Winner(int worker, long generation, boolean hasRoster, long seenAt) {}
 
   private final ClusterMember ownMember;
   private final MembershipSettings settings;
@@ -79,6 +90,9 @@ public final class FailoverHandler implements Links.Trouble {
   private final Periodic leaderCheck;
   private final Set<Integer> accused = new TreeSet<>();
   private final Accusations accusations = new Accusations();
+
+  /** Those of the accused that refuse connections. */
+  private final Set<Integer> gone = new TreeSet<>();
 
   /** The workers whose link with this one has lost something. */
   private final Set<Integer> brokenLinks = new TreeSet<>();
@@ -103,6 +117,9 @@ public final class FailoverHandler implements Links.Trouble {
 
   /** When the log showed the roster of a generation that beat this worker's claim. */
   private long rosterSeenAt = NEVER;
+
+  /** Null unless this worker could take its place. */
+  private Winner winner;
 
   private boolean claimed;
   private boolean claiming;
@@ -175,6 +192,9 @@ public final class FailoverHandler implements Links.Trouble {
 
   @Override
   public void suspect(int worker, LifecycleEvent why) {
+    if (why == LifecycleEvent.SUSPECTED_GONE) {
+      gone.add(worker);
+    }
     if (worker == BroadcastTree.LEADER && self == BroadcastTree.LEADER) {
       outcomes.gaveUp("it is unfit to lead");
     } else if (accused.add(worker)) {
@@ -286,8 +306,32 @@ public final class FailoverHandler implements Links.Trouble {
     }
     if (margin >= 0 && !claimed && clock.now() - canvassedAt >= delayMillis) {
       claim();
+    } else if (margin >= 0 && winner != null && accused.contains(winner.worker())) {
+      replaceWinner();
     } else if (margin < 0 && isLeaderProbeDue()) {
       leaderProbe();
+    }
+  }
+
+  /**
+   * One that refuses connections is replaced at once. One that is only silent may be cut off from
+   * this worker alone, so it first gets time to show in the log that it lives.
+   */
+  private void replaceWinner() {
+    Winner suspect = winner;
+    if (gone.contains(suspect.worker())) {
+      claimAfter(suspect.generation());
+    } else if (!suspect.hasRoster() && clock.now() - suspect.seenAt() >= timeouts.silenceMillis()) {
+      claiming = true;
+      readLog(
+          logState -> {
+            judge(logState);
+            if (winner != null
+                && winner.generation() == suspect.generation()
+                && !winner.hasRoster()) {
+              claimAfter(suspect.generation());
+            }
+          });
     }
   }
 
@@ -470,18 +514,28 @@ public final class FailoverHandler implements Links.Trouble {
   }
 
   private void claim() {
+    claimAfter(roster.generation());
+  }
+
+  private void claimAfter(long generation) {
     claimed = true;
     claiming = true;
+    winner = null;
+    rosterSeenAt = NEVER;
     askStandbys();
-    ControlRecord claim = new ControlRecord.Claim(roster.generation(), ownMember);
+    ControlRecord claim = new ControlRecord.Claim(generation, ownMember);
     // A log node often fails together with a worker, and Kafka takes longer to replace it.
     jobs.insist(
         _ -> claim.appendTo(log),
         _ -> {
           telemetry.pause().ended(PauseStage.CLAIM);
-          Snapshot latest = latestSnapshot.get();
-          jobs.insist(_ -> ControlLogState.readSince(log, latest), this::judge);
+          readLog(this::judge);
         });
+  }
+
+  private void readLog(Consumer<ControlLogState> then) {
+    Snapshot latest = latestSnapshot.get();
+    jobs.insist(_ -> ControlLogState.readSince(log, latest), then);
   }
 
   /** The answers that come while the claim goes through the log are used. None is waited for. */
@@ -498,6 +552,7 @@ public final class FailoverHandler implements Links.Trouble {
 
   private void judge(ControlLogState logState) {
     claiming = false;
+    winner = null;
     telemetry.pause().ended(PauseStage.READ);
     if (!membership.mayLead(logState)) {
       if (logState.roster().filter(next -> next.generation() > roster.generation()).isPresent()) {
@@ -505,6 +560,7 @@ public final class FailoverHandler implements Links.Trouble {
       }
       telemetry.notice(
           LifecycleEvent.CLAIM_LOST, "generation " + logState.generation() + " came first");
+      watchWinner(logState);
     } else if (plan != null && accused.isEmpty()) {
       outcomes.won(new WonClaim.Planned(logState, plan));
     } else if (unopposedSince != NEVER && neighbours.size() + 1 < roster.size()) {
@@ -514,6 +570,28 @@ public final class FailoverHandler implements Links.Trouble {
           worker -> membership.joinBans().add(roster.member(worker), settings.slownessMillis()));
       outcomes.won(new WonClaim.Failover(logState, survivors(), Map.copyOf(onDisks)));
     }
+  }
+
+  /**
+   * This worker can take the winner's place only if it knows all members of the log's last roster,
+   * and is one of them. Those that the winner has removed stay out.
+   */
+  private void watchWinner(ControlLogState logState) {
+    int worker = logState.leader().map(roster::indexOf).orElse(Roster.NOBODY);
+    Roster last = logState.roster().orElse(roster);
+    Set<ClusterMember> remaining = Set.copyOf(last.members());
+    if (worker == Roster.NOBODY
+        || worker == self
+        || !remaining.contains(ownMember)
+        || !Set.copyOf(roster.members()).containsAll(remaining)) {
+      return;
+    }
+    IntStream.range(0, roster.size())
+        .filter(each -> !remaining.contains(roster.member(each)))
+        .forEach(removed -> accusations.add(removed, removed));
+    long generation = logState.generation();
+    winner = new Winner(worker, generation, last.generation() == generation, clock.now());
+    links.watch(worker);
   }
 
   /**
