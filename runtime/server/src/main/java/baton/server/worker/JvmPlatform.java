@@ -208,9 +208,11 @@ final class JvmPlatform implements Platform {
   @Override
   public void notice(LifecycleEvent notice, String detail) {
     String what = notice.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-    // `baton dev` shows only warnings, and would wait for a larger heap without a word.
-    LOG.atLevel(notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER ? Level.WARN : Level.INFO)
-        .log("{}: {}", what, detail);
+    // `baton dev` shows only warnings, and would otherwise wait without a word.
+    boolean needsOperator =
+        notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER
+            || notice == LifecycleEvent.IDENTITY_IN_USE;
+    LOG.atLevel(needsOperator ? Level.WARN : Level.INFO).log("{}: {}", what, detail);
     events.add(what, detail);
   }
 

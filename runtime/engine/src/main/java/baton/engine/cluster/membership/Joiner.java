@@ -65,6 +65,9 @@ public final class Joiner {
   /** Those of that roster. */
   private AgreedSettings leadersSettings;
 
+  /** The member of that roster with this worker's name, until the operator has been told. */
+  private Optional<ClusterMember> namesake = Optional.empty();
+
   private boolean hasOthers;
   private boolean isEager;
   private long readAt;
@@ -116,6 +119,7 @@ public final class Joiner {
           telemetry.count("joins_held_by_network_partition", 1);
         }
         joinProbe.nextRound();
+        reportLastingNamesake();
       }
       apply();
     }
@@ -172,6 +176,28 @@ public final class Joiner {
 
   public void close() {
     jobs.close();
+  }
+
+  /** An earlier process of this worker would have been removed from the roster by now. */
+  private void reportLastingNamesake() {
+    if (namesake.isPresent()
+        && !isSilent()
+        && clock.now() - probedSince >= 2 * timeouts.timeoutMillis()) {
+      telemetry.notice(
+          LifecycleEvent.IDENTITY_IN_USE,
+          "the member at %s has the name %s too, so this worker cannot join until that one stops"
+              .formatted(namesake.get().address(), self.name()));
+      namesake = Optional.empty();
+    }
+  }
+
+  private void reportIfAddressIsShared(ClusterMember member) {
+    if (member.address().equals(self.address()) && !member.name().equals(self.name())) {
+      telemetry.notice(
+          LifecycleEvent.IDENTITY_IN_USE,
+          "the member %s has the address %s too; if it still runs, the two cannot work together"
+              .formatted(member.name(), self.address()));
+    }
   }
 
   private void apply() {
@@ -307,6 +333,12 @@ public final class Joiner {
     if (joinProbe == null && roster.generation() == generation) {
       leadersSettings = itsSettings;
       probedSince = clock.now();
+      namesake =
+          roster.members().stream()
+              .filter(each -> each.name().equals(self.name()))
+              .filter(each -> !each.address().equals(self.address()))
+              .findAny();
+      roster.members().forEach(this::reportIfAddressIsShared);
       localStore.heardOf(roster);
       joinProbe = new JoinProbe(self, clock, platform, peerSender, roster);
       joinProbe.nextRound();
