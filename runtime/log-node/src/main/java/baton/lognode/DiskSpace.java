@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.command.UsageException;
+import baton.server.output.ProcessOutput;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -45,7 +46,7 @@ final class DiskSpace {
     try {
       shortage(TO_START_BYTES).ifPresent(LOG::error);
     } finally {
-      Runtime.getRuntime().halt(status);
+      ProcessOutput.halt(status);
     }
   }
 

@@ -5,6 +5,7 @@ import baton.server.kafka.MonotonicTime;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
+import baton.server.output.ProcessOutput;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,7 +76,7 @@ final class RunningKafka {
             stopInTime();
           }
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "kafka-shutdown"));
+    ProcessOutput.atExit("kafka-shutdown", stop);
   }
 
   /**

@@ -3,6 +3,7 @@ package baton.command;
 import baton.command.output.JsonLogProvider;
 import baton.engine.cluster.port.FatalException;
 import baton.server.net.Address;
+import baton.server.output.ProcessOutput;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -49,6 +50,8 @@ public final class Launcher {
 
   private static final Set<String> COMMANDS_THAT_RUN_REQUESTS = Set.of("dev", "export", "worker");
 
+  private static final Set<String> COMMANDS_THAT_SERVE = Set.of("dev", "log", "worker");
+
   private Launcher() {}
 
   /** Sets up the process, runs the command, and exits with its status. */
@@ -69,6 +72,9 @@ public final class Launcher {
     } else if (!logFormat.isEmpty() && !logFormat.equals("text")) {
       System.err.println("BATON_LOG_FORMAT must be text or json.");
       System.exit(MISUSED);
+    }
+    if (arguments.length > 0 && COMMANDS_THAT_SERVE.contains(arguments[0])) {
+      ProcessOutput.queue();
     }
     // Programs read the JSON that commands print, and a shell with no locale would give them ASCII.
     PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);

@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.server.output.ProcessOutput;
 import baton.steps.LogLine;
 import baton.steps.RequestLog;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -37,6 +38,7 @@ final class ApplicationLog {
 
   private void write(RequestLog log) {
     for (LogLine line : log.lines()) {
+      ProcessOutput.awaitRoom();
       LOG.atLevel(Level.valueOf(line.level()))
           .log(
               "request {}: {}: {}",

@@ -3,6 +3,7 @@ package baton.server.worker;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.port.ClusterMember;
 import baton.server.kafka.LogNodeMonitor.LogNode;
+import baton.server.output.ProcessOutput;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -125,6 +126,12 @@ final class WorkerMetrics {
     FunctionCounter.builder("process.cpu", system, each -> each.getProcessCpuTime() / 1e9)
         .baseUnit("seconds")
         .description("CPU time that this process has used")
+        .register(registry);
+    FunctionCounter.builder(
+            "baton.output_lines_dropped",
+            ProcessOutput.class,
+            _ -> ProcessOutput.droppedLineCount())
+        .description("Lines that this process dropped, since its output was not read in time")
         .register(registry);
     Gauge.builder("process.cpu.usage", system::getProcessCpuLoad)
         .description("The recent share of its processors that this process has used")

@@ -26,6 +26,7 @@ import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
 import baton.server.net.PeerIdentity;
 import baton.server.net.PeerTls;
+import baton.server.output.ProcessOutput;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
 import baton.server.worker.RunningWorker;
@@ -177,7 +178,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       HttpServer server = WorkerFrontEnd.overHttp(worker, httpSettings);
       times.ended("connecting");
       LOG.info("{}", times);
-      Runtime.getRuntime().addShutdownHook(new Thread(worker::leave, "leave"));
+      ProcessOutput.atExit("leave", worker::leave);
       WorkerFrontEnd.awaitEnd(worker);
       server.close();
     }
