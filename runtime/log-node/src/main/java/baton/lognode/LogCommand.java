@@ -92,7 +92,7 @@ public final class LogCommand implements Callable<Integer> {
     }
     var settings =
         new LogNodeSettings(nodes, nodes.indexOf(address), folder.toAbsolutePath(), kafka);
-    HostNames.await(address);
+    HostNames.await(address, nodes);
     try {
       settings.openListener().ifPresent(this::requireConsent);
       if (peerFiles == null && !open) {

@@ -44,6 +44,9 @@ class UsageErrorsTest {
           log --address d:1 --log a:1,b:1,c:1 --dir DIR          | one of the nodes
           log --address 192.0.2.1:1 --log 192.0.2.1:1,b:1,c:1 --dir DIR | --peer-cert, or --open
           WORKER --address 192.0.2.1:FREE                        | --open
+          WORKER --address 0.0.0.0:FREE --open                   | no single host
+          WORKER --address [::]:FREE --open                      | no single host
+          log --address 0.0.0.0:1 --log 0.0.0.0:1,b:1,c:1 --dir DIR --open | no single host
           WORKER --address 127.0.0.1:BUSY                        | Cannot listen on
           WORKER --address 127.0.0.1:FREE --kafka-config DIR/no  | does not exist
           WORKER --address 127.0.0.1:FREE --peer-cert FILE       | --peer-key

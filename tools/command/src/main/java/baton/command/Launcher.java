@@ -2,6 +2,7 @@ package baton.command;
 
 import baton.command.output.JsonLogProvider;
 import baton.engine.cluster.port.FatalException;
+import baton.server.names.ProcessResolver;
 import baton.server.net.Address;
 import baton.server.output.ProcessOutput;
 import com.sun.management.HotSpotDiagnosticMXBean;
@@ -59,7 +60,7 @@ public final class Launcher {
     // Applications may format with the default locale and zone, so every worker has the same ones.
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
-    HostNames.cacheBriefly();
+    ProcessResolver.install();
     problemWithProcess(arguments)
         .ifPresent(
             problem -> {

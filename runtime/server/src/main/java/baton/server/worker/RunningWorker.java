@@ -118,6 +118,7 @@ public final class RunningWorker {
         new PeerTransports(
             engine, self, identity, parts.markers(), parts.settings().membership().silenceMillis());
     peers.listen();
+    MemberLookUps.start(engine::members);
     return new RunningWorker(
         engine,
         self,

@@ -4,6 +4,7 @@ import baton.cli.cluster.ClusterFolder;
 import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.server.names.ProcessResolver;
 import baton.server.tls.PemFiles;
 import baton.server.tls.Validity;
 import java.io.IOException;
@@ -67,6 +68,7 @@ final class ConnectionOptions {
     } catch (IllegalArgumentException e) {
       throw new UsageException(e.getMessage() + ".", e);
     }
+    settings.workers().forEach(ProcessResolver::preferListening);
     List<String> tokens = TokenFiles.read(fileOfToken, tokenVariable);
     settings = tokens.isEmpty() ? settings : settings.withToken(tokens.getFirst());
     if (trusted == null) {

@@ -131,7 +131,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
   @Override
   public Integer call() throws Exception {
     checkDrain();
-    HostNames.await(address);
+    HostNames.await(address, logNodes);
     HttpSettings httpSettings = http.settings(folder, address.host());
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
