@@ -1,4 +1,4 @@
-# UNTESTED: never applied to a cluster. See ../README.md.
+# UNTESTED: no pod has run from it. See ../README.md.
 # The three log nodes. Their volumes are the only data that cannot be replaced.
 apiVersion: v1
 kind: Service
@@ -18,7 +18,8 @@ metadata:
 spec:
   serviceName: baton-log
   replicas: 3
-  podManagementPolicy: Parallel
+  podManagementPolicy: Parallel # No node is ready before a majority runs.
+  updateStrategy: {type: OnDelete} # A rolling update would stop a node while another is down. Use ../update-pods.
   selector:
     matchLabels: {app: baton, role: log}
   template:
@@ -54,7 +55,7 @@ spec:
             - --peer-key=/peers/tls.key
             - --peer-ca=/peers/ca.crt
             - --ready-port=9095
-          readinessProbe: # Ready means caught up, so an update or a drain may stop the next.
+          readinessProbe: # Ready means caught up, so the disruption budget lets the next be evicted.
             httpGet: {path: /readyz, port: 9095}
             periodSeconds: 2
           resources:

@@ -1,5 +1,5 @@
-# UNTESTED: never applied to a cluster. See ../README.md.
-# The workers. Change `replicas` by one at a time, and `--expect-workers` with it. A pod hands its partitions over when it is stopped.
+# UNTESTED: no pod has run from it. See ../README.md.
+# The workers. A pod hands its partitions over when it is stopped. Lower `replicas` only by ../update-pods, since Kubernetes would stop several at once.
 apiVersion: v1
 kind: Service
 metadata:
@@ -27,7 +27,8 @@ metadata:
 spec:
   serviceName: baton-worker
   replicas: 4
-  podManagementPolicy: Parallel
+  podManagementPolicy: Parallel # A cold start waits for all workers.
+  updateStrategy: {type: OnDelete} # A rolling update would stop a worker while another is down. Use ../update-pods.
   selector:
     matchLabels: {app: baton, role: worker}
   template:
@@ -71,7 +72,7 @@ spec:
             - --peer-ca=/peers/ca.crt
           ports:
             - {name: http, containerPort: 8080}
-          startupProbe: # The pod is not Ready, so no other is stopped, until it serves and its standbys have caught up.
+          startupProbe: # The pod is not Ready, so no other is evicted, until it serves and its standbys have caught up.
             httpGet: {path: /startupz, port: http}
             periodSeconds: 2
             failureThreshold: 43200 # A day, since a restart would not make a slow start any faster.

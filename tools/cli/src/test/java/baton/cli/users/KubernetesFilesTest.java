@@ -18,8 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.yaml.snakeyaml.Yaml;
 
 /** Checks the manifests with the classes that Kubernetes generates from its OpenAPI schemas. */
@@ -52,6 +54,60 @@ class KubernetesFilesTest {
     String manifest = Files.readString(DEPLOY.resolve("kubernetes/workers.yaml"));
 
     assertThatThrownBy(() -> check(manifest.replace(right, wrong))).hasMessageContaining(complaint);
+  }
+
+  /** Kubernetes' rolling update of a parallel set ignores pods that are down, and the budget. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log.yaml", "workers.yaml"})
+  void noChangeOfAManifestStopsAPod(String file) throws IOException {
+    assertThat(new Yaml().loadAll(Files.readString(DEPLOY.resolve("kubernetes/" + file))))
+        .map(document -> new Gson().toJsonTree(document).getAsJsonObject())
+        .filteredOn(json -> json.get("kind").getAsString().equals("StatefulSet"))
+        .map(json -> JSON.getGson().fromJson(json, V1StatefulSet.class))
+        .map(set -> set.getSpec().getUpdateStrategy().getType())
+        .containsExactly("OnDelete");
+  }
+
+  /** Each line of {@code states} is what one listing of the pods gives. */
+  @Test
+  void podsAreRemovedAndReplacedOnlyWhileAllAreReady(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("states"),
+        """
+        w-0 old False;w-1 old True;w-2 old True
+        w-0 old True;w-1 old True;w-2 old True
+        w-0 old True;w-1 old True;w-2 old 2030-01-01T00:00:00ZTrue
+        w-0 old True;w-1 old True;other-0 old False
+        w-0 old True
+        w-0 old True;w-1 new
+        w-0 old True;w-1 new True
+        w-0 new True;w-1 new True
+        """);
+    Files.writeString(
+        folder.resolve("kubectl"),
+        """
+        #!/usr/bin/env bash
+        case $* in
+          *metadata.namespace*) echo shop ;;
+          'get statefulset'*) echo "$(cat replicas),new,1,1" ;;
+          'get pods'*) echo >>looks; sed -n "$(wc -l <looks)p" states | tr ';' '\\n' ;;
+          scale*) echo "${5#*=}" >replicas; echo "$(wc -l <looks) $5" >>changes ;;
+          create*) cat >/dev/null; echo "$(wc -l <looks) $3" >>changes ;;
+        esac
+        """);
+    try (Terminal terminal = new Terminal(folder)) {
+      Terminal.Output output =
+          terminal.run(
+              "chmod +x kubectl; echo 3 >replicas; PATH=$PWD:$PATH UPDATE_PODS_PAUSE_SECONDS=0 timeout 60 '%s' w 2"
+                  .formatted(DEPLOY.resolve("update-pods")));
+
+      assertThat(output.status()).as(output.text()).isZero();
+      assertThat(Files.readAllLines(folder.resolve("changes")))
+          .containsExactly(
+              "2 --replicas=2",
+              "4 /api/v1/namespaces/shop/pods/w-1/eviction",
+              "7 /api/v1/namespaces/shop/pods/w-0/eviction");
+    }
   }
 
   private static void check(String manifest) {
