@@ -168,6 +168,11 @@
         <version>2.0.20</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.httpcomponents.client5</groupId>
+        <artifactId>httpclient5</artifactId>
+        <version>5.6.4</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
@@ -177,17 +182,12 @@
         <artifactId>opentelemetry-exporter-otlp</artifactId>
         <version>1.68.0</version>
         <exclusions>
-          <!-- The JDK's HTTP client serves instead, which saves OkHttp and Kotlin. -->
+          <!-- The client that posts effects serves instead, which saves OkHttp and Kotlin. -->
           <exclusion>
             <groupId>io.opentelemetry</groupId>
             <artifactId>opentelemetry-exporter-sender-okhttp</artifactId>
           </exclusion>
         </exclusions>
-      </dependency>
-      <dependency>
-        <groupId>io.opentelemetry</groupId>
-        <artifactId>opentelemetry-exporter-sender-jdk</artifactId>
-        <version>1.68.0</version>
       </dependency>
       <dependency>
         <groupId>com.standardwebhooks</groupId>

@@ -29,14 +29,6 @@ final class ReceiverResponses {
       Destination destination,
       int status,
       Function<String, Optional<String>> header,
-      byte[] bytes) {
-    return read(destination, status, header, ResponseText.of(bytes, header));
-  }
-
-  static EffectReceivers.Response read(
-      Destination destination,
-      int status,
-      Function<String, Optional<String>> header,
       ResponseText decoded) {
     long waitMillis = retryAfterMillis(header);
     String body = decoded.text();

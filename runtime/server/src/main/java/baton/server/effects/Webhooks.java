@@ -3,45 +3,30 @@ package baton.server.effects;
 import baton.EffectIds;
 import baton.engine.cluster.port.EffectReceivers;
 import baton.engine.state.StateKey;
+import baton.server.outbound.HttpPoster;
 import baton.server.spans.Spans;
 import baton.steps.PendingEffect;
 import baton.steps.calls.JsonWriter;
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookSigningException;
-import java.io.ByteArrayOutputStream;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Posts each effect as a CloudEvent or as plain JSON, signed as Standard Webhooks prescribes. */
 public final class Webhooks {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
-
-  private static final int MAX_ANSWER_BYTES = 256 << 10;
-
-  /**
-   * The JDK's client fails such a response before it shows the status, and only this text tells.
-   */
-  private static final String BODY_IN_A_204 = "unexpected content length header with 204 response";
 
   /** Standard Webhooks asks for this much, since a shorter secret could be guessed. */
   private static final int MIN_SECRET_BYTES = 24;
@@ -53,13 +38,12 @@ public final class Webhooks {
   private final Map<String, Destination> destinations;
   private final Redactor redactor;
   private final List<Webhook> signers;
-  private final Duration timeout;
 
   /** Building and signing a request, and looking up its host, stay off the caller's thread. */
   private final Executor threads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Null if there is no receiver, so that most workers never load it. */
-  private final HttpClient http;
+  private final HttpPoster http;
 
   /**
    * @param destinations by the simple name of the effect's class
@@ -71,15 +55,8 @@ public final class Webhooks {
   public Webhooks(Map<String, Destination> destinations, List<String> secrets, Duration timeout) {
     this.destinations = Map.copyOf(destinations);
     redactor = new Redactor(destinations.values());
-    this.timeout = timeout;
     signers = secrets.stream().map(Webhooks::signerOf).toList();
-    http =
-        destinations.isEmpty()
-            ? null
-            : HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .executor(threads)
-                .build();
+    http = destinations.isEmpty() ? null : new HttpPoster(timeout);
   }
 
   public boolean hasReceivers() {
@@ -150,89 +127,60 @@ public final class Webhooks {
 
   private EffectReceivers.Response exchange(
       StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
-    Future<HttpResponse<Void>> exchange = null;
-    AtomicReference<HttpResponse.ResponseInfo> head = new AtomicReference<>();
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Destination destination = destinations.get(effect.name());
     try {
-      exchange =
-          http.sendAsync(
-              requestFor(sender, effect, traceHeaders),
-              info -> {
-                head.set(info);
-                return BodySubscribers.limiting(
-                    BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(body::writeBytes)),
-                    MAX_ANSWER_BYTES);
-              });
-      HttpResponse<Void> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-      return ReceiverResponses.read(
-          destinations.get(effect.name()),
-          response.statusCode(),
-          response.headers()::firstValue,
-          body.toByteArray());
-    } catch (TimeoutException | InterruptedException e) {
-      exchange.cancel(true);
-      return withoutBody(
-          effect, head.get(), body, "no answer within " + timeout.toMillis() + " ms");
-    } catch (ExecutionException e) {
-      return BODY_IN_A_204.equals(e.getCause().getMessage())
-          ? new EffectReceivers.Accepted(204, "")
-          : withoutBody(effect, head.get(), body, e.getCause().toString());
+      String body = destination.isPlainJson() ? effect.json() : cloudEvent(sender, effect);
+      Map<String, String> headers = headersFor(destination, effect, body, traceHeaders);
+      return responseOf(
+          destination,
+          http.post(destination.url(), headers, body.getBytes(StandardCharsets.UTF_8)));
     } catch (WebhookSigningException | RuntimeException e) {
       return new EffectReceivers.Failed(e.toString());
     }
   }
 
   /**
-   * The status and the headers count even if the body is lost, since the effect may need none.
-   *
-   * @param head null if not even those came
-   * @param start what came of the body, which tells an error page from an answer
+   * The status and the headers count even if the body is lost, since the effect may need none. What
+   * came of the body tells an error page from an answer.
    */
-  private EffectReceivers.Response withoutBody(
-      PendingEffect effect,
-      HttpResponse.ResponseInfo head,
-      ByteArrayOutputStream start,
-      String cause) {
-    return head == null
-        ? new EffectReceivers.Failed(cause)
-        : ReceiverResponses.read(
-            destinations.get(effect.name()),
-            head.statusCode(),
-            head.headers()::firstValue,
-            new ResponseText(start.toString(StandardCharsets.UTF_8), cause));
+  private static EffectReceivers.Response responseOf(
+      Destination destination, HttpPoster.Outcome outcome) {
+    if (outcome.head() == null) {
+      return new EffectReceivers.Failed(outcome.fault());
+    }
+    ResponseText text =
+        outcome.fault() == null
+            ? ResponseText.of(outcome.body(), outcome::header)
+            : new ResponseText(new String(outcome.body(), StandardCharsets.UTF_8), outcome.fault());
+    return ReceiverResponses.read(destination, outcome.status(), outcome::header, text);
   }
 
-  private HttpRequest requestFor(
-      StateKey sender, PendingEffect effect, Map<String, String> traceHeaders)
+  private Map<String, String> headersFor(
+      Destination destination, PendingEffect effect, String body, Map<String, String> traceHeaders)
       throws WebhookSigningException {
-    Destination destination = destinations.get(effect.name());
-    String body = destination.isPlainJson() ? effect.json() : cloudEvent(sender, effect);
+    String key = effect.idempotencyKey();
     long seconds = Instant.now().getEpochSecond();
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(destination.url())
-            .header(
-                "Content-Type",
-                destination.isPlainJson() ? "application/json" : "application/cloudevents+json")
-            .header("Accept-Encoding", "identity")
-            .header("Idempotency-Key", effect.idempotencyKey())
-            .header("webhook-id", effect.idempotencyKey())
-            .header("webhook-timestamp", Long.toString(seconds))
-            .POST(HttpRequest.BodyPublishers.ofString(body));
-    traceHeaders.forEach(request::header);
+    Map<String, String> headers = new LinkedHashMap<>();
+    headers.put(
+        "Content-Type",
+        destination.isPlainJson() ? "application/json" : "application/cloudevents+json");
+    headers.put("Accept-Encoding", "identity");
+    headers.put("Idempotency-Key", key);
+    headers.put("webhook-id", key);
+    headers.put("webhook-timestamp", Long.toString(seconds));
+    headers.putAll(traceHeaders);
     destination
         .headers()
         .forEach(
-            (name, value) ->
-                request.setHeader(
-                    name, value.replace(Destination.KEY_PLACEHOLDER, effect.idempotencyKey())));
+            (name, value) -> headers.put(name, value.replace(Destination.KEY_PLACEHOLDER, key)));
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
-      signatures.add(signer.sign(effect.idempotencyKey(), seconds, body));
+      signatures.add(signer.sign(key, seconds, body));
     }
-    return (signatures.isEmpty()
-            ? request
-            : request.header("webhook-signature", String.join(" ", signatures)))
-        .build();
+    if (!signatures.isEmpty()) {
+      headers.put("webhook-signature", String.join(" ", signatures));
+    }
+    return headers;
   }
 
   private static String subjectOf(StateKey sender) {

@@ -7,7 +7,6 @@ import baton.engine.cluster.port.EffectReceivers.Allowance;
 import baton.engine.cluster.port.EffectReceivers.Failed;
 import baton.engine.cluster.port.EffectReceivers.Response;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +62,6 @@ class ReceiverResponsesTest {
         PROVIDER,
         status,
         name -> Optional.ofNullable(headers.get(name)),
-        "body".getBytes(StandardCharsets.UTF_8));
+        new ResponseText("body", null));
   }
 }

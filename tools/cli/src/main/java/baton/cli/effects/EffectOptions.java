@@ -210,7 +210,7 @@ public final class EffectOptions {
           + " Authorization header with "
           + HEADERS_FILE;
     } else if (authority.contains("_")) {
-      return "has an underscore in its host, which Java's HTTP client refuses. Use an alias"
+      return "has an underscore in its host, which Java's URLs do not allow. Use an alias"
           + " without one, or the address";
     }
     boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());

@@ -1,0 +1,2 @@
+/** The HTTP client with which a worker calls other services. */
+package baton.server.outbound;
