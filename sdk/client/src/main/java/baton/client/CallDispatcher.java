@@ -33,7 +33,10 @@ import java.util.concurrent.atomic.AtomicLong;
 final class CallDispatcher {
   private static final int MAX_SENDERS = 32;
   private static final int MAX_BATCH_ENTRIES = 1_000;
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** Without the IDs, which leaves room for those in the 1 MiB that nginx takes by default. */
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+
   private static final Duration REST = Duration.ofSeconds(1);
   private static final long HORIZON_TIMEOUT_MILLIS = 2_000;
   private static final String OLDEST_ID = "00000000-0001-7000-8000-000000000000";

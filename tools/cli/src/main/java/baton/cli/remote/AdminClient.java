@@ -39,6 +39,9 @@ final class AdminClient {
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** Of the timeout. No proxy is set to wait less for an answer. */
+  private static final int LEAST_PATIENCE_DIVISOR = 30;
+
   /** A worker or a proxy answers these for trouble that may pass. */
   private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 502, 503, 504);
 
@@ -85,9 +88,12 @@ final class AdminClient {
     return messageIn(post(path, body));
   }
 
-  /** It outwaits the timeout for as long as the worker shows that it is alive. */
+  /**
+   * It outwaits the timeout for as long as the worker shows that it is alive. The work must go on
+   * without its caller, since the request is repeated whenever a proxy tires of waiting.
+   */
   String postHoweverLong(String path, byte[] body) throws InterruptedException {
-    return send("POST", path, body, this::exchangeWhileAlive);
+    return send("POST", path, body, this::exchangeBeyondProxysPatience);
   }
 
   private static String messageIn(String json) throws IOException {
@@ -207,6 +213,37 @@ final class AdminClient {
     }
   }
 
+  /** A proxy that tires answers 504, or hangs up. One that does so at once has other trouble. */
+  private HttpResponse<String> exchangeBeyondProxysPatience(
+      HttpClient http, URI worker, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    while (true) {
+      Instant earliest = Instant.now().plus(timeout.dividedBy(LEAST_PATIENCE_DIVISOR));
+      try {
+        HttpResponse<String> response = exchangeWhileAlive(http, worker, request);
+        if (response.statusCode() != 504 || !wasAtWork(http, worker, earliest)) {
+          return response;
+        }
+      } catch (IOException cut) {
+        if (cut.getCause() instanceof TimeoutException || !wasAtWork(http, worker, earliest)) {
+          throw cut;
+        }
+      }
+    }
+  }
+
+  private boolean wasAtWork(HttpClient http, URI worker, Instant earliest)
+      throws IOException, InterruptedException {
+    return Instant.now().isAfter(earliest) && healthStatus(http, worker) == 200;
+  }
+
+  private int healthStatus(HttpClient http, URI worker) throws IOException, InterruptedException {
+    HttpRequest probe = settings.request(worker, "/healthz").build();
+    return await(
+            http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()), timeout.dividedBy(2))
+        .statusCode();
+  }
+
   private HttpResponse<String> exchangeWhileAlive(
       HttpClient http, URI worker, HttpRequest.Builder request)
       throws IOException, InterruptedException {
@@ -217,11 +254,7 @@ final class AdminClient {
         try {
           return response.get(timeout.toMillis() / 2, TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillAtWork) {
-          HttpRequest probe = settings.request(worker, "/healthz").build();
-          var _ =
-              await(
-                  http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()),
-                  timeout.dividedBy(2));
+          var _ = healthStatus(http, worker);
         }
       }
     } catch (ExecutionException failure) {
@@ -269,7 +302,10 @@ final class AdminClient {
       if (PASSING_STATUSES.contains(status)) {
         throw new IOException("status " + status, e);
       }
-      throw new UsageException(worker + " does not answer like a Baton worker.", e);
+      String advice = status == 413 ? " Raise the limit on bodies of the proxy before it." : "";
+      throw new UsageException(
+          "%s does not answer like a Baton worker (status %d).%s".formatted(worker, status, advice),
+          e);
     }
     String problem = json.at("/error/message").asText("status " + status).replaceFirst("\\.$", "");
     if (PASSING_STATUSES.contains(status)) {

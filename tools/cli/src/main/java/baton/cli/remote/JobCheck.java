@@ -2,12 +2,12 @@ package baton.cli.remote;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -16,8 +16,11 @@ import java.util.stream.Gatherers;
 final class JobCheck {
   private static final int BATCH_ENTRIES = 10_000;
 
-  /** Of arguments and keys. Even if each needs an escape, the batch is within a worker's limit. */
-  private static final int BATCH_CHARACTERS = 1 << 20;
+  /** nginx takes bodies of 1 MiB by default. A larger entry is posted alone. */
+  private static final int BATCH_BYTES = 1_000_000;
+
+  /** Of one call's arguments and key. Even if each needs an escape, a worker takes that much. */
+  private static final int MAX_ITEM_CHARACTERS = 1 << 20;
 
   private static final int BATCHES_AT_ONCE = 4;
 
@@ -40,22 +43,23 @@ final class JobCheck {
 
   private List<List<BulkJob.Item>> batches() {
     List<List<BulkJob.Item>> batches = new ArrayList<>();
-    long characters = 0;
+    long bytes = 0;
     for (BulkJob.Item item : job.items()) {
+      int entryBytes = 1 + entryOf(item).getBytes(StandardCharsets.UTF_8).length;
       if (batches.isEmpty()
           || batches.getLast().size() == BATCH_ENTRIES
-          || characters + item.characters() > BATCH_CHARACTERS) {
+          || bytes + entryBytes > BATCH_BYTES) {
         batches.add(new ArrayList<>());
-        characters = 0;
+        bytes = 0;
       }
       batches.getLast().add(item);
-      characters += item.characters();
+      bytes += entryBytes;
     }
     return batches;
   }
 
   private Optional<Misfit> firstMisfitIn(List<BulkJob.Item> items) {
-    if (items.getFirst().characters() > BATCH_CHARACTERS) {
+    if (items.getFirst().characters() > MAX_ITEM_CHARACTERS) {
       return Optional.of(new Misfit(items.getFirst(), "the arguments or the key are over 1 MB"));
     }
     try {
@@ -73,17 +77,23 @@ final class JobCheck {
   }
 
   private byte[] bodyOf(List<BulkJob.Item> items) {
-    String start = "{\"id\":\"check\",\"method\":" + new TextNode(job.method()) + ",\"class\":\"";
-    StringBuilder body = new StringBuilder();
-    for (BulkJob.Item item : items) {
-      body.append(body.isEmpty() ? '[' : ',').append(start).append(job.classOf(item)).append('"');
-      if (item.key() != null) {
-        body.append(",\"key\":\"")
-            .append(JsonStringEncoder.getInstance().quoteAsString(item.key()))
-            .append('"');
-      }
-      body.append(",\"args\":").append(item.argumentsJson()).append('}');
+    return items.stream()
+        .map(this::entryOf)
+        .collect(Collectors.joining(",", "[", "]"))
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private String entryOf(BulkJob.Item item) {
+    StringBuilder entry = new StringBuilder("{\"id\":\"check\",\"method\":");
+    appendQuoted(entry, job.method());
+    appendQuoted(entry.append(",\"class\":"), job.classOf(item));
+    if (item.key() != null) {
+      appendQuoted(entry.append(",\"key\":"), item.key());
     }
-    return body.append(']').toString().getBytes(StandardCharsets.UTF_8);
+    return entry.append(",\"args\":").append(item.argumentsJson()).append('}').toString();
+  }
+
+  private static void appendQuoted(StringBuilder json, String text) {
+    json.append('"').append(JsonStringEncoder.getInstance().quoteAsString(text)).append('"');
   }
 }

@@ -10,14 +10,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
   /** The worker answers the deploy only once it has been asked whether it is alive. */
@@ -69,6 +73,59 @@ class AdminClientTest {
 
     try {
       assertThat(new AdminClient(connection).change("/change", new byte[0])).isEqualTo("done");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  /** Its three waits take longer than the timeout. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongChangeOutlastsAProxyThatTiresOfIt(boolean hangsUp) throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/healthz", AdminClientTest::answer);
+    proxy.createContext(
+        "/deploy",
+        exchange -> {
+          if (tries.incrementAndGet() > 3) {
+            answer(exchange);
+            return;
+          }
+          LockSupport.parkNanos(Duration.ofMillis(1_500).toNanos());
+          if (hangsUp) {
+            exchange.close();
+          } else {
+            answer(exchange, 504, "<h1>Gateway Time-out</h1>");
+          }
+        });
+    proxy.start();
+    ConnectionOptions connection = new ConnectionOptions();
+    connection.urls = List.of("http://127.0.0.1:" + proxy.getAddress().getPort());
+    connection.timeoutSeconds = 4;
+    try {
+      assertThat(new AdminClient(connection).postHoweverLong("/deploy", new byte[0]))
+          .contains("done");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {413, 401, 504})
+  @Timeout(60)
+  void aProxysStatusIsShown(int status) throws Exception {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/healthz", AdminClientTest::answer);
+    proxy.createContext("/deploy", exchange -> answer(exchange, status, "<h1>No</h1>"));
+    proxy.start();
+    try {
+      AdminClient admin = impatient("http", proxy.getAddress().getPort());
+
+      assertThatThrownBy(() -> admin.postHoweverLong("/deploy", new byte[0]))
+          .hasMessageContaining("status " + status);
     } finally {
       proxy.stop(0);
     }
