@@ -21,3 +21,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: baton, instance: new}
             exp_annotations: {summary: new cannot be scraped.}
+  - name: Two workers of three have no target, and the third is unwell.
+    interval: 1m
+    input_series:
+      - {series: 'baton_expected_workers{job="baton", instance="w0"}', values: 3x30}
+      - {series: 'baton_workers{job="baton", instance="w0"}', values: 3x5 1x25}
+      - {series: 'baton_disk_stalled_millis{job="baton", instance="w0"}', values: 0x20 60000+60000x9}
+      - {series: 'baton_standby_snapshots_behind{job="baton", instance="w0"}', values: 0+1x30}
+      - {series: 'baton_outdated_code{job="baton", instance="w0"}', values: 0x20 1x9}
+    promql_expr_test:
+      - {eval_time: 10m, expr: 'ALERTS{alertstate="firing", alertname!="BatonAbsent"}'}
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="BatonAbsent"})
+        exp_samples:
+          - {labels: '{alertname="BatonWorkersMissing"}', value: 1}
+          - {labels: '{alertname="BatonDiskStalled"}', value: 1}
+          - {labels: '{alertname="BatonStandbysBehind"}', value: 1}
+          - {labels: '{alertname="BatonCodeOutdated"}', value: 1}

@@ -26,6 +26,30 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: BatonWorkersMissing # A pod that is pending has no target, and so no `up`.
+        expr: max by (job) (baton_expected_workers) - max by (job) (baton_workers) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} has {{ $value }} fewer workers than --expect-workers."
+      - alert: BatonDiskStalled
+        expr: baton_disk_stalled_millis >= 2000
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The disk of {{ $labels.instance }} makes no progress.
+      - alert: BatonStandbysBehind
+        expr: baton_standby_snapshots_behind > 5
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up as a standby, so the next failover may be slow."
+      - alert: BatonCodeOutdated
+        expr: max by (job) (baton_outdated_code) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The deployed code is too old to run calls. `baton status` says what to do.
       - alert: BatonLogNodeDown
         expr: max by (job, node) (baton_log_node_up) == 0
         for: 2m

@@ -77,7 +77,7 @@ final class WorkerAdmin implements Admin {
     hasLogNodes = log instanceof KafkaLog;
     logNodes = log instanceof KafkaLog kafka ? kafka.monitor()::nodes : List::of;
     lateAppends = log instanceof KafkaLog kafka ? kafka::lateAppends : Optional::empty;
-    metrics = new WorkerMetrics(engine, self, logNodes);
+    metrics = new WorkerMetrics(engine, self, logNodes, codeVersions);
   }
 
   @Override

@@ -4,6 +4,7 @@ import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.port.ClusterMember;
 import baton.server.kafka.LogNodeMonitor.LogNode;
 import baton.server.output.ProcessOutput;
+import baton.steps.program.Program;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -32,10 +33,16 @@ final class WorkerMetrics {
   private final ClusterMember self;
   private final Set<String> registered = new HashSet<>();
   private final Supplier<List<LogNode>> logNodes;
+  private final CodeVersions codeVersions;
   private MultiGauge hottest;
   private BacklogGauges backlogs;
 
-  WorkerMetrics(EngineThread engine, ClusterMember self, Supplier<List<LogNode>> logNodes) {
+  WorkerMetrics(
+      EngineThread engine,
+      ClusterMember self,
+      Supplier<List<LogNode>> logNodes,
+      CodeVersions codeVersions) {
+    this.codeVersions = codeVersions;
     this.logNodes = logNodes;
     this.engine = engine;
     this.self = self;
@@ -113,6 +120,10 @@ final class WorkerMetrics {
     gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);
     gauge("workers", now -> now.members().size(), registry);
     gauge("generation", WorkerStatus::generation, registry);
+    gauge(
+        "outdated_code",
+        _ -> codeVersions.program() instanceof Program program && program.isOutdated() ? 1 : 0,
+        registry);
     engine.delays().publish(registry);
     registerProcess(registry);
     new UptimeMetrics().bindTo(registry);
