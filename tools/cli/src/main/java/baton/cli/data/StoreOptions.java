@@ -4,6 +4,7 @@ import baton.command.Flags;
 import baton.command.UsageException;
 import baton.server.backup.BackupStore;
 import baton.server.backup.FolderStore;
+import baton.server.names.ProcessResolver;
 import java.net.URI;
 import java.time.Duration;
 import java.util.regex.Matcher;
@@ -14,12 +15,14 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 
 /**
  * The flags that reach a backup in a bucket. The endpoint and the keys are always given, so the
@@ -27,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3Client;
  */
 final class StoreOptions {
   private static final Pattern BUCKET_URL = Pattern.compile("s3://([\\w.-]+)((?:/[^/]+)*)/?");
+  private static final int MAX_ATTEMPTS = 3;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
 
   @Option(
@@ -62,16 +66,26 @@ final class StoreOptions {
     } else if (!region.matches("[\\w-]+")) {
       throw new UsageException("--s3-region must be a name such as eu-west-1.");
     }
+    ProcessResolver.preferListening(endpoint);
     return new BucketStore(client(credentials()), url.group(1), (url.group(2) + "/").substring(1));
   }
 
-  /** Not every service knows Amazon's newer checksums and its chunked bodies, so they are off. */
+  /**
+   * Not every service knows Amazon's newer checksums and its chunked bodies, so they are off. What
+   * is not set here, the SDK would take from variables that were meant for other programs.
+   */
   S3Client client(AwsCredentials credentials) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.of(region))
         .credentialsProvider(StaticCredentialsProvider.create(credentials))
         .defaultsMode(DefaultsMode.STANDARD)
+        .dualstackEnabled(false)
+        .fipsEnabled(false)
+        .useArnRegion(false)
+        .disableMultiRegionAccessPoints(true)
+        .disableS3ExpressSessionAuth(false)
+        .authSchemeProvider(S3AuthSchemeProvider.defaultProvider())
         .httpClientBuilder(UrlConnectionHttpClient.builder())
         .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -79,6 +93,15 @@ final class StoreOptions {
         .overrideConfiguration(
             all ->
                 all.defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(MAX_ATTEMPTS)
+                            .build())
+                    .compressionConfiguration(
+                        bodies ->
+                            bodies
+                                .requestCompressionEnabled(false)
+                                .minimumCompressionThresholdInBytes(0))
                     .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
         .build();
   }
