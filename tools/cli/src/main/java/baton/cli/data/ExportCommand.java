@@ -1,5 +1,6 @@
 package baton.cli.data;
 
+import baton.command.NativeLibraries;
 import baton.command.UsageException;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
@@ -64,6 +65,7 @@ public final class ExportCommand implements Callable<Integer> {
         throw new UsageException(folder + " is not empty.");
       }
     }
+    NativeLibraries.load();
     PrivateFolders.create(folder);
     spec.commandLine().getOut().println(log.read(this::export));
     return 0;

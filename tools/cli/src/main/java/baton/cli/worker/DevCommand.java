@@ -7,6 +7,7 @@ import baton.cli.effects.EffectOptions;
 import baton.cli.remote.ConsentOptions;
 import baton.cli.worker.Reloader.Reload;
 import baton.command.Flags;
+import baton.command.NativeLibraries;
 import baton.command.UsageException;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.code.DeployRequest;
@@ -80,6 +81,7 @@ public final class DevCommand implements Callable<Integer> {
     CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
     ClusterFolder.requireNoCluster(folder);
     ClusterFolder.requireNoInnerLog(folder);
+    NativeLibraries.load();
     try (Closeable _ = WorkerFolder.take(folder)) {
       WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).keepIn(folder);

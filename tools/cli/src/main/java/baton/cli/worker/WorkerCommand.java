@@ -5,6 +5,7 @@ import baton.cli.effects.EffectOptions;
 import baton.command.Flags;
 import baton.command.HostNames;
 import baton.command.Launcher;
+import baton.command.NativeLibraries;
 import baton.command.PeerFiles;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
@@ -30,7 +31,6 @@ import baton.server.output.ProcessOutput;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
 import baton.server.worker.RunningWorker;
-import com.github.luben.zstd.util.Native;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -140,6 +140,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     KafkaSettings kafka = topic.at(logNodes);
     Flags.requireFreePorts(address, PeerIdentity.PORT_COUNT);
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
+    NativeLibraries.load();
     try (Closeable _ = WorkerFolder.take(folder)) {
       WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).with("--peer-cert", tls.isPresent()).keepIn(folder);
@@ -154,7 +155,6 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
               MemoryBounds.diskBytes(),
               doomed -> awaitReplaceable(doomed, kafka, log));
       times.ended("opening the store");
-      Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       String clusterKey = Topic.await(kafka);
       PeerIdentity identity = new PeerIdentity(address, clusterKey, tls);
       LogClock logClock = LogClock.read(kafka);
