@@ -84,6 +84,8 @@ public final class Launcher {
   }
 
   private static Optional<String> problemWithProcess(String[] arguments) {
+    boolean runsRequests =
+        arguments.length > 0 && COMMANDS_THAT_RUN_REQUESTS.contains(arguments[0]);
     if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
       return Optional.of("Results depend on the default charset; leave file.encoding at UTF-8.");
     } else if (!System.lineSeparator().equals("\n")) {
@@ -99,11 +101,12 @@ public final class Launcher {
     } else if (!explainsNullPointers()) {
       return Optional.of(
           "Results depend on the messages of null pointers; leave ShowCodeDetailsInExceptionMessages and StackTraceInThrowable on.");
-    } else if (arguments.length > 0
-        && COMMANDS_THAT_RUN_REQUESTS.contains(arguments[0])
-        && reusesExceptions()) {
+    } else if (runsRequests && isOn("OmitStackTraceInFastThrow")) {
       return Optional.of(
           "Results depend on the messages of exceptions; leave OmitStackTraceInFastThrow off.");
+    } else if (runsRequests && (isOn("DisableExplicitGC") || isOn("ExplicitGCInvokesConcurrent"))) {
+      return Optional.of(
+          "Only a full collection finds a request that fills the heap; leave out -XX:+DisableExplicitGC and -XX:+ExplicitGCInvokesConcurrent.");
     } else if (Stream.of(arguments).anyMatch(argument -> argument.contains(UNDECODED))) {
       return Optional.of(
           "An argument is not valid text in this locale; set LC_ALL, or use JSON's escapes.");
@@ -111,11 +114,11 @@ public final class Launcher {
     return Optional.empty();
   }
 
-  /** Code that has become hot would throw one without a message. Asking slows a short command. */
-  private static boolean reusesExceptions() {
+  /** Asking the JVM for a flag slows a short command. */
+  private static boolean isOn(String flag) {
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return Boolean.parseBoolean(jvm.getVMOption("OmitStackTraceInFastThrow").getValue());
+    return Boolean.parseBoolean(jvm.getVMOption(flag).getValue());
   }
 
   /** Trying it is far quicker than asking the JVM for its flags. */

@@ -25,11 +25,27 @@ public final class HeapWatch {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
+    /** Without the survivor spaces, which a full collection leaves empty. */
+    static final List<MemoryPoolMXBean> YOUNG =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.getName().contains("Eden"))
+            .toList();
+
     /** If not, much of the heap's use is young garbage, which needs no full collection. */
     static boolean isTenuredCrowded() {
       return TENURED.stream()
           .map(MemoryPoolMXBean::getUsage)
           .anyMatch(usage -> usage.getUsed() > usage.getMax() / 3 * 2);
+    }
+
+    /**
+     * What live objects can fill. A collector may shrink its young generation at any time, or never
+     * grow it, so that counts only with its present size. This may be far less than the heap.
+     */
+    static long usableBytes() {
+      long youngBytes = YOUNG.stream().mapToLong(pool -> pool.getUsage().getCommitted()).sum();
+      long tenuredBytes = TENURED.stream().mapToLong(pool -> pool.getUsage().getMax()).sum();
+      return tenuredBytes <= 0 ? HEAP_BYTES : tenuredBytes + youngBytes;
     }
 
     static long usedBytes() {
@@ -43,11 +59,6 @@ public final class HeapWatch {
   }
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long FULL_BYTES = HEAP_BYTES / 3 * 2;
-
-  /** A visit asks for no further collection until it may have filled the heap this far. */
-  private static final long CRITICAL_BYTES = HEAP_BYTES / 6 * 5;
-
   private static final long NO_THREAD = -1;
 
   private long threadId = NO_THREAD;
@@ -57,11 +68,10 @@ public final class HeapWatch {
   /** As of this visit's last collection, or 0. */
   private long liveBytes;
 
-  /** Until the visit has allocated this much, the heap has room even if it has kept it all. */
-  private long harmlessBytes;
+  /** What the visit had allocated by then. */
+  private long allocatedAtCollectionBytes;
 
   public void beginVisit() {
-    harmlessBytes = 0;
     threadId = NO_THREAD;
     allocatedBytes = 0;
     liveBytes = 0;
@@ -92,13 +102,20 @@ public final class HeapWatch {
 
   /** Whether the heap is nearly full, and the visit has allocated enough to be the cause. */
   public boolean isFull(long allowedBytes) {
-    if (allocatedBytes > Math.max(shareOf(allowedBytes), harmlessBytes)
-        && Jvm.usedBytes() > FULL_BYTES
+    if (allocatedBytes <= shareOf(allowedBytes)) {
+      return false;
+    }
+    long usableBytes = Jvm.usableBytes();
+    long fullBytes = Math.min(HEAP_BYTES / 3 * 2, usableBytes / 4 * 3);
+    long criticalBytes = Math.min(HEAP_BYTES / 6 * 5, usableBytes / 10 * 9);
+    // It asks for no further collection until it may have filled the heap to the critical mark.
+    if ((liveBytes == 0 || liveBytes + allocatedBytes - allocatedAtCollectionBytes > criticalBytes)
+        && Jvm.usedBytes() > fullBytes
         && Jvm.isTenuredCrowded()) {
       liveBytes = Jvm.liveBytes();
-      harmlessBytes = allocatedBytes + Math.max(0, CRITICAL_BYTES - liveBytes);
+      allocatedAtCollectionBytes = allocatedBytes;
     }
-    return liveBytes > FULL_BYTES;
+    return liveBytes > fullBytes;
   }
 
   /** Whether a visit that found the heap full held over its share. Ask once nothing holds that. */
