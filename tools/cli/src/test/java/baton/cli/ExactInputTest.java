@@ -154,6 +154,28 @@ class ExactInputTest {
     assertThat(output).content().contains("Results depend on");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-XX:+DisableExplicitGC", "-XX:+ExplicitGCInvokesConcurrent"})
+  void aJvmThatBlindsTheHeapsGuardDoesNotStart(String option, @TempDir Path folder)
+      throws Exception {
+    Path output = folder.resolve("output");
+    Commands.start(output, List.of(option), List.of("dev", "--help")).waitFor();
+
+    assertThat(output).content().contains("leave out", option);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dev", "cluster", "log", "trust-disk", "demo", "bench", "simulate"})
+  void helpKnowsTheCommandsOfEveryProgram(String name) throws Exception {
+    Path baton = Path.of(System.getProperty("baton.home"), "bin", "baton");
+    ProcessBuilder command = new ProcessBuilder(baton.toString(), "help", name);
+    command.environment().put("BATON_NO_BUILD", "1");
+
+    assertThat(command.start().getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .startsWith("Usage: baton " + name);
+  }
+
   @Test
   void optionsThatAHostGivesEveryJvmAreOverridden() throws IOException {
     Path baton = Path.of(System.getProperty("baton.home"), "bin", "baton");
