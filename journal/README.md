@@ -46,6 +46,11 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [451. Libraries' collections without their transient fields](451-collections-without-transient-fields.md)
 - [452. Sources are UTF-8](452-sources-are-utf-8.md)
 - [453. Pages that say only what they know](453-pages-say-what-they-know.md)
+- [Standbys on another machine](445-standbys-on-another-machine.md)
+- [A winner that fails before its roster](446-a-winner-that-fails.md)
+- [Output that nobody reads](447-output-that-nobody-reads.md)
+- [Names that fail, and names with several addresses](448-names.md)
+- [Updates on Kubernetes, proxies, and the heap's guard](449-kubernetes-proxies-and-the-heap.md)
 
 - [440. A secret for changes, and the owner for reads](440-a-secret-for-changes.md)
 - [441. Both ends of a connection on loopback](441-both-ends-on-loopback.md)
