@@ -2,7 +2,7 @@
 import signal
 import time
 
-from marks import downloads, known_issue, not_in_ci, promise
+from marks import downloads, not_in_ci, promise
 from rig import Site, app, attempt, background, receiver, response, send, wait
 from toolchains import KOTLIN, kotlin
 
@@ -135,19 +135,10 @@ def waits_for_runs_that_are_not_kept(control):
         yield site.exchange(f"/v1/runs/Order/{key}?wait=20")
 
 
-@known_issue("callers-11")
-@not_in_ci("it is a race")
+@not_in_ci("the runs must still wait when they are first read")
 def test_a_wait_returns_the_result_of_a_run_that_is_not_kept(control):
-    for _, text in waits_for_runs_that_are_not_kept(control):
-        assert "paid" in text or '"state":"deleted"' in text, text
-        promise("paid" in text, f"a wait that began before the run's end got {text}")
-
-
-@not_in_ci("it is a race")
-def test_a_wait_returns_the_end_of_a_run_that_is_not_kept(control):
     for status, text in waits_for_runs_that_are_not_kept(control):
-        promise(status == 200, f"a wait that began before the run's end got {text}")
-        assert "paid" in text or (not control and '"state":"deleted"' in text)
+        promise(status == 200 and "paid" in text, f"a wait that began before the run's end got {text}")
 
 
 @not_in_ci("the signal must come during the wait")

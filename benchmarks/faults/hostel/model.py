@@ -7,7 +7,7 @@ from typing import Any
 Json = dict[str, Any]
 Key = tuple[tuple[str, int], ...]
 
-KEEP_MILLIS, BREAK_MILLIS, CLERKS_LIMIT = 5_000, 100, 50
+KEEP_MILLIS, BREAK_MILLIS, CLERKS_LIMIT = 60_000, 100, 50
 ILLEGAL_STATE = "java.lang.IllegalStateException"
 
 

@@ -1,6 +1,7 @@
 """Takes runs that each wait for a timer, a signal and an answer through kills, and through a deploy that edits them.
 
 No run can end before the deploy, since nothing answers until then. It renames a wait, adds one, drops a variable and changes the result.
+Runs at the timer go on in kept code, and migrations move them all at the next two waits.
 Every run must end exactly once, with the new result made of its old variables. Then `baton faults check` replays every request, wake and
 answer on the uncompiled classes, in which each edit is a test of the time.
 """
@@ -35,13 +36,20 @@ WITHDRAWN = 100  # These come on top of --runs, and are cancelled.
 SHORT_TIMER_MILLIS = 3_000
 REST_SECONDS = 3
 STUCK_SECONDS = 600  # Twice the longest backoff.
+MIGRATIONS = """
+  record Kept(long stamp, int before) {}
+  @baton.Migration(value = 2, from = "signal", to = "signature")
+  private Kept atTheSignal(long stamp, String draft) { return new Kept(stamp, 0); }
+  @baton.Migration(value = 2, from = "answer", to = "answer")
+  private Kept atTheAnswer(long stamp, String draft, int before) { return new Kept(stamp, before); }
+"""
 
 
 def write_version(folder: Path, is_edited: str) -> Path:
     """javac leaves out the branches that a constant rules out, so the first two versions are different programs."""
     source = (HOME / "benchmarks/faults/pending/permits/Permit.java").read_text().replace("IS_EDITED", is_edited)
     if is_edited == "true":
-        source = source.replace("/* RENAMED_WAIT */", '@baton.RenamedWait(from = "signal", to = "signature")')
+        source = source.replace("/* MIGRATIONS */", MIGRATIONS)
     (folder / "permits").mkdir(parents=True)
     (folder / "permits/Permit.java").write_text(source)
     return folder

@@ -29,12 +29,19 @@ FAULTS = ("kill:worker,kill:leader,kill:log,kill:all,freeze:worker,freeze:leader
 FAULT_SECONDS, REST_SECONDS = 5, 4
 COMMAND_TRIES = 6
 STUCK_SECONDS = 330  # A little over the longest backoff.
+MIGRATIONS = """
+  record Kept(long opened, Answer<Integer> quote, int price) {}
+  @baton.Migration(value = 2, from = "signal", to = "signature")
+  private Kept atTheSignal(long opened, Answer<Integer> quote) { return new Kept(opened, quote, 0); }
+  @baton.Migration(value = 2, from = "charge", to = "charge")
+  private Kept atTheCharge(long opened, Answer<Integer> quote, int price) { return new Kept(opened, quote, price); }
+"""
 
 
-def compile_version(folder: Path, is_edited: bool, annotation: str = "") -> Path:
+def compile_version(folder: Path, is_edited: bool, migrations: str = "") -> Path:
     (folder / "hostel").mkdir(parents=True)
     for source in (HOME / "benchmarks/faults/hostel/app/hostel").iterdir():
-        text = source.read_text().replace("IS_EDITED", str(is_edited).lower()).replace("/* RENAMED_WAIT */", annotation)
+        text = source.read_text().replace("IS_EDITED", str(is_edited).lower()).replace("/* MIGRATIONS */", migrations)
         (folder / "hostel" / source.name).write_text(text)
     return Path(compiled(folder / "hostel", folder))
 
@@ -107,14 +114,14 @@ class Trial:
             self.cluster.settle()
             time.sleep(REST_SECONDS)
 
-    def run(self, unmarked: Path, edited: Path) -> None:
+    def run(self, forgetful: Path, edited: Path) -> None:
         rng, traffic = random.Random(self.flags.seed), self.traffic
         traffic.populate()
         lanes = [*(in_background(partial(traffic.send_batches, lane)) for lane in range(self.flags.lanes)),
                  *(in_background(partial(traffic.use_routes, lane)) for lane in range(3))]
         time.sleep(10)
-        refusal = self.command("deploy", unmarked)
-        self.cluster.expect(refusal.returncode and "Booking.signal" in refusal.stderr, "a deploy that loses a wait was not refused")
+        refusal = self.command("deploy", forgetful)
+        self.cluster.expect(refusal.returncode and "int price" in refusal.stderr, "a deploy that loses a variable was not refused")
         names = rng.sample(self.flags.faults, len(self.flags.faults))
         self.harm(rng, names[:len(names) // 2])
         operator = in_background(partial(self.operate, edited))
@@ -139,8 +146,10 @@ class Trial:
 
 
 def main(flags: argparse.Namespace) -> bool:
-    first, unmarked = compile_version(flags.dir / "first", False), compile_version(flags.dir / "unmarked", True)
-    edited = compile_version(flags.dir / "edited", True, '@baton.RenamedWait(from = "signal", to = "signature")')
+    first = compile_version(flags.dir / "first", False)
+    forgetful = compile_version(flags.dir / "forgetful", True, MIGRATIONS.replace("int price) { return new Kept(opened, quote, price)",
+                                                                                  "int cost) { return new Kept(opened, quote, 0)"))
+    edited = compile_version(flags.dir / "edited", True, MIGRATIONS)
     record, port = Record(flags.dir / "record.ndjson"), flags.port + 900
     receive_effects(record, port)
     worker_flags = ["--set=keepFeedSeconds=3600", *(f"--effect={kind}=http://127.0.0.1:{port}/" for kind in ("Quote", "Charge", "Undo"))]
@@ -148,7 +157,7 @@ def main(flags: argparse.Namespace) -> bool:
         cluster = Cluster(flags, cleanup, first, WORKERS, sized_like_cluster_up(WORKERS, WORKER_MEGABYTES),
                           worker_flags=worker_flags, disks="own")
         cluster.open()
-        Trial(flags, cluster, record).run(unmarked, edited)
+        Trial(flags, cluster, record).run(forgetful, edited)
     return bool(verdict(cluster, judge.passes(flags.dir)))
 
 

@@ -11,7 +11,6 @@ import java.time.Duration;
  * Waits for a timer, a signal and an answer. The scenario replaces IS_EDITED with false for the first
  * version, with true for the second, and with a test of the time for the one program that judges both.
  */
-/* RENAMED_WAIT */
 public final class Permit extends Run<String> {
   public record Check(int number) implements Effect<Integer> {}
 
@@ -86,6 +85,8 @@ public final class Permit extends Run<String> {
     Entity.get(Register.class, "" + number % Register.COUNT).record(number);
     return IS_EDITED ? stamp + " " + signature + " " + answer : draft + stamp;
   }
+
+  /* MIGRATIONS */
 
   private int check() {
     int before = signature.length();

@@ -14,7 +14,6 @@ import java.time.Instant;
  * Waits in each of the four ways, and compensates if it is cancelled. The scenario replaces
  * IS_EDITED with false or true. The edit renames a wait, adds one, and mends a stretch that throws.
  */
-/* RENAMED_WAIT */
 public final class Booking extends Run<String> implements Deletable {
   public record Quote(String booking) implements Effect<Integer> {}
 
@@ -53,7 +52,7 @@ public final class Booking extends Run<String> implements Deletable {
 
   @Override
   protected Duration keepFor() {
-    return Duration.ofSeconds(5);
+    return Duration.ofMinutes(1);
   }
 
   @Override
@@ -84,6 +83,8 @@ public final class Booking extends Run<String> implements Deletable {
       throw cancelled;
     }
   }
+
+  /* MIGRATIONS */
 
   private String report(String outcome) {
     Shelves.put(clerk.key(), Request.time().toEpochMilli() + "/" + key(), outcome);

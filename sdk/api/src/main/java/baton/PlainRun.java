@@ -194,7 +194,7 @@ final class PlainRun<R> {
   /** Null if the run is to stay. */
   private Instant timeOfDeletion() {
     return run instanceof Deletable
-        ? rounded(World.dueAfter(world.time(), Objects.requireNonNull(run.keepFor(), "keepFor()")))
+        ? rounded(World.dueAfter(world.time(), RunStatus.timeKept(run.keepFor())))
         : null;
   }
 

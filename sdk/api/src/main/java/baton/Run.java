@@ -12,8 +12,11 @@ import java.util.function.BooleanSupplier;
  * fields that a wait's condition reads.
  *
  * <p>A wait is in {@code run()}, or in a private method that one call leads to from there. Its name
- * is a literal, by which a deploy finds it again. Its condition is a lambda or a method reference,
- * written in place, that only reads the run's own fields and variables.
+ * is a literal, by which routes and migrations know it. Its condition is a lambda or a method
+ * reference, written in place, that only reads the run's own fields and variables.
+ *
+ * <p>Across deploys, a waiting run keeps the code of {@code run()} and of those methods, unless a
+ * {@link Migration} moves it.
  *
  * @param <R> the result, or {@code Void}
  */
@@ -32,7 +35,8 @@ public abstract class Run<R> extends Entity implements Sender {
 
   /**
    * How long a run that is also {@link Deletable} stays after its end. Any other run stays. It is
-   * called as the run ends, and may depend on {@link #result}.
+   * called as the run ends, and may depend on {@link #result}. Less than a minute counts as a
+   * minute, so that whoever waits for the result gets it.
    */
   protected Duration keepFor() {
     return Duration.ofDays(1);

@@ -1,7 +1,9 @@
 package baton;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * How far a {@link Run} has come, as Baton's tools see it whether or not the code is compiled.
@@ -20,6 +22,16 @@ public record RunStatus(State state, String at, Instant deadline, Object result)
       "a wait outside the run() of its own run, which only start() may call";
   public static final String PROBLEM_WITH_CONDITION =
       "the condition of a wait changed something, or used another entity, Request or waitingAt()";
+
+  /** A wait for a run is answered within half of this, so it cannot miss the result. */
+  private static final Duration LEAST_TIME_KEPT = Duration.ofMinutes(1);
+
+  /** How long a run stays after its end, if its {@code keepFor()} gives that. */
+  public static Duration timeKept(Duration keepFor) {
+    return Objects.requireNonNull(keepFor, "keepFor()").compareTo(LEAST_TIME_KEPT) < 0
+        ? LEAST_TIME_KEPT
+        : keepFor;
+  }
 
   /** The states that a run can have between transactions. Compiled runs store the ordinal. */
   public enum State {

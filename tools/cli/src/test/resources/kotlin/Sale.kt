@@ -2,7 +2,6 @@ package myshop
 
 import baton.Cancelled
 import baton.Effect
-import baton.RenamedWait
 import baton.Request
 import baton.Run
 import baton.Workflow
@@ -15,8 +14,6 @@ object Sales {
 }
 
 /** Waits inside what Kotlin compiles differently from Java. */
-@RenamedWait(from = "first", to = "card")
-@RenamedWait(from = "second", to = "card")
 class Sale(key: String) : Run<List<String>>(key) {
     private var card: String? = null
 

@@ -16,7 +16,7 @@ import baton.review.upgrade.FieldUses;
 import baton.review.upgrade.HashChanges;
 import baton.review.upgrade.IdentityChanges;
 import baton.review.upgrade.IndexUse;
-import baton.review.upgrade.InferredType;
+import baton.review.upgrade.KeptRuns;
 import baton.review.upgrade.KotlinClasses;
 import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.LastDeploy;
@@ -28,7 +28,6 @@ import baton.review.upgrade.StoredCode;
 import baton.review.upgrade.StoredPaths;
 import baton.review.upgrade.Upgrade;
 import baton.review.upgrade.Version;
-import baton.review.upgrade.WaitChanges;
 import baton.steps.calls.OldEffectNames;
 import baton.steps.program.DeployHistory;
 import baton.steps.program.Program;
@@ -67,12 +66,25 @@ public final class Compatibility {
     return ((CompiledProgram) next).metered(comparison);
   }
 
-  /** What would come of replacing the jar that runs now by a jar from the compiler. */
+  /** The same as the next, for a caller that has not read the state. No kept code is dropped. */
   public static Review review(
       byte[] presentJar, byte[] newJar, BitSet storedKinds, AcceptedLosses consent) {
+    return review(presentJar, newJar, storedKinds, () -> storedKinds, consent);
+  }
+
+  /**
+   * What would come of replacing the jar that runs now by a jar from the compiler.
+   *
+   * @param kindsInUse as for {@link KeptRuns}
+   */
+  public static Review review(
+      byte[] presentJar,
+      byte[] newJar,
+      BitSet everStored,
+      Supplier<BitSet> kindsInUse,
+      AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
-    JarLoader unpacked = new JarLoader(newJar);
-    CompiledProgram compiled = CompiledProgram.load(unpacked, false);
+    CompiledProgram compiled = CompiledProgram.load(newJar, false);
     if (compiled.isOfEarlierCompiler()) {
       return refusal(
           "An earlier version of Baton compiled this jar. Deploy its sources or classes instead.",
@@ -84,14 +96,19 @@ public final class Compatibility {
           "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Run `baton deploy APP`, or `baton dev APP`, with the running code's sources or classes unedited, and deploy your edits afterwards. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
           newJar);
     }
+    KeptRuns runs = new KeptRuns(presentJar, present, newJar, everStored, kindsInUse, consent);
+    if (!runs.obstaclesToLinking().isEmpty()) {
+      return new Review(List.of(), runs.obstaclesToLinking(), newJar, SearchPlan.NONE);
+    }
+    JarLoader unpacked = runs.jar();
+    BitSet storedKinds = runs.storedKinds();
+    if (runs.hasLinked()) {
+      compiled = CompiledProgram.load(unpacked, false);
+    }
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
     Version presentVersion = versionOf(present);
     TypeDictionary dictionary =
-        present
-            .codecs()
-            .withValueRecordsMarked(
-                WaitChanges.withoutDropped(present.codecs(), consent),
-                presentVersion.code().unmade());
+        present.codecs().withValueRecordsMarked(runs.dictionary(), presentVersion.code().unmade());
     CompiledProgram next =
         CompiledProgram.load(
             new JarLoader(
@@ -118,7 +135,8 @@ public final class Compatibility {
     List<String> binarySearches = metered(next, () -> upgrade.obstaclesToSearches(consent));
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
     SearchPlan search =
-        metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues()));
+        runs.guarding(
+            metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues())));
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
@@ -139,7 +157,7 @@ public final class Compatibility {
             : List.of();
     List<String> refusals =
         Stream.of(
-                WaitChanges.obstaclesToDropping(present.codecs(), consent, deployOf(present)),
+                runs.obstacles(next.codecs(), deployOf(present)),
                 obstacles,
                 hashes.obstacles(),
                 binarySearches,
@@ -148,7 +166,11 @@ public final class Compatibility {
             .flatMap(List::stream)
             .toList();
     return new Review(
-        Stream.of(changes.sentences(), hashes.sentences(), metered(next, upgrade::remarks))
+        Stream.of(
+                changes.sentences(),
+                hashes.sentences(),
+                runs.sentences(next.codecs()),
+                metered(next, upgrade::remarks))
             .flatMap(List::stream)
             .toList(),
         refusals.isEmpty() && isEdited(present, compiled) && !present.isOutdated()
@@ -156,7 +178,7 @@ public final class Compatibility {
             : refusals,
         unpacked.with(added),
         search,
-        warnings);
+        Stream.concat(warnings.stream(), runs.endedVersions().stream()).toList());
   }
 
   private static MisplacedKeys misplacedKeys(
@@ -220,7 +242,6 @@ public final class Compatibility {
         HashChanges.namesIn(program.resource(HashChanges.RESOURCE)),
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
         new KotlinClasses(program.resource(Jars.INPUT)),
-        InferredType.fromBytes(program.resource(InferredType.RESOURCE)),
         Literals.fromBytes(program.resource(Literals.RESOURCE)),
         FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)));
   }

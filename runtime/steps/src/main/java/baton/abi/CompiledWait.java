@@ -20,6 +20,9 @@ public @interface CompiledWait {
 
   String name();
 
-  /** Which of the four methods the wait calls, such as {@code sleep(name, time)}. */
-  String method();
+  /** Whether it is in an earlier version of {@code run()}, which a deploy has kept. */
+  boolean isKept() default false;
+
+  /** Whether a migration moves its runs to the present code before anything else uses them. */
+  boolean isMoved() default false;
 }

@@ -15,12 +15,76 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The code in {@code docs/runs.md} does what that page says, uncompiled and compiled. */
 class RunsPageTest {
+  /** What the page only describes: compensation, and children that report to their parent. */
+  private static final String MORE =
+      """
+      public static class Launch extends Run<Integer> {
+        private int ready;
+
+        Launch(String key) { super(key); }
+
+        @Workflow
+        public static void plan(String key) { new Launch(key).start(); }
+
+        @Override
+        protected Integer run() {
+          for (int stage = 1; stage <= 3; stage++) new Stage(key() + "." + stage, this, stage).start();
+          await("stages", () -> ready == 3);
+          return ready;
+        }
+
+        void report() { ready++; }
+      }
+
+      public static class Stage extends Run<Void> {
+        private final Launch launch;
+        private final int minutes;
+
+        Stage(String key, Launch launch, int minutes) { super(key); this.launch = launch; this.minutes = minutes; }
+
+        @Override
+        protected Void run() {
+          sleep("fuelling", Duration.ofMinutes(minutes));
+          launch.report();
+          return null;
+        }
+      }
+
+      public static class Trip extends Run<String> {
+        record Book(Trip of, String what) implements Effect<String> {
+          public String idempotencyKey() { return "book-" + what + "-" + of.key(); }
+        }
+        record Undo(String booking) implements Effect<Void> {
+          public String idempotencyKey() { return "undo-" + booking; }
+        }
+
+        Trip(String key) { super(key); }
+
+        @Workflow
+        public static void book(String key) { new Trip(key).start(); }
+
+        @Override
+        protected String run() {
+          Answer<String> flight = ask(new Book(this, "flight"));
+          try {
+            await("flight", flight);
+            sleep("free cancellation", Duration.ofDays(1));
+            return flight.get();
+          } catch (Cancelled cancelled) {
+            String booking = await("late flight", flight);
+            await("undo", ask(new Undo(booking)));
+            throw cancelled;
+          }
+        }
+      }
+      """;
+
   private static PlainApplication plain;
   private static Program compiled;
 
   @BeforeAll
   static void compile() throws IOException {
-    String source = Pages.examplesIn("runs.md", "Runs");
+    String source = Pages.examplesIn("runs.md", "Runs").replaceFirst("}$", MORE + "}");
     plain = new PlainApplication(ApplicationReader.fromSources(source));
     compiled = Testkit.compile(ApplicationReader.fromSources(source));
   }
@@ -94,10 +158,10 @@ class RunsPageTest {
 
   @ParameterizedTest
   @MethodSource("both")
-  void aRenamedWaitGoesByItsNewName(Testkit kit) {
-    kit.run(Call.of("Reminder", "set", "r")).result();
+  void aClassWithAMigrationRunsLikeAnyOther(Testkit kit) {
+    kit.run(Call.of("Rental", "open", "r")).result();
 
-    assertThat(waitOf(kit, "Reminder/r")).isEqualTo("rest");
+    assertThat(waitOf(kit, "Rental/r")).isEqualTo("return");
   }
 
   private static void answer(Testkit kit, String run, String json) {

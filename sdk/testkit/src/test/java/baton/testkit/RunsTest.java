@@ -75,9 +75,9 @@ class RunsTest {
 
       class Offer extends Run<Integer> implements Deletable {
         Offer(String key) { super(key); }
-        @Workflow public static void make() { new Offer("o").start(); }
+        @Workflow public static void make() { new Offer("o").start(); new Offer("brief").start(); }
         @Override protected Duration keepFor() { return Duration.ofSeconds(result().orElseThrow()); }
-        @Override protected Integer run() { sleep("open", Duration.ZERO); return 30; }
+        @Override protected Integer run() { sleep("open", Duration.ZERO); return key().equals("o") ? 90 : 0; }
       }
 
       class Lender extends Run<Integer> {
@@ -247,7 +247,17 @@ class RunsTest {
 
     kit.wake("Offer/o", second(5)).result();
 
-    assertThat(kit.dueTime("Offer/o")).contains(second(35));
+    assertThat(kit.dueTime("Offer/o")).contains(second(95));
+  }
+
+  @ParameterizedTest
+  @MethodSource("both")
+  void aRunIsKeptForAMinuteAtLeast(Testkit kit) {
+    kit.run(Call.of("Offer", "make")).result();
+
+    kit.wake("Offer/brief", second(5)).result();
+
+    assertThat(kit.dueTime("Offer/brief")).contains(second(65));
   }
 
   @ParameterizedTest

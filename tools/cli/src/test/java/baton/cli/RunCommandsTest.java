@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -84,15 +85,27 @@ class RunCommandsTest {
           SOURCE
               .replace("await(\"regret\", () -> false);", "throw cancelled;")
               .replace("\"signature\"", "\"ink\"")
-              .replace("signer, copies", "signer, 2 * copies")
-              .replace(
-                  "public class", "@RenamedWait(from = \"signature\", to = \"ink\") public class");
+              .replace("signer, copies", "signer, 2 * copies");
       Path next = sources("second", edited);
-      assertThat(Commands.run("deploy", next, "--url", url).errors())
-          .contains("The wait Job.regret is gone");
       assertThat(command("deploy", next.toString(), "--drop-wait", "Job.regret"))
-          .contains("Drops the wait Job.regret", "Sends the runs at Job.signature to Job.ink");
-      assertThat(command("runs", "Job")).startsWith("{\"waiting\":{\"ink\":3},");
+          .contains("Drops the wait Job.regret", "Keeps version ");
+      dev.call(List.of(DevProcess.request("open-new", "Job", "open", "new")));
+
+      JsonNode versions = dev.get("/v1/admin/runs/Job").path("versions");
+      String old =
+          versions.properties().stream()
+              .map(Map.Entry::getKey)
+              .filter(each -> !each.equals("current"))
+              .findAny()
+              .orElseThrow();
+      assertThat(command("runs", "Job"))
+          .startsWith("{\"waiting\":{\"ink\":1,\"signature\":3},")
+          .contains("\"current\":{\"ink\":1}", "\"" + old + "\":{\"signature\":3}");
+      assertThat(command("runs", "Job", "--keys", "--in", old).lines())
+          .containsExactly("j/0", "j/3", "j/4");
+      assertThat(command("runs", "Job", "--keys", "--at", "ink").lines()).containsExactly("new");
+      assertThat(dev.get("/v1/admin/runs/Job?keys&limit=2&after=j%2F0").toString())
+          .contains("\"keys\":[\"j/3\",\"j/4\"],\"next\":\"j/4\"");
       assertThat(dev.get("/v1/runs/Job/j%2F1").path("state").asText()).isEqualTo("cancelled");
 
       FutureTask<JsonNode> ending = new FutureTask<>(() -> dev.get("/v1/runs/Job/j%2F0?wait=999"));
@@ -100,7 +113,7 @@ class RunCommandsTest {
       dev.call(List.of(DevProcess.request("sign", "Job/j/0", "sign", "ada")));
       assertThat(ending.get().toString())
           .startsWith(
-              "{\"state\":\"done\",\"result\":{\"@type\":\"Signed\",\"of\":\"j/0\",\"by\":\"ada\",\"copies\":6},");
+              "{\"state\":\"done\",\"result\":{\"@type\":\"Signed\",\"of\":\"j/0\",\"by\":\"ada\",\"copies\":3},");
     }
   }
 

@@ -51,7 +51,6 @@ import baton.compiler.lower.LowerFieldAccess;
 import baton.compiler.lower.LowerLambdas;
 import baton.compiler.meter.DepthMeter;
 import baton.compiler.meter.Meters;
-import baton.compiler.runs.CapturedTypes;
 import baton.compiler.runs.FindLiterals;
 import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.NoteChanges;
@@ -75,7 +74,6 @@ import baton.review.upgrade.CodeGraph;
 import baton.review.upgrade.CollectionComparators;
 import baton.review.upgrade.FieldUses;
 import baton.review.upgrade.IndexUse;
-import baton.review.upgrade.InferredType;
 import baton.review.upgrade.Literals;
 import baton.review.upgrade.StoredCode;
 import java.io.PrintStream;
@@ -173,6 +171,11 @@ public final class Compiler {
     return compileAndExplain(application).jar();
   }
 
+  /** The same, for class files that this or an earlier Baton has accepted. */
+  public static byte[] recompile(Application application) {
+    return compile(application, Set.of(Rule.STRING_IDENTITY), _ -> {}).jar();
+  }
+
   public static Result compileAndExplain(Application application) {
     return compile(application, Set.of(), _ -> {});
   }
@@ -213,10 +216,10 @@ public final class Compiler {
   }
 
   private Result runStages() {
-    Map<String, InferredType> types = CapturedTypes.of(application);
+
     LowerRuns.Lowered runs = LowerRuns.run(application, diagnostics);
-    types.putAll(runs.types());
-    Literals literals = FindLiterals.of(application, runs.literals());
+
+    Literals literals = FindLiterals.of(application);
     Reachability reach = check(runs);
     Set<String> checkedClasses = checkedClasses(reach);
     Set<String> unmade = reach.unmadeClasses();
@@ -262,7 +265,7 @@ public final class Compiler {
     resources.put(CodeGraph.RESOURCE, graph.graph().toBytes());
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
     resources.put(IndexUse.RESOURCE, IndexUse.toBytes(indexUses));
-    resources.put(InferredType.RESOURCE, InferredType.toBytes(types));
+
     resources.put(Literals.RESOURCE, literals.toBytes());
     resources.put(FieldUses.RESOURCE, fieldUses.toBytes());
     resources.put(CollectionComparators.RESOURCE, comparators.toBytes());

@@ -5,6 +5,7 @@ import baton.abi.LoweredLambda;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.calls.HiddenRun;
+import baton.steps.calls.WaitName;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.TypeVariable;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class ClassMapping {
 
   /** Whether a deploy since the old version has dropped the wait whose class has that name. */
   boolean isDroppedWait(String className) {
-    return droppedWaits.contains(className);
+    return droppedWaits.contains(className) && WaitName.ofClass(className).isPresent();
   }
 
   CodecTable old() {

@@ -54,6 +54,17 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     return successors;
   }
 
+  /**
+   * Whether it is a local class of Kotlin's, and what gives it its captured variables has changed.
+   */
+  boolean mayCaptureOtherTypes(Class<?> type, Class<?> successor) {
+    return !isSameBuild()
+        && !type.getName().matches(".*\\$[0-9]+[^$]*")
+        && oldCode.bodies().get(type.getName()) instanceof Body was
+        && nextCode.bodies().get(successor.getName()) instanceof Body now
+        && !was.isSameAs(now);
+  }
+
   /** Whether both were compiled from the same class files, by whichever compiler. */
   boolean isSameBuild() {
     return mapping.old().classFilesDigest().isPresent()

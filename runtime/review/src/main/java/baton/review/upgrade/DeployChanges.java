@@ -153,7 +153,7 @@ public final class DeployChanges {
       } else if (successor != null
           && (isEntity(type) || stored.hasInstances(type))
           && codeChanges.isSameClass(type, successor)
-          && !WaitChanges.isWait(type)) {
+          && !StoredWaits.isWait(type)) {
         compare(type, successor);
       }
     }
@@ -326,8 +326,8 @@ public final class DeployChanges {
 
   /** With no dollar sign, so that it can be typed into a shell. */
   static String nameFor(Class<?> type, String field) {
-    return WaitChanges.isWait(type)
-        ? WaitChanges.describe(type, field)
+    return StoredWaits.isWait(type)
+        ? StoredWaits.describe(type, field)
         : nameOf(type).replace('$', '.') + "." + field;
   }
 }

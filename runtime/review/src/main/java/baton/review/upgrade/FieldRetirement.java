@@ -3,7 +3,6 @@ package baton.review.upgrade;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.RetiredFields;
 import baton.abi.codec.StoredClasses;
-import baton.steps.calls.HiddenRun;
 import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.Objects;
@@ -22,15 +21,7 @@ public final class FieldRetirement {
         new TreeMap<>(present.retired().counts());
     for (Class<?> type : present.classes()) {
       Class<?> successor = mapping.successor(type);
-      if (WaitChanges.isWait(type)) {
-        // No deploy gives a stored wait a variable back, so it needs no new name. A purge looks for
-        // dropped values only once something is counted.
-        if (!StoredClasses.fieldsOf(successor)
-            .keySet()
-            .containsAll(StoredClasses.fieldsOf(type).keySet())) {
-          counts.put(HiddenRun.WAIT_CLASS, new TreeMap<>(Map.of("$variable", 1)));
-        }
-      } else if (successor != null) {
+      if (successor != null && !StoredWaits.isOfWaitingCode(type)) {
         counts.put(successor.getName(), countsAfter(type, successor, present.retired()));
       }
     }

@@ -1,82 +1,30 @@
 package baton.review.upgrade;
 
-import baton.abi.codec.StoredClasses;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Field;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 
 /**
- * The instance fields, and the variables at each wait, to which one version only ever gives one
- * literal. javac copies the value of a final one to each use, so the code does not read what was
- * stored. A deploy must therefore give it the value that it has had.
+ * The instance fields to which one version only ever gives one literal. javac copies the value of a
+ * final one to each use, so the code does not read what was stored. A deploy must therefore give it
+ * the value that it has had.
  *
- * @param isKnown false for a jar from before 0.3.1
- * @param byClass by the name of the declaring class or the wait's class, and then of the field
+ * @param isKnown false for a jar from before 0.4.0
+ * @param byClass by the name of the declaring class, and then of the field
  */
 public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClass) {
-  public static final String RESOURCE = "META-INF/baton/literals";
+  public static final String RESOURCE = "META-INF/baton/field-literals";
 
   /** A value as text, and whether it is copied to each use. */
-  public record Literal(String value, boolean isFolded, FoldedTests tests) {
-    /** Whether it stands for a Kotlin variable that is noted only for its later code. */
-    boolean isComputed() {
-      return value.equals(FoldedTests.NOT_NULL)
-          || (tests.fact().isEmpty() && !tests.equals(FoldedTests.NONE));
-    }
-  }
+  public record Literal(String value, boolean isFolded) {}
 
   /** Whether the next version's code would see another value than a stored object has. */
   boolean isOverriddenBy(Literals next, Field was, Field now) {
     return isOverridden(
         of(was.getDeclaringClass()).get(was.getName()),
         next.of(now.getDeclaringClass()).get(now.getName()));
-  }
-
-  /** The names of the variables of which the same is true for a run at that wait. */
-  List<String> overriddenBy(Literals next, Class<?> wait, Class<?> successor) {
-    return variablesWhere(this::isOverridden, next, wait, successor);
-  }
-
-  /** The names of the variables whose old and new {@link FoldedTests} have that relation. */
-  List<String> withFoldedTests(
-      BiPredicate<FoldedTests, FoldedTests> relation,
-      Literals next,
-      Class<?> wait,
-      Class<?> successor) {
-    return variablesWhere(
-        (was, now) ->
-            isKnown && relation.test(was == null ? FoldedTests.NONE : was.tests, now.tests),
-        next,
-        wait,
-        successor);
-  }
-
-  /**
-   * Kotlin writes a large unsigned literal as a negative one, and the same in a wider type as not.
-   */
-  boolean mayBeUnsigned(Literals next, Class<?> wait, Class<?> successor, String variable) {
-    return of(wait).get(variable) instanceof Literal was
-        && next.of(successor).get(variable) instanceof Literal now
-        && was.tests.fact().startsWith("-")
-        && now.value.matches("[0-9]+");
-  }
-
-  /** The old literal is null if the variable was stored with any other value. */
-  private List<String> variablesWhere(
-      BiPredicate<Literal, Literal> test, Literals next, Class<?> wait, Class<?> successor) {
-    Set<String> stored = StoredClasses.fieldsOf(wait).keySet();
-    return next.of(successor).keySet().stream()
-        .filter(
-            name ->
-                stored.contains(name)
-                    || (of(wait).get(name) instanceof Literal was && !was.isComputed()))
-        .filter(name -> test.test(of(wait).get(name), next.of(successor).get(name)))
-        .toList();
   }
 
   private boolean isOverridden(Literal was, Literal now) {
@@ -93,7 +41,6 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       for (var field : new TreeMap<>(type.getValue()).entrySet()) {
         out.writeString(type.getKey()).writeString(field.getKey());
         out.writeString(field.getValue().value).writeBoolean(field.getValue().isFolded);
-        field.getValue().tests.write(out);
       }
     }
     return out.toByteArray();
@@ -107,9 +54,7 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
       literals
           .byClass
           .computeIfAbsent(in.readString(), _ -> new TreeMap<>())
-          .put(
-              in.readString(),
-              new Literal(in.readString(), in.readBoolean(), FoldedTests.read(in)));
+          .put(in.readString(), new Literal(in.readString(), in.readBoolean()));
     }
     return literals;
   }

@@ -70,6 +70,7 @@ public final class Reversibility {
     List<String> fields = new ArrayList<>();
     for (Class<?> type : stored.classes()) {
       if (stored.hasInstances(type)
+          && !StoredWaits.isWait(type)
           && mapping.successor(type) instanceof Class<?> successor
           && codeChanges.isSameClass(type, successor)) {
         Set<String> known = StoredClasses.fieldsByAnyName(successor).keySet();

@@ -9,7 +9,7 @@ import java.util.List;
  * @param obstacles why it must not happen, each a sentence; empty if it may
  * @param code what to log: the given jar, and all that it must know of earlier versions
  * @param search what the state must still be searched for
- * @param warnings lines that say why it could not be undone; empty if it could
+ * @param warnings lines that say why it could not be undone, and which kept code it drops
  */
 public record Review(
     List<String> changes,

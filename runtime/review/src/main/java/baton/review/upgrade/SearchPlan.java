@@ -4,6 +4,7 @@ import baton.review.upgrade.CodeGraph.Ref;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.HiddenIndex;
+import baton.steps.calls.WaitName;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +35,10 @@ public record SearchPlan(
 
   public static final SearchPlan NONE =
       new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
+
+  SearchPlan withDroppedKinds(SortedMap<Integer, String> kinds) {
+    return new SearchPlan(kinds, changedCallbacks, escapedOrders);
+  }
 
   public boolean isEmpty() {
     return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
@@ -69,10 +74,13 @@ public record SearchPlan(
         .findFirst()
         .map(
             kind ->
-                entity.startsWith(HiddenIndex.NODE_TYPE + "/")
-                    ? "%s is gone, changed or no longer made, but an index holds one. Keep it as it was, or first take those entries out."
-                        .formatted(kind.getValue())
-                    : "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
-                        .formatted(kind.getValue(), entity));
+                WaitName.ofClass(kind.getValue()).isPresent()
+                    ? "%s has begun to wait at %s, in code that the new version cannot keep. Deploy again to see why."
+                        .formatted(entity, WaitName.ofClass(kind.getValue()).orElseThrow())
+                    : entity.startsWith(HiddenIndex.NODE_TYPE + "/")
+                        ? "%s is gone, changed or no longer made, but an index holds one. Keep it as it was, or first take those entries out."
+                            .formatted(kind.getValue())
+                        : "%s is gone, changed or no longer made, but %s may hold one in a field that remains. Keep it as it was. If only dropped fields hold it, run `baton purge` once they are dropped, and try again."
+                            .formatted(kind.getValue(), entity));
   }
 }

@@ -58,7 +58,7 @@ public final class Upgrade {
   private final Map<List<Class<?>>, List<Class<?>>> misfits = new HashMap<>();
   private final IndexChanges indexes;
   private final DroppedValues dropped;
-  private final WaitChanges waits;
+
   private final IdentityChanges identities;
   private final Set<String> obstacles = new LinkedHashSet<>();
 
@@ -78,7 +78,7 @@ public final class Upgrade {
     values = new SubtypeIndex(successors.keySet());
     indexes = new IndexChanges(old, next, mapping, stored);
     dropped = new DroppedValues(old, mapping, stored, indexes);
-    waits = new WaitChanges(mapping, stored);
+
     identities = new IdentityChanges(old.codecs(), next.codecs());
   }
 
@@ -91,12 +91,6 @@ public final class Upgrade {
       Version earlier, Version next, LastDeploy deploy) {
     Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
     upgrade.checkLayouts();
-    upgrade.stored.classes().stream()
-        .filter(WaitChanges::isWait)
-        .map(
-            wait ->
-                upgrade.waits.obstaclesToEarlierNumbers(wait, earlier.literals(), next.literals()))
-        .forEach(upgrade.obstacles::addAll);
     // What uses stored values as the running code does is no obstacle, since a refusal helps
     // nobody.
     if (!deploy.isRecompilation()) {
@@ -113,24 +107,18 @@ public final class Upgrade {
   /** The same, without those that the deploy's flags accept. */
   public List<String> obstacles(AcceptedLosses consent) {
     List<Class<?>> classes =
-        stored.classes().stream().filter(type -> !WaitChanges.isOfAWait(type)).toList();
+        stored.classes().stream().filter(type -> !StoredWaits.isOfWaitingCode(type)).toList();
     classes.forEach(this::checkClass);
     classes.forEach(this::checkBoxing);
-    classes.stream().filter(stored::hasInstances).forEach(this::checkCaptures);
+
     if (!codeChanges.isSameBuild()) {
       classes.stream()
           .filter(type -> stored.hasInstances(type) && successors.containsKey(type))
           .forEach(type -> obstacles.addAll(kotlin.obstacles(type, consent)));
     }
     stored.classes().stream()
-        .filter(WaitChanges::isWait)
-        .forEach(
-            wait -> {
-              obstacles.addAll(
-                  waits.obstacles(wait, old.inferredTypes(), nextVersion.inferredTypes()));
-              obstacles.addAll(
-                  waits.obstaclesToNumbers(wait, old.literals(), nextVersion.literals()));
-            });
+        .filter(StoredWaits::isWait)
+        .forEach(wait -> StoredWaits.obstacleAt(wait, mapping).ifPresent(obstacles::add));
     stored.classNames().forEach(this::checkOldName);
     obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
     checkLayouts();
@@ -146,7 +134,6 @@ public final class Upgrade {
                 .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
                 .map(this::describeNewOrdinals),
             identities.sentences(stored).stream(),
-            waits.remarks().stream(),
             indexes.sentences().stream())
         .flatMap(sentences -> sentences)
         .toList();
@@ -312,6 +299,10 @@ public final class Upgrade {
           "%s is stored, and is known only by its code and its place among its neighbours, one of which has changed. Leave it as it was, and add new ones after it. Give code that you mean to edit a class with a name.%s"
               .formatted(
                   describe(type), codeChanges.hasDigestOf(type) ? "" : DEPLOY_UNCHANGED_FIRST));
+    } else if (hasInstances && codeChanges.mayCaptureOtherTypes(type, successor)) {
+      obstacles.add(
+          "%s is stored with variables that it has captured, whose types Kotlin does not record, and the function around it has changed. Leave that as it was, and add another. A class that is not local has no such limit."
+              .formatted(describe(type)));
     } else if (hasInstances
         && codeChanges.isNoLongerMade(type, successor)
         && !indexes.isLeftBehind(type)
@@ -339,24 +330,6 @@ public final class Upgrade {
             });
   }
 
-  /** Kotlin declares no type for what a local class captures. */
-  private void checkCaptures(Class<?> type) {
-    for (Field field : StoredClasses.fieldsOf(type).values()) {
-      String owner = field.getDeclaringClass().getName();
-      if (old.inferredTypes().get(InferredType.keyOf(owner, field.getName()))
-              instanceof InferredType was
-          && nextVersion
-                  .inferredTypes()
-                  .get(InferredType.keyOf(mapping.successorName(owner), field.getName()))
-              instanceof InferredType now
-          && !was.mayFit(now, mapping::successorName)) {
-        obstacles.add(
-            "%s captured %s with the type %s and now with %s, which does not fit what is stored. Keep its type, or add another class."
-                .formatted(nameOf(type), field.getName().substring(1), was, now));
-      }
-    }
-  }
-
   /** The entity class is reported, and keeping it keeps its lambdas. */
   private boolean goesWithItsEntity(Class<?> type) {
     Class<?> host = old.codecs().classNamed(type.getName().split("\\$\\$Lambda")[0]);
@@ -368,9 +341,8 @@ public final class Upgrade {
 
   private void checkOldName(String name, Class<?> type) {
     Class<?> successor = mapping.successor(type);
-    if (WaitChanges.isWait(type)) {
-      waits.obstacleToName(name, type).ifPresent(obstacles::add);
-    } else if (successor != null
+    if (successor != null
+        && !StoredWaits.isWait(type)
         && !Entity.class.isAssignableFrom(type)
         && next.classNamed(name) != successor) {
       obstacles.add(
@@ -382,22 +354,19 @@ public final class Upgrade {
   private void checkLayouts() {
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
-      if (WaitChanges.isWait(type) && !waits.obstacles(type).isEmpty()) {
-        obstacles.addAll(waits.obstacles(type));
-      } else if (successor == null) {
+      if (successor == null) {
         continue;
       } else if (!familyOf(type).equals(familyOf(successor))) {
         obstacles.add(
             "%s was %s and is now %s, so the stored ones cannot be read. Add a new class instead."
                 .formatted(describe(type), familyOf(type), familyOf(successor)));
-      } else if (!FieldRetirement.canShare(mapping, type)) {
+      } else if (!StoredWaits.isWait(type) && !FieldRetirement.canShare(mapping, type)) {
         obstacles.add(
             "%s and another class would become one, but different fields have been removed from them. Keep both."
                 .formatted(describe(type)));
       } else if (stored.hasInstances(type)) {
         checkFields(type, successor);
         checkOuters(type, successor);
-        obstacles.addAll(waits.obstaclesToConstants(type, old.literals(), nextVersion.literals()));
       }
     }
     Map<Class<?>, Class<?>> readAs = new LinkedHashMap<>(successors);
@@ -522,8 +491,8 @@ public final class Upgrade {
             (name, field) -> {
               Field newField = newFields.get(name);
               String holder =
-                  WaitChanges.isWait(type)
-                      ? WaitChanges.describe(type, name)
+                  StoredWaits.isWait(type)
+                      ? StoredWaits.describe(type, name)
                       : nameOf(type) + "." + name;
               if (redeclared(field, successor) instanceof Field same && !same.equals(newField)) {
                 obstacles.add(

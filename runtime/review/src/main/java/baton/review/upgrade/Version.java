@@ -3,7 +3,6 @@ package baton.review.upgrade;
 import baton.abi.codec.CodecTable;
 import baton.steps.program.DeployHistory;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,6 +19,5 @@ public record Version(
     Set<String> escapedHashes,
     List<IndexUse> indexUses,
     KotlinClasses kotlin,
-    Map<String, InferredType> inferredTypes,
     Literals literals,
     FieldUses fieldUses) {}

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Loads compiled applications into this process. */
 final class LoadedPrograms implements ProgramLoader {
@@ -42,9 +43,13 @@ final class LoadedPrograms implements ProgramLoader {
 
   @Override
   public Review review(
-      byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
+      byte[] presentCode,
+      byte[] nextCode,
+      BitSet storedKinds,
+      Supplier<BitSet> kindsInUse,
+      AcceptedLosses consent) {
     JarLoader.requireRoomToDeploy(nextCode);
-    return Compatibility.review(presentCode, nextCode, storedKinds, consent);
+    return Compatibility.review(presentCode, nextCode, storedKinds, kindsInUse, consent);
   }
 
   @Override

@@ -24,6 +24,7 @@ import baton.steps.bytes.ByteSlice;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
+import baton.steps.program.Program;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -453,9 +454,14 @@ final class StepRunner implements Runner {
     }
   }
 
-  Optional<String> waitOf(EntityType type, String key, byte[] state) {
+  Optional<Program.Place> waitOf(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
-    return HiddenRun.of(decode(type, key, state, null)).map(run -> run.status().at());
+    return HiddenRun.of(decode(type, key, state, null))
+        .filter(run -> run.status().at() != null)
+        .map(
+            run ->
+                new Program.Place(
+                    run.status().at(), run.keptVersion().orElse(Program.Place.CURRENT)));
   }
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {

@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.EffectIds;
 import baton.Entity;
+import baton.RunStatus;
 import baton.World;
 import baton.abi.Cell;
 import baton.steps.calls.Catalogue;
@@ -30,6 +31,11 @@ public final class TimersAndEffects {
 
   public static long timerAfter(Instant start, Duration length) {
     return timerFor(World.dueAfter(start, length));
+  }
+
+  /** For a run that has ended then, and asks to be kept for so long. */
+  public static long timerOfDeletion(Instant end, Duration keepFor) {
+    return timerAfter(end, RunStatus.timeKept(keepFor));
   }
 
   public static long noTimer() {

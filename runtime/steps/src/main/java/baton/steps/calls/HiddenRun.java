@@ -70,6 +70,17 @@ public final class HiddenRun {
     }
   }
 
+  /** The earlier version of {@code run()} in which it waits, if any. */
+  public Optional<String> keptVersion() {
+    return mark()
+        .filter(CompiledWait::isKept)
+        .map(_ -> RunVersions.display(RunVersions.of(wait.getClass().getName())));
+  }
+
+  private Optional<CompiledWait> mark() {
+    return Optional.ofNullable(wait).map(each -> each.getClass().getAnnotation(CompiledWait.class));
+  }
+
   /** Whether a deploy has dropped its wait, and no wake has yet begun its {@code keepFor()}. */
   public boolean isAtADroppedWait() {
     return wait != null && !wait.getClass().isAnnotationPresent(CompiledWait.class);

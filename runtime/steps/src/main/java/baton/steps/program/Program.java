@@ -99,9 +99,18 @@ public interface Program {
     return (_, _, _) -> false;
   }
 
-  /** For one thread. It gives the name of a stored run's wait, or nothing if it is not waiting. */
+  /**
+   * Where a run waits.
+   *
+   * @param version of its {@code run()}: that of kept code, or {@link #CURRENT}
+   */
+  record Place(String at, String version) {
+    public static final String CURRENT = "current";
+  }
+
+  /** For one thread. It gives the place of a stored run, or nothing if it is not waiting. */
   interface WaitReader {
-    Optional<String> waitOf(String typeName, String key, byte[] state);
+    Optional<Place> waitOf(String typeName, String key, byte[] state);
   }
 
   default WaitReader newWaitReader() {

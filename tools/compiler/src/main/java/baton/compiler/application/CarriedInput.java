@@ -5,11 +5,13 @@ import baton.abi.jar.Jars;
 import baton.abi.jar.Loading;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * The class files that a jar was compiled from. Each jar carries them as an inner jar, so that a
@@ -25,10 +27,14 @@ public final class CarriedInput {
   private CarriedInput() {}
 
   public static byte[] of(Application application) {
-    ClassPath classPath = application.classPath();
+    return of(application.classPath(), application.namesRead());
+  }
+
+  /** An inner jar of the classes with those names. */
+  public static byte[] of(ClassPath classPath, Set<String> names) {
     SortedMap<String, byte[]> entries = new TreeMap<>();
     ByteWriter index = new ByteWriter().writeSigned(classPath.digest());
-    for (String name : application.namesRead()) {
+    for (String name : names) {
       entries.put(name + ".class", classPath.classFiles().get(name));
       index.writeString(name).writeBoolean(classPath.own().contains(name));
     }
@@ -39,10 +45,12 @@ public final class CarriedInput {
   /** Empty if the jar carries none, as one of 0.2 does. */
   public static Optional<ClassPath> in(byte[] compiledJar) {
     JarLoader jar = new JarLoader(compiledJar);
-    if (jar.entry(RESOURCE) == null) {
-      return Optional.empty();
-    }
-    JarLoader input = new JarLoader(jar.entry(RESOURCE));
+    return Optional.ofNullable(jar.entry(RESOURCE))
+        .map(input -> read(input, name -> Loading.carried(name, jar)));
+  }
+
+  public static ClassPath read(byte[] innerJar, Function<String, List<byte[]>> resources) {
+    JarLoader input = new JarLoader(innerJar);
     ByteReader index = new ByteReader(input.entry(INDEX));
     int digest = (int) index.readSigned();
     SortedMap<String, byte[]> classFiles = new TreeMap<>();
@@ -54,6 +62,6 @@ public final class CarriedInput {
         own.add(name);
       }
     }
-    return Optional.of(new ClassPath(classFiles, own, name -> Loading.carried(name, jar), digest));
+    return new ClassPath(classFiles, own, resources, digest);
   }
 }

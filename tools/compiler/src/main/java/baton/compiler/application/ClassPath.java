@@ -60,6 +60,19 @@ public record ClassPath(
     return new ClassPath(byName, byName.keySet(), _ -> List.of());
   }
 
+  /** This class path, followed by the other's dependencies. The digest stays. */
+  public ClassPath withDependenciesOf(ClassPath other) {
+    SortedMap<String, byte[]> all = new TreeMap<>(other.classFiles);
+    all.keySet().removeAll(other.own);
+    all.putAll(classFiles);
+    return new ClassPath(
+        all,
+        own,
+        name ->
+            resources.apply(name).isEmpty() ? other.resources.apply(name) : resources.apply(name),
+        digest);
+  }
+
   /**
    * Reads jars and folders. The user's classes are those that were just compiled, or else those of
    * the first entry, and also any in the packages around a class that uses Baton's API. If the only

@@ -1,7 +1,13 @@
 package baton.compiler.application;
 
+import baton.steps.calls.RunVersions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LocalVariableNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** A method and the class that declares it. Two are equal if they are the same node. */
@@ -51,6 +57,19 @@ public record Method(ClassNode owner, MethodNode node) {
                         && a.values.contains(true));
   }
 
+  /** The variables of its parameters, in order. Empty if the class file has no names. */
+  public List<LocalVariableNode> parameters() {
+    return Stream.ofNullable(node.localVariables)
+        .flatMap(List::stream)
+        .filter(variable -> variable.index >= (isStatic() ? 0 : 1))
+        .filter(
+            variable ->
+                variable.index
+                    < (Type.getArgumentsAndReturnSizes(node.desc) >> 2) - (isStatic() ? 1 : 0))
+        .sorted(Comparator.comparingInt(variable -> variable.index))
+        .toList();
+  }
+
   /** The name that a developer would use, such as {@code Cart.add}. */
   @Override
   public String toString() {
@@ -64,6 +83,6 @@ public record Method(ClassNode owner, MethodNode node) {
     if (node.name.startsWith("lambda$")) {
       return "a lambda in " + type + "." + node.name.split("\\$")[1];
     }
-    return type + "." + node.name;
+    return type + "." + RunVersions.withoutMark(node.name);
   }
 }

@@ -86,7 +86,7 @@ public enum Rule {
       "Remove readOnly, or move this into another workflow."),
   WAIT(
       "B022",
-      "A waiting run is stored as its wait's name and its variables, and goes on in whatever code is deployed by then.",
+      "A waiting run is stored as its wait's name and its variables, and goes on in a later transaction.",
       "Keep only storable values across a wait, and let a condition only read the run's own fields and variables."),
   STRING_IDENTITY(
       "B023",

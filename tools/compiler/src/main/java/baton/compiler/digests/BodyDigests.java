@@ -54,9 +54,32 @@ public final class BodyDigests {
         BodyDigests digest = new BodyDigests(originals, true);
         digest.addCodeOf(type.name);
         bodies.put(Names.binary(type.name), new Body(hash(digest.text), digest.uses));
+      } else if (makerOfCaptures(type, originals) instanceof MethodNode maker) {
+        BodyDigests digest = new BodyDigests(originals, true);
+        digest.text.append(maker.name).append(maker.signature);
+        digest.addCodeOf(maker);
+        bodies.put(Names.binary(type.name), new Body(hash(digest.text), digest.uses));
       }
     }
     return bodies;
+  }
+
+  /**
+   * Kotlin declares no types for the variables that a local class captures, so the function that
+   * has them stands for those. Null for any other class.
+   */
+  private static MethodNode makerOfCaptures(ClassNode compiled, Originals originals) {
+    ClassNode type = originals.find(compiled.name);
+    return type.outerMethod == null
+            || !originals.isOwn(type.name)
+            || type.fields.stream().noneMatch(field -> field.name.startsWith("$"))
+        ? null
+        : originals.find(type.outerClass).methods.stream()
+            .filter(
+                method ->
+                    (method.name + method.desc).equals(type.outerMethod + type.outerMethodDesc))
+            .findFirst()
+            .orElse(null);
   }
 
   /**

@@ -7,6 +7,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.code.Code;
+import baton.steps.calls.RunVersions;
 import java.util.*;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -85,7 +86,7 @@ final class ValueFlow {
       }
       operandsOf.putAll(found.byInstruction);
       found.byInstruction.forEach((at, operands) -> add(method, at, operands));
-      if (method.node().name.equals("run")
+      if (RunVersions.withoutMark(method.node().name).equals("run")
           && hierarchy.isSubtype(method.owner().name, OptIns.RUN)) {
         stored.addAll(found.byInstruction.keySet());
       }

@@ -35,6 +35,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   private static final byte RUNNING = 4;
 
   private static final long NEVER = 0;
+  private static final long ALWAYS_DUE = 1;
 
   private long $timer;
   private byte $runPhase;
@@ -140,9 +141,45 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   /** Generated along with the outbox. */
   protected abstract boolean batonHasEffects();
 
-  /** Generated for each class that waits. The number is the wait's place in {@code run()}. */
+  /** Generated for each class that waits. Each wait has a number. */
   protected StoredWait batonNewWait(int number) {
     throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  /** A class with earlier versions of {@code run()} overrides it, to call the one of the wait. */
+  protected R batonResume() {
+    return run();
+  }
+
+  /**
+   * Generated for a class with migrations. It calls the one for that wait, and gives the new wait.
+   */
+  protected StoredWait batonMovedWait(StoredWait old) {
+    throw Refusals.unsupported(RunStatus.PROBLEM_WITH_WAIT);
+  }
+
+  /**
+   * Applies the migration of the run's wait, and returns whether there was one. It must not read
+   * the request, so the timer that has the new condition tested is one that is always due.
+   */
+  protected final boolean batonMove() {
+    if ($runPhase != WAITING || !$runWait.isMoved()) {
+      return false;
+    }
+    $runPhase = RUNNING;
+    $runWait = batonMovedWait($runWait);
+    $runPhase = WAITING;
+    $timer = ALWAYS_DUE;
+    return true;
+  }
+
+  /** Takes the place of the poll at a wait that has a migration. */
+  protected final void batonSuspend() {
+    $runPhase = WAITING;
+  }
+
+  protected final void batonClearDeadline() {
+    $runDeadline = NEVER;
   }
 
   /** The wait that {@code run()} is to go on from, or null if it is to begin. */
@@ -214,6 +251,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   /** Returns whether the timer was due. A wake that finds nothing to do only sets it again. */
   protected final boolean batonWake() {
+    batonMove();
     if (!TimersAndEffects.isDue($timer)) {
       return false;
     }
@@ -279,10 +317,12 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   private void runStretch() {
-    $runPhase = RUNNING;
     R returned;
     try {
-      returned = run();
+      do {
+        $runPhase = RUNNING;
+        returned = batonResume();
+      } while (batonMove() && $runWait.hasCondition());
     } catch (Cancelled cancelled) {
       end(CANCELLED, timeOfDeletion());
       return;
@@ -334,8 +374,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   private long timeOfDeletion() {
     return this instanceof Deletable
-        ? TimersAndEffects.timerAfter(
-            Request.time(), Objects.requireNonNull(keepFor(), "keepFor()"))
+        ? TimersAndEffects.timerOfDeletion(Request.time(), keepFor())
         : NEVER;
   }
 

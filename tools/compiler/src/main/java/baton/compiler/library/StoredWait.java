@@ -13,6 +13,11 @@ public class StoredWait {
     return null;
   }
 
+  /** Whether a migration takes the run from here to a wait of the present code. */
+  public boolean isMoved() {
+    return false;
+  }
+
   /** Whether a change to the run may end the wait. */
   public boolean hasCondition() {
     return true;

@@ -16,10 +16,14 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.NamedLambda;
 import baton.compiler.code.Types;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -40,7 +44,7 @@ public final class LowerLambdas {
 
   /** The names of the classes of that method's lambdas are this and a number. */
   public static String prefixOfLambdasIn(Method method) {
-    return method.owner().name + "$$Lambda$" + enclosingName(method.node()) + "$";
+    return NamedLambda.prefixIn(method.owner().name, method.node().name);
   }
 
   private static void lowerIn(ClassNode host, Application application) {
@@ -48,14 +52,26 @@ public final class LowerLambdas {
     int siteCount = 0;
     // Stored lambdas are known by name, so a change to one method must not rename another's.
     Map<String, Integer> countsByMethod = new HashMap<>();
+    Set<String> taken = new HashSet<>();
+    host.methods.forEach(
+        method ->
+            Instructions.of(method, NamedLambda.class).forEach(site -> taken.add(site.className)));
     for (MethodNode method : List.copyOf(host.methods)) {
       for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
         if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
           MethodNode target = staticTarget(new Method(host, method), site, siteCount++);
           String prefix = prefixOfLambdasIn(new Method(host, method));
-          String name = prefix + countsByMethod.merge(prefix, 1, Integer::sum);
+          String name =
+              site instanceof NamedLambda named
+                  ? named.className
+                  : Stream.generate(() -> prefix + countsByMethod.merge(prefix, 1, Integer::sum))
+                      .filter(taken::add)
+                      .findFirst()
+                      .orElseThrow();
           LambdaClass lambda = new LambdaClass(host, name, site, target);
-          application.add(lambda.node());
+          if (!application.contains(name)) {
+            application.add(lambda.node());
+          }
           Instructions.replace(method, site, lambda.callToMake());
         }
       }
@@ -76,7 +92,7 @@ public final class LowerLambdas {
         }
       }
     }
-    String name = "lambda$" + enclosingName(user.node()) + "$ref" + number;
+    String name = "lambda$" + NamedLambda.enclosingName(user.node().name) + "$ref" + number;
     return forwarder(host, name, handle, Instructions.lineOf(site));
   }
 
@@ -104,12 +120,5 @@ public final class LowerLambdas {
     code.loadAll(parameters, 0).add(call).returnValue(result);
     int access = ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC;
     return code.define(host, access, name, Type.getMethodDescriptor(result, parameters));
-  }
-
-  private static String enclosingName(MethodNode method) {
-    if (method.name.startsWith("<")) {
-      return method.name.equals("<init>") ? "new" : "static";
-    }
-    return method.name.startsWith("lambda$") ? method.name.split("\\$")[1] : method.name;
   }
 }

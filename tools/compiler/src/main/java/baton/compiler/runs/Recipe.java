@@ -15,7 +15,7 @@ import org.objectweb.asm.tree.analysis.Value;
 
 /**
  * How to make a value again after a wait, from constants, the run and its named variables. Only
- * those variables are stored, since a deploy could not tell what a value without a name is for.
+ * those variables are stored, since a migration could not tell what a value without a name is for.
  *
  * @param code pushes the value, and is empty if there is no way to
  */

@@ -1,5 +1,6 @@
 package baton.compiler.runs;
 
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
@@ -17,6 +18,7 @@ import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.check.reach.CodeLocation;
+import baton.compiler.check.reach.DeadCode;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -25,12 +27,15 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
-import baton.review.upgrade.Literals.Literal;
+import baton.steps.calls.RunVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
@@ -69,12 +74,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class RunWriter {
   private static final Type ANSWER = Type.getObjectType(OptIns.ANSWER);
 
-  /**
-   * @param layouts what each wait stores, in the order of the numbers that the code gives them
-   * @param conditions the calls that test them
-   */
-  record Written(List<WaitLayout> layouts, List<CodeLocation> conditions) {}
-
   /** A site on the way to a wait, and by how much the slots of its method have moved. */
   private record Level(MethodNode method, Site site, int shift) {}
 
@@ -83,7 +82,18 @@ final class RunWriter {
   private final Map<WaitingMethod, Integer> shifts = new IdentityHashMap<>();
   private final List<WaitLayout> layouts = new ArrayList<>();
   private final List<CodeLocation> conditions = new ArrayList<>();
-  private final Code prologue = new Code();
+  private final String version;
+  private final int firstNumber;
+  private final Predicate<String> isMoved;
+  private final Hierarchy hierarchy;
+
+  /** By the name of each wait: the jump back to it, and the instruction that stores it. */
+  private final Map<String, Code> resumptions = new HashMap<>();
+
+  private final Map<String, AbstractInsnNode> stores = new HashMap<>();
+
+  /** The jumps back follow this. */
+  private final LabelNode prologue = new LabelNode();
 
   /** These hold a site's argument and its result, and the object with the variables. */
   private final int argumentSlot;
@@ -91,12 +101,29 @@ final class RunWriter {
   private final int resultSlot;
   private final int storedSlot;
 
-  private RunWriter(WaitingMethod root, Hierarchy hierarchy) {
+  /**
+   * Rewrites the waits, but adds no jump back to them yet.
+   *
+   * @param isMoved tells the names of the waits from which a migration takes each run away
+   */
+  RunWriter(
+      WaitingMethod root,
+      String version,
+      int firstNumber,
+      Predicate<String> isMoved,
+      Hierarchy hierarchy) {
+    this.version = version;
+    this.firstNumber = firstNumber;
+    this.isMoved = isMoved;
+    this.hierarchy = hierarchy;
     run = root.method();
     runCalls = new RunCalls(hierarchy);
     argumentSlot = placeSlots(root, 0) + 1;
     storedSlot = argumentSlot + 1;
     resultSlot = argumentSlot + 2;
+    rewrite(root, List.of());
+    Code start = runCalls.add(new Code().self(), "batonResumedWait").store(Code.OBJECT, storedSlot);
+    run.node().instructions.insert(start.add(prologue).instructions());
   }
 
   /** Moves a method's slots past those of its callers. Returns the last slot that is then used. */
@@ -110,14 +137,45 @@ final class RunWriter {
         .orElse(last);
   }
 
-  static Written write(WaitingMethod root, Hierarchy hierarchy) {
-    RunWriter writer = new RunWriter(root, hierarchy);
-    writer.runCalls.add(writer.prologue.self(), "batonResumedWait");
-    writer.prologue.store(Code.OBJECT, writer.storedSlot);
-    writer.rewrite(root, List.of());
-    root.method().node().instructions.insert(writer.prologue.instructions());
-    var _ = new MethodFlow(root.method(), hierarchy); // This counts the locals and the stack again.
-    return new Written(writer.layouts, writer.conditions);
+  List<WaitLayout> layouts() {
+    return layouts;
+  }
+
+  /** The calls that test the conditions. */
+  List<CodeLocation> conditions() {
+    return conditions;
+  }
+
+  void resumeAtEveryWait() {
+    layouts.reversed().forEach(layout -> addResumption(layout.point().name()));
+    var _ = new MethodFlow(run, hierarchy); // This counts the locals and the stack again.
+  }
+
+  /**
+   * For kept code, in which no run begins. It drops all that those waits do not lead to, so that
+   * the present code need not keep what only that uses.
+   *
+   * @param unused takes the place of the method's beginning
+   */
+  void resumeOnlyFrom(Set<String> waits, Code unused) {
+    run.node().instructions.insert(prologue, unused.op(ACONST_NULL, ATHROW).instructions());
+    new TreeSet<>(waits).forEach(this::addResumption);
+    DeadCode.remove(run.node());
+    layouts.removeIf(
+        layout ->
+            !waits.contains(layout.point().name()) && isDropped(stores.get(layout.point().name())));
+    conditions.removeIf(condition -> isDropped(condition.instruction()));
+    resumeAtEveryWait();
+  }
+
+  private static boolean isDropped(AbstractInsnNode instruction) {
+    return instruction.getNext() == null;
+  }
+
+  private void addResumption(String wait) {
+    if (resumptions.remove(wait) instanceof Code code) {
+      run.node().instructions.insert(prologue, code.instructions());
+    }
   }
 
   /** Every method has the run in slot 0, so that one stays. */
@@ -156,13 +214,12 @@ final class RunWriter {
     WaitLayout layout =
         new WaitLayout(
             run,
+            version,
+            firstNumber + layouts.size(),
             wait,
             Instructions.lineOf(site.call()),
-            variablesOf(wait, levels),
-            literalsOf(levels));
-    LabelNode poll = new LabelNode();
-    resumeAt(poll, layout, levels);
-
+            variablesOf(wait, levels));
+    layouts.add(layout);
     Code code = new Code();
     int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;
     for (int index = site.stack().size() - 1; index >= 0; index--) {
@@ -172,13 +229,20 @@ final class RunWriter {
         code.pop(site.stack().get(index));
       }
     }
-    if (wait.kind() == WaitKind.SLEEP || wait.kind() == WaitKind.DEADLINE) {
+    if (wait.kind().hasDeadline()) {
       code.self().load(Code.OBJECT, argumentSlot);
       runCalls.add(code, wait.kind() == WaitKind.SLEEP ? "batonBeginSleep" : "batonBeginWait");
     }
-    code.add(poll).self();
     if (wait.kind().hasCondition()) {
       method.instructions.remove(wait.condition());
+    }
+    if (isMoved.test(wait.name())) {
+      return storeAndReturn(runCalls.add(code.self(), "batonSuspend"), layout);
+    }
+    LabelNode poll = new LabelNode();
+    resumptions.put(wait.name(), resumeAt(poll, layout, levels));
+    code.add(poll).self();
+    if (wait.kind().hasCondition()) {
       testCondition(code, wait, method);
     } else if (wait.kind() == WaitKind.ANSWER) {
       runCalls.add(code.load(ANSWER, argumentSlot), "batonPollAnswer");
@@ -189,9 +253,9 @@ final class RunWriter {
     if (wait.kind() == WaitKind.ANSWER) {
       keep(code, result);
     }
-    returnIfWaiting(code, layout);
-    layouts.add(layout);
-    return goOn(code, site, result);
+    LabelNode over = new LabelNode();
+    runCalls.add(code.self(), "batonMustWait").jump(IFEQ, over);
+    return goOn(storeAndReturn(code, layout).add(over), site, result);
   }
 
   /**
@@ -221,15 +285,6 @@ final class RunWriter {
     runCalls.add(code.add(tested).self().load(Type.BOOLEAN_TYPE, resultSlot), "batonEndCondition");
   }
 
-  private Map<String, Literal> literalsOf(List<Level> levels) {
-    Map<String, Literal> literals = new HashMap<>();
-    for (Level level : levels) {
-      String prefix = nameOf(level.method(), levels) + CompiledWait.SEPARATOR;
-      level.site().literals().forEach((name, value) -> literals.put(prefix + name, value));
-    }
-    return literals;
-  }
-
   private List<Variable> variablesOf(Wait wait, List<Level> levels) {
     List<Variable> variables = new ArrayList<>();
     for (Level level : levels) {
@@ -243,57 +298,51 @@ final class RunWriter {
       variables.add(
           new Variable(
               name,
-              new LocalVariableNode(
-                  name, ANSWER.getDescriptor(), wait.answerSignature(), null, null, argumentSlot)));
+              new LocalVariableNode(name, ANSWER.getDescriptor(), null, null, null, argumentSlot)));
     }
     return variables;
   }
 
-  /**
-   * Overloads on the way to one wait are all named with their parameters. If one kept the bare
-   * name, an edit could pass that name, and so its stored values, to another.
-   */
+  /** Overloads on the way to one wait are all named with their parameters. */
   private String nameOf(MethodNode method, List<Level> levels) {
     long namesakes = levels.stream().filter(each -> each.method().name.equals(method.name)).count();
+    String name = RunVersions.withoutMark(method.name);
     return namesakes == 1 || method == run.node()
-        ? method.name
+        ? name
         : Stream.of(Type.getArgumentTypes(method.desc))
             .map(type -> type.getClassName().replace('.', '_').replace("[]", "*"))
-            .collect(Collectors.joining(",", method.name + "(", ")"));
+            .collect(Collectors.joining(",", name + "(", ")"));
   }
 
-  private void resumeAt(LabelNode poll, WaitLayout layout, List<Level> levels) {
+  private Code resumeAt(LabelNode poll, WaitLayout layout, List<Level> levels) {
     LabelNode elsewhere = new LabelNode();
-    prologue.load(Code.OBJECT, storedSlot).add(new TypeInsnNode(INSTANCEOF, layout.className()));
-    prologue.jump(IFEQ, elsewhere);
+    Code code = new Code().load(Code.OBJECT, storedSlot);
+    code.add(new TypeInsnNode(INSTANCEOF, layout.className())).jump(IFEQ, elsewhere);
     for (Variable variable : layout.variables()) {
-      Type type = Type.getType(variable.node().desc);
-      prologue.load(Code.OBJECT, storedSlot).cast(Type.getObjectType(layout.className()));
-      prologue.field(GETFIELD, layout.className(), variable.fieldName(), type);
-      prologue.store(type, variable.node().index);
+      code.load(Code.OBJECT, storedSlot).cast(Type.getObjectType(layout.className()));
+      code.field(GETFIELD, layout.className(), variable.fieldName(), variable.type());
+      code.store(variable.type(), variable.node().index);
     }
     for (Level level : levels) {
       for (Temporary temporary : level.site().temporaries()) {
-        temporary.recipe().push(prologue);
-        prologue.add(new VarInsnNode(temporary.storeOpcode(), temporary.slot() + level.shift()));
+        temporary.recipe().push(code);
+        code.add(new VarInsnNode(temporary.storeOpcode(), temporary.slot() + level.shift()));
       }
     }
-    prologue.jump(GOTO, poll).add(elsewhere);
+    return code.jump(GOTO, poll).add(elsewhere);
   }
 
-  private void returnIfWaiting(Code code, WaitLayout layout) {
+  private Code storeAndReturn(Code code, WaitLayout layout) {
     LabelNode stored = new LabelNode();
-    LabelNode over = new LabelNode();
-    runCalls.add(code.self(), "batonMustWait").jump(IFEQ, over);
-    runCalls.add(code.self().push(layouts.size()), "batonStoreWait").op(DUP).jump(IFNULL, stored);
-    code.cast(Type.getObjectType(layout.className()));
+    runCalls.add(code.self().push(layout.number()), "batonStoreWait");
+    stores.put(layout.point().name(), code.instructions().getLast());
+    code.op(DUP).jump(IFNULL, stored).cast(Type.getObjectType(layout.className()));
     for (Variable variable : layout.variables()) {
-      Type type = Type.getType(variable.node().desc);
-      code.op(DUP).load(type, variable.node().index);
-      code.field(PUTFIELD, layout.className(), variable.fieldName(), type);
+      code.op(DUP).load(variable.type(), variable.node().index);
+      code.field(PUTFIELD, layout.className(), variable.fieldName(), variable.type());
     }
     Type returned = Type.getReturnType(run.node().desc);
-    code.add(stored).op(POP).zero(returned).returnValue(returned).add(over);
+    return code.add(stored).op(POP).zero(returned).returnValue(returned);
   }
 
   /** The callee has only this caller, so its instructions move, and it is removed. */

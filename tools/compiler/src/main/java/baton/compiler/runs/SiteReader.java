@@ -6,7 +6,6 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
-import baton.compiler.application.ValueClasses;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -21,8 +20,6 @@ import baton.compiler.runs.WaitingMethod.Site;
 import baton.compiler.runs.WaitingMethod.Temporary;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
-import baton.review.upgrade.FoldedTests;
-import baton.review.upgrade.Literals.Literal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -48,9 +45,6 @@ final class SiteReader {
   private final Liveness liveness;
   private final Recipes recipes;
 
-  /** Null for Java. */
-  private final FindFoldedTests foldedTests;
-
   private SiteReader(Application application, Diagnostics diagnostics, Method method) {
     this.application = application;
     this.diagnostics = diagnostics;
@@ -59,7 +53,6 @@ final class SiteReader {
     flow = new MethodFlow(method, hierarchy);
     liveness = Liveness.ofLocals(flow);
     recipes = new Recipes(method, hierarchy);
-    foldedTests = ValueClasses.isKotlin(method.owner()) ? new FindFoldedTests(method, flow) : null;
   }
 
   /** The result is of no use if this has reported an error. */
@@ -94,7 +87,7 @@ final class SiteReader {
       refuse(
           call,
           "the name of this wait is not a literal",
-          "Write a string in place, since a deploy finds a wait by its name.");
+          "Write a string in place, since routes and migrations know a wait by its name.");
     }
     InvokeDynamicInsnNode condition = kind.hasCondition() ? conditionOf(call) : null;
     List<Recipe> captures = List.of();
@@ -115,10 +108,7 @@ final class SiteReader {
         kind,
         name,
         condition,
-        captures,
-        kind == WaitKind.ANSWER
-            ? new AnswerTypes(application, method, flow, recipes).awaitedBy(call)
-            : null);
+        captures);
   }
 
   /**
@@ -167,23 +157,7 @@ final class SiteReader {
     pending.forEach(recipe -> recipe.slots().forEach(needed::set));
     captures.forEach(recipe -> recipe.slots().forEach(needed::set));
     needed.clear(0);
-    return new Site(
-        call,
-        stackBefore(first),
-        pending,
-        variablesIn(needed, call),
-        temporaries,
-        literalsAt(call));
-  }
-
-  private Map<String, Literal> literalsAt(MethodInsnNode call) {
-    Map<String, Literal> literals = new LinkedHashMap<>();
-    for (LocalVariableNode variable : recipes.variablesAt(call)) {
-      FindLiterals.of(
-              variable, foldedTests == null ? FoldedTests.NONE : foldedTests.of(variable, call))
-          .ifPresent(value -> literals.put(fieldNameOf(variable, call), value));
-    }
-    return literals;
+    return new Site(call, stackBefore(first), pending, variablesIn(needed, call), temporaries);
   }
 
   private List<Variable> variablesIn(BitSet slots, MethodInsnNode call) {
@@ -201,10 +175,7 @@ final class SiteReader {
     return variables;
   }
 
-  /**
-   * Kotlin lets a variable hide another of its name. Each then gets a number, so that an edit which
-   * removes the outer one cannot pass its stored value to the inner one.
-   */
+  /** Kotlin lets a variable hide another of its name. Each then gets a number. */
   private String fieldNameOf(LocalVariableNode variable, MethodInsnNode call) {
     List<LocalVariableNode> namesakes =
         recipes.variablesAt(call).stream()

@@ -74,6 +74,11 @@ final class WaitFinder {
     return finder.sites;
   }
 
+  /** Whether it is a {@code run()}, or a kept version of one. */
+  static boolean isRoot(Method method) {
+    return isRun(method) || KeptRun.of(method.node()) != null;
+  }
+
   static boolean isRun(Method method) {
     return method.node().name.equals("run")
         && method.node().desc.startsWith("()")
@@ -103,7 +108,7 @@ final class WaitFinder {
         callsByName.getOrDefault(callee.node().name, List.of()).stream()
             .filter(call -> mayCall(call, callee))
             .toList();
-    if (isRun(callee)) {
+    if (isRoot(callee)) {
       callers.forEach(
           call -> refuse(call, callee + " waits, so only Baton may call it", "Call start()."));
     } else if (callers.isEmpty()) {

@@ -8,22 +8,15 @@ import java.util.Arrays;
 
 /** The four methods of a run that wait. */
 enum WaitKind {
-  SLEEP("sleep(name, time)", "sleep(Ljava/lang/String;Ljava/time/Duration;)V"),
-  CONDITION(
-      "await(name, condition)", "await(Ljava/lang/String;Ljava/util/function/BooleanSupplier;)V"),
-  DEADLINE(
-      "await(name, deadline, condition)",
-      "await(Ljava/lang/String;Ljava/time/Instant;Ljava/util/function/BooleanSupplier;)Z"),
-  ANSWER(
-      "await(name, answer)", "await(Ljava/lang/String;L" + OptIns.ANSWER + ";)Ljava/lang/Object;");
-
-  /** Jars have this text, and deploys compare it, so it cannot change. */
-  final String display;
+  SLEEP("sleep(Ljava/lang/String;Ljava/time/Duration;)V"),
+  CONDITION("await(Ljava/lang/String;Ljava/util/function/BooleanSupplier;)V"),
+  DEADLINE("await(Ljava/lang/String;Ljava/time/Instant;Ljava/util/function/BooleanSupplier;)Z"),
+  ANSWER("await(Ljava/lang/String;L" + OptIns.ANSWER + ";)Ljava/lang/Object;");
 
   private final String nameAndDescriptor;
 
-  WaitKind(String display, String nameAndDescriptor) {
-    this.display = display;
+  WaitKind(String nameAndDescriptor) {
+
     this.nameAndDescriptor = nameAndDescriptor;
   }
 
@@ -35,6 +28,10 @@ enum WaitKind {
             _ -> call.resolve(hierarchy) instanceof Method m && m.owner().name.equals(OptIns.RUN))
         .findFirst()
         .orElse(null);
+  }
+
+  boolean hasDeadline() {
+    return this == SLEEP || this == DEADLINE;
   }
 
   boolean hasCondition() {

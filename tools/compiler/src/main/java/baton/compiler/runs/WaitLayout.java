@@ -1,20 +1,49 @@
 package baton.compiler.runs;
 
+import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.runs.WaitingMethod.Variable;
 import baton.compiler.runs.WaitingMethod.Wait;
-import baton.review.upgrade.Literals.Literal;
 import baton.steps.calls.WaitName;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
- * What is stored at one wait of a {@code run()}: the variables of every method on the way to it.
+ * What is stored at one wait of one version of a {@code run()}: the variables of every method on
+ * the way to it.
+ *
+ * @param number tells it from all other waits of the application
  */
 record WaitLayout(
-    Method run, Wait point, int line, List<Variable> variables, Map<String, Literal> literals) {
+    Method run, String version, int number, Wait point, int line, List<Variable> variables) {
   /** Of the class that declares the variables. It is in the package of their types. */
   String className() {
-    return run.owner().name + "$" + WaitName.classSuffixOf(point.name());
+    return run.owner().name + "$" + WaitName.classSuffixOf(point.name(), version);
+  }
+
+  /** Of the subclass that the runs of that concrete class store. */
+  String classNameFor(ClassNode concrete) {
+    return new WaitName(Application.simpleName(concrete), point.name(), version)
+        .className()
+        .replace('.', '/');
+  }
+
+  /**
+   * The variables by the names that a migration has for them. One that shares its name with another
+   * has its method's in front, as in {@code pay_amount}.
+   */
+  SequencedMap<String, Variable> variablesByName() {
+    SequencedMap<String, Variable> named = new LinkedHashMap<>();
+    for (Variable variable : variables) {
+      String name = variable.node().name;
+      boolean isUnique =
+          variables.stream().filter(each -> each.node().name.equals(name)).count() == 1;
+      named.put(
+          isUnique ? name : variable.fieldName().replaceAll("[^\\p{javaJavaIdentifierPart}]", "_"),
+          variable);
+    }
+    return named;
   }
 }

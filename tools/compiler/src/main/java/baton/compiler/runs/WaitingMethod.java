@@ -1,7 +1,7 @@
 package baton.compiler.runs;
 
+import baton.abi.CompiledWait;
 import baton.compiler.application.Method;
-import baton.review.upgrade.Literals.Literal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,7 +19,16 @@ import org.objectweb.asm.tree.MethodInsnNode;
 record WaitingMethod(
     Method method, List<Wait> waits, List<Call> calls, Map<AbstractInsnNode, List<Type>> returns) {
   /** A named variable. The name of its field is unique within its method at one site. */
-  record Variable(String fieldName, LocalVariableNode node) {}
+  record Variable(String fieldName, LocalVariableNode node) {
+    Type type() {
+      return Type.getType(node.desc);
+    }
+
+    /** Whether it is the answer that is awaited. */
+    boolean isAnswer() {
+      return fieldName.equals(CompiledWait.ANSWER_FIELD);
+    }
+  }
 
   /** A local with no name, which can be made again. The store puts it back. */
   record Temporary(Recipe recipe, int storeOpcode, int slot) {}
@@ -29,28 +38,24 @@ record WaitingMethod(
    *
    * @param stack the types of all operands before the site, lowest first
    * @param pending the operands that stay on the stack beneath those of the site
-   * @param literals of the variables in scope, needed or not, by the names of their fields
    */
   record Site(
       MethodInsnNode call,
       List<Type> stack,
       List<Recipe> pending,
       List<Variable> variables,
-      List<Temporary> temporaries,
-      Map<String, Literal> literals) {}
+      List<Temporary> temporaries) {}
 
   /**
    * @param condition makes the condition just before the call, or is null
    * @param captures the operands of that instruction
-   * @param answerSignature the generic type of the awaited answer, or null if it is not known
    */
   record Wait(
       Site site,
       WaitKind kind,
       String name,
       InvokeDynamicInsnNode condition,
-      List<Recipe> captures,
-      String answerSignature) {}
+      List<Recipe> captures) {}
 
   /** A call of a private method that waits. */
   record Call(Site site, WaitingMethod callee) {}

@@ -116,10 +116,6 @@ class WaitRulesTest {
           """
           class A extends Run<Void> implements Timed { public void wake() {}      ¦ Void     ¦ is Timed
           class A extends Run<Runnable> {                                         ¦ Runnable ¦ no JSON form (B014)
-          @RenamedWait(from = "a", to = "a") class A extends Run<Void> {          ¦ Void     ¦ still has that name
-          @RenamedWait(from = "old", to = "b") class A extends Run<Void> {        ¦ Void     ¦ no wait has that name
-          @RenamedWait(from = "b", to = "c") @RenamedWait(from = "c", to = "b") class A extends Run<Void> { ¦ Void ¦ no wait has that name
-          @RenamedWait(from = "b", to = "a") @RenamedWait(from = "b", to = "c") class A extends Run<Void> { ¦ Void ¦ to two waits
           """)
   void theseClassesAreRefused(String head, String result, String reason) {
     String source =

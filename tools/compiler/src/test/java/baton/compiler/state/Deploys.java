@@ -21,6 +21,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -151,7 +152,7 @@ final class Deploys {
 
   List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
     try {
-      review = Compatibility.review(jar, compilation.get(), storedKinds, consent);
+      review = Compatibility.review(jar, compilation.get(), storedKinds, this::kindsInUse, consent);
     } catch (CompileFailed failure) {
       return List.of(failure.getMessage());
     }
@@ -178,6 +179,15 @@ final class Deploys {
       present = next;
     }
     return obstacles;
+  }
+
+  private BitSet kindsInUse() {
+    BitSet kinds = new BitSet();
+    Program.KindReader reader = present.newLiveKindReader();
+    state.forEach(
+        (entity, bytes) ->
+            kinds.or(reader.kindsIn(entity.split("/", 2)[0], entity.split("/", 2)[1], bytes)));
+    return kinds;
   }
 
   /** Switches whatever the review says, like a version of Baton whose review missed something. */
@@ -208,7 +218,12 @@ final class Deploys {
   }
 
   void wake(String typeName, String key) {
+    wake(typeName, key, Duration.ZERO);
+  }
+
+  void wake(String typeName, String key, Duration time) {
     OneWorker worker = new OneWorker(present, state);
+    worker.timeMillis = time.toMillis();
     worker.run(new InternalCall.Wake(typeName, key).toBytes());
     state = worker.store();
     storedKinds.or(present.storedKinds());

@@ -30,21 +30,21 @@ class FoldedConstantsTest {
       delimiter = '~',
       textBlock =
           """
-          '' ~ final long fee = «5¦8»; pause(); return fee;                 ~ the variable fee at Job.go
-          '' ~ «¦final» long fee = «5¦8»; pause(); return fee;              ~ the variable fee at Job.go
-          '' ~ final long fee = «key().length()¦8»; pause(); return fee;    ~ the variable fee at Job.go
-          '' ~ final String fee = "«5¦8»"; pause(); return Long.valueOf(fee); ~ the variable fee at Job.go
-          static final long FEE = «5¦8»; ~ final long fee = FEE; pause(); return 2 * fee; ~ the variable fee at Job.go
+          '' ~ final long fee = «5¦8»; pause(); return fee;                 ~ 5
+          '' ~ «¦final» long fee = «5¦8»; pause(); return fee;              ~ 5
+          '' ~ final long fee = «key().length()¦8»; pause(); return fee;    ~ 1
+          '' ~ final String fee = "«5¦8»"; pause(); return Long.valueOf(fee); ~ 5
+          static final long FEE = «5¦8»; ~ final long fee = FEE; pause(); return 2 * fee; ~ 10
           final long fee = «5¦8»;            ~ pause(); return fee;         ~ Job.fee
           «¦final» long fee = «5¦8»;         ~ pause(); return fee;         ~ Job.fee
           «¦final» long fee = 5;             ~ «fee++;¦» pause(); return fee; ~ Job.fee
           '' ~ long fee = «5¦8»; pause(); return fee;                       ~ 5
           '' ~ «¦final» long fee = 5; pause(); return fee;                  ~ 5
-          '' ~ final «int¦long» fee = 5; pause(); return fee + «0L¦1L»;     ~ 6
-          '' ~ final long «fee = 5¦price = 8»; pause(); return «fee¦price»; ~ 8
+          '' ~ final «int¦long» fee = 5; pause(); return fee + «0L¦1L»;     ~ 5
+          '' ~ final long «fee = 5¦price = 8»; pause(); return «fee¦price»; ~ 5
           '' ~ long fee = «5¦8»; long paid = fee; pause(); return paid;     ~ 5
-          '' ~ pause(); final long fee = «5¦8»; return fee;                 ~ 8
-          static final long FEE = «5¦8»;     ~ pause(); return FEE;         ~ 8
+          '' ~ pause(); final long fee = «5¦8»; return fee;                 ~ 5
+          static final long FEE = «5¦8»;     ~ pause(); return FEE;         ~ 5
           «final¦» long fee = «5¦8»;         ~ pause(); return fee;         ~ 5
           «¦final» long fee = 5;             ~ pause(); return fee;         ~ 5
           """)
@@ -65,13 +65,11 @@ class FoldedConstantsTest {
     }
   }
 
-  /** Nothing uses the variable any more, so the deploy should be accepted. */
   @Test
-  void knownIssueAVariableThatIsNoLongerUsedIsTakenForAConstant() {
+  void aVariableMayBeNoLongerUsed() {
     Deploys deploys = new Deploys(SOURCE.formatted("", "long n = 0; n++; pause(); return n;"));
     deploys.write("begin", "[]");
 
-    assertThat(deploys.deploy(SOURCE.formatted("", "long n = 0; pause(); return 1L;")))
-        .anyMatch(obstacle -> obstacle.contains("as a constant"));
+    assertThat(deploys.deploy(SOURCE.formatted("", "long n = 0; pause(); return 1L;"))).isEmpty();
   }
 }

@@ -120,7 +120,8 @@ class JavaEditsTest {
   }
 
   private static void check(Cell cell, Path folder) throws Exception {
-    Deploys deploys = opened(jarOf(cell, "$1", folder));
+    byte[] old = jarOf(cell, "$1", folder);
+    Deploys deploys = opened(old);
     byte[] next = jarOf(cell, "$2", folder);
     List<String> obstacles = deploys.deploy(() -> next);
     if (!cell.verdict().equals("fine")) {
@@ -136,7 +137,7 @@ class JavaEditsTest {
     assertReplays(deploys);
     List<String> replies = repliesOf(deploys, cell);
     assertThat(replies)
-        .isEqualTo(repliesOf(opened(next), cell))
+        .isEqualTo(repliesOf(opened(isRun(cell) ? old : next), cell))
         .noneMatch(reply -> reply.startsWith("{type:"));
     assertThat(replies.getLast()).isNotEqualTo("waiting");
     // Runs and indexes need a world, and the conformance tests compare those with plain Java.

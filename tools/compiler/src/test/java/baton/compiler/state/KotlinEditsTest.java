@@ -109,85 +109,6 @@ class KotlinEditsTest {
                 dynamicTest(cells.get(i).name(), () -> check(cells.get(i), "cell" + i, old, next)));
   }
 
-  @Test
-  void knownIssueElementsThatAreFilteredByClassMayChangeTheirType(@TempDir Path folder)
-      throws IOException {
-    String statements =
-        "val x = things().filterIsInstance<«Int¦Part»>(); await(\"go\") { isSignalled }; x";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
-  }
-
-  @Test
-  void aLaterIfOnAnEditedNumberIsRefused(@TempDir Path folder) throws IOException {
-    Deploys deploys = afterAnEditedNumber(folder);
-    byte[] tested = jarOfRun("val x = 0; WAIT\nif (x > 0) {\nparts()\n}\nx", folder.resolve("if"));
-    byte[] edited = jarOfRun("val x = 0; WAIT\nparts()\nx", folder.resolve("other"));
-
-    assertThat(deploys.deploy(() -> tested)).singleElement().asString().contains("as a constant");
-    assertThat(deploys.deploy(() -> edited)).isEmpty();
-  }
-
-  @Test
-  void knownIssueALaterTestOfAnEditedNumberGoesByItsNewValue(@TempDir Path folder)
-      throws IOException {
-    Deploys deploys = afterAnEditedNumber(folder);
-    byte[] tested = jarOfRun("val x = 0; WAIT; listOf(x, x > 0)", folder.resolve("tested"));
-    assertThat(deploys.deploy(() -> tested)).isEmpty();
-
-    deploys.write("change", "[]");
-    deploys.wake("Job", "a");
-
-    assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false]");
-  }
-
-  /** The runs wait with an x of 3, and new ones would begin with 0. */
-  private static Deploys afterAnEditedNumber(Path folder) throws IOException {
-    Deploys deploys = new Deploys(jarOfRun("val x = 3; WAIT; listOf(x)", folder.resolve("first")));
-    deploys.write("open", "[]");
-    byte[] second = jarOfRun("val x = 0; WAIT; listOf(x)", folder.resolve("second"));
-    assertThat(deploys.deploy(() -> second)).isEmpty();
-    return deploys;
-  }
-
-  private static byte[] jarOfRun(String statements, Path folder) throws IOException {
-    String source =
-        RUN.replace("STATEMENTS", statements.replace("WAIT", "await(\"go\") { isSignalled }"));
-    return build(List.of(new Cell("", "", source)), "$1", folder).jarOf("cell0");
-  }
-
-  @Test
-  void knownIssueAChoiceOnOneLineMayComeOutDifferently(@TempDir Path folder) throws IOException {
-    String statements =
-        "val x = «3¦5»; await(\"go\") { isSignalled }; listOf(x, if (x > 4) \"many\" else \"few\")";
-    assertWronglyAccepted(RUN.replace("STATEMENTS", statements), folder);
-  }
-
-  @Test
-  void knownIssueTheOnlyEntryOfAMapOfAnyMayNotChangeItsClass(@TempDir Path folder)
-      throws IOException {
-    String statements =
-        "val x = mutableMapOf<Int, Any>(); x += 1 to «note()¦4»; await(\"go\") { isSignalled }; x";
-    assertThat(obstaclesTo(RUN.replace("STATEMENTS", statements), folder))
-        .singleElement()
-        .asString()
-        .contains("does not fit what is stored");
-  }
-
-  private static void assertWronglyAccepted(String source, Path folder) throws IOException {
-    List<String> obstacles = obstaclesTo(source, folder);
-
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  private static List<String> obstaclesTo(String source, Path folder) throws IOException {
-    List<Cell> cells = List.of(new Cell("", "", source));
-    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
-    assertThat(deploys.write("open", "[]")).isEqualTo("null");
-    byte[] next = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
-
-    return deploys.deploy(() -> next);
-  }
-
   private static void check(Cell cell, String name, KotlinBuild old, KotlinBuild next)
       throws Exception {
     Deploys deploys = new Deploys(old.jarOf(name));
@@ -202,7 +123,7 @@ class KotlinEditsTest {
         deploys.write("change", "[]");
         deploys.wake("Job", "a");
         assertThat(deploys.read("show", "[\"a\"]"))
-            .isEqualTo(next.runPlainly(name + ".SourceKt", "withoutWaiting"));
+            .isEqualTo(old.runPlainly(name + ".SourceKt", "withoutWaiting"));
         return;
       }
       Object fresh = next.runPlainly(name + ".Main", "fresh");

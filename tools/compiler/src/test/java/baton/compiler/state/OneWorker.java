@@ -31,6 +31,7 @@ final class OneWorker implements Host {
 
   Limits limits = Limits.DEFAULT;
   String requestId = "request";
+  long timeMillis;
 
   /** The journal entries that the last transaction made. */
   int entries;
@@ -57,7 +58,7 @@ final class OneWorker implements Host {
   }
 
   String run(byte[] call) {
-    Facts facts = new Facts(++position, 0, 1, 2, limits);
+    Facts facts = new Facts(++position, timeMillis, 1, 2, limits);
     Outcome outcome = runner.start(runner.newParking(), facts, requestId, call);
     entries = runner.undo().savepoint();
     if (outcome instanceof Outcome.Aborted) {

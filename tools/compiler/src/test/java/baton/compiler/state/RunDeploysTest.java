@@ -2,7 +2,15 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.CompiledWait;
+import baton.abi.run.CompiledProgram;
+import baton.steps.calls.RunVersions;
+import baton.steps.run.Programs;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,18 +40,20 @@ class RunDeploysTest {
   private Deploys deploys;
 
   @Test
-  void anAnswerCannotChangeItsTypeBehindAHelpersVariable() {
+  void anAnswerKeepsItsTypeInTheCodeThatAskedForIt() {
     String source =
         source(
             "return \"\" + call(new Text()); } private <A> A call(Effect<A> effect) { return await(\"go\", ask(effect));");
     deploys = new Deploys(source);
     deploys.write("begin", "[\"a\"]");
 
-    assertThat(deploys.deploy(source.replace("new Text()", "new Number()")))
+    assertThat(deploys.deploy(source.replace("Effect<String>", "Effect<Long>")))
         .singleElement()
         .asString()
-        .contains("the answer at Job.go", "Answer<String>", "Answer<Integer>");
-    assertThat(deploys.deploy(source.replace("return \"\" +", "return \"!\" +"))).isEmpty();
+        .contains("the effect Text has another type of answer");
+    assertThat(deploys.deploy(source.replace("new Text()", "new Number()"))).isEmpty();
+    deploys.answerEffects("Job", "a", "\"five\"");
+    assertThat(signalAndLook("a")).isEqualTo("null five");
   }
 
   @Test
@@ -62,12 +72,12 @@ class RunDeploysTest {
     deploys.write("begin", "[]");
 
     assertThat(deploys.deploy(source.formatted("Long", "1L")))
-        .satisfiesExactly(
-            all -> assertThat(all).contains("the variable all at Job.go", "List<Long>"),
-            one -> assertThat(one).contains("the variable one at Job.go"));
+        .singleElement()
+        .asString()
+        .contains("Job.go no longer fit its code");
     assertThat(deploys.deploy(source.formatted("CharSequence", "key()"))).isEmpty();
     assertThat(deploys.deploy(source.formatted("Object", "key()"))).isEmpty();
-    assertThat(deploys.deploy(source.formatted("String", "key()"))).hasSize(2);
+    assertThat(deploys.deploy(source.formatted("String", "key()"))).hasSize(1);
   }
 
   @ParameterizedTest
@@ -76,48 +86,216 @@ class RunDeploysTest {
       quoteCharacter = '`',
       textBlock =
           """
-          int n = 1; String s = ""; await("go", () -> signals > 0); return n + s + "!";                    ¦ null 7a!
-          String s = ""; await("go", () -> signals > 0); return s;                                          ¦ null a
-          long n = 1; Object s = ""; await("go", () -> signals > 0); return s + ":" + n * 1_000_000_000;    ¦ null a:7000000000
-          sleep("new", Duration.ZERO); int n = 1; while (n < 9) { await("go", () -> signals > 0); n++; } return "" + n; ¦ null 9
-          int n = 1; await("go", () -> signals > 0); sleep("later", Duration.ZERO); return "" + n;          ¦ later null
-          int n = 1; await("go", () -> signals > n); return "";                                             ¦ go null
+          int m = 1; await("go", () -> signals > 0); return "" + m;                                 ¦ null 1
+          String n = "n"; await("go", () -> signals > 0); return n;                                 ¦ null n
+          await("renamed", () -> signals > 0); return "new";                                        ¦ null new
+          return "at once";                                                                         ¦ null at once
+          return "" + await("go", Instant.MAX, () -> signals > 0);                                  ¦ null true
+          sleep("go", Duration.ofDays(1)); return "";                                               ¦ go null
+          int n = 7; String s = key(); await("go", () -> signals > n); return s + n;                ¦ go null
+          await("first", () -> signals > 0); await("go", () -> signals > 1); return "";             ¦ go null
+          return step(2); } private String step(int n) { await("go", () -> signals > 0); return "" + n; ¦ null 2
           """)
-  void aRunGoesOnInTheNewCodeWithTheVariablesThatItStored(String edited, String expected) {
+  void anOldRunEndsAsTheOldCodeSaysAndANewOneAsTheNewCode(String edited, String ofANewRun) {
     waitIn(FIRST);
 
     assertThat(deploys.deploy(source(edited))).isEmpty();
 
-    assertThat(signalAndLook("a")).isEqualTo(expected);
+    deploys.write("begin", "[\"b\"]");
+    assertThat(signalAndLook("a")).isEqualTo("null a7");
+    assertThat(signalAndLook("b")).isEqualTo(ofANewRun);
+  }
+
+  @Test
+  void everyRunKeepsItsVersionThroughManyDeploysAndAWayBack() {
+    String body =
+        "int n = %d; await(\"go\", () -> signals > 0); await(\"on\", () -> signals > 1); return n + \"/%1$d\";";
+    List<Integer> versions = List.of(0, 1, 2, 0, 3, 1);
+    deploys = new Deploys(source(body.formatted(0)));
+    for (int i = 0; i < versions.size(); i++) {
+      assertThat(deploys.deploy(source(body.formatted(versions.get(i))))).isEmpty();
+      deploys.write("begin", "[\"r" + i + "\"]");
+    }
+    assertThat(keptVersions()).hasSize(3);
+
+    for (int i = 0; i < versions.size(); i++) {
+      assertThat(signalAndLook("r" + i)).isEqualTo("on null");
+      assertThat(deploys.deploy(source(body.formatted(9)))).isEmpty();
+      assertThat(signalAndLook("r" + i)).isEqualTo("null %d/%1$d".formatted(versions.get(i)));
+    }
+
+    assertThat(deploys.deploy(source(body.formatted(10)))).isEmpty();
+    assertThat(keptVersions()).isEmpty();
+  }
+
+  @Test
+  void anEditAroundTheWaitingCodeMakesNoVersion() {
+    String body = "Runnable r = new Runnable() { public void run() {} }; r.run(); " + FIRST;
+    waitIn(body);
+    String before =
+        "\n\nvoid other() { Runnable r = () -> {}; r.run(); new Runnable() { public void run() { signals++; } }.run(); }";
+
+    assertThat(deploys.deploy(source(body).replace("int signals;", "int signals;" + before)))
+        .isEmpty();
+
+    assertThat(keptVersions()).isEmpty();
+    assertThat(signalAndLook("a")).isEqualTo("null a7");
+  }
+
+  @Test
+  void keptCodeCallsTheNewCodeUnderItsNewNames() {
+    String members =
+        "%s int bonus = 3; %s record %s(%s int %s) {} private String label(%3$s line) { return \"%s\" + line.%5$s(); }";
+    String body =
+        "Line line = new Line(2); await(\"go\", () -> signals > 0); return label(line) + line.n() + bonus;";
+    deploys =
+        new Deploys(SOURCE.formatted("", body, members.formatted("", "", "Line", "", "n", "old")));
+    deploys.write("begin", "[\"a\"]");
+    String renamed =
+        members
+            .formatted(
+                "@Renamed(\"bonus\")",
+                "@Renamed(\"shop.Job$Line\")",
+                "Item",
+                "@Renamed(\"n\")",
+                "count",
+                "new")
+            .replace("int bonus", "int extra");
+
+    assertThat(deploys.deploy(SOURCE.formatted("", "return label(new Item(extra));", renamed)))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new223");
   }
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '¦',
-      quoteCharacter = '`',
+      delimiter = '~',
       textBlock =
           """
-          return "";                                                                    ¦ The wait Job.go is gone
-          await("run", () -> signals > 0); return "";                                   ¦ The wait Job.go is gone
-          int m = 7; await("go", () -> signals > 0); return "" + m;                     ¦ the variable m at Job.go, which was not stored
-          String n = ""; await("go", () -> signals > 0); return n;                      ¦ the variable n at Job.go was int and is now String
-          Integer s = 0; await("go", () -> signals > 0); return "" + s;                 ¦ the variable s at Job.go was String and is now Integer
-          await("go", Instant.MAX, () -> signals > 0); return "";                       ¦ Job.go were stored by await(name, condition)
-          int n = 7; String s = key(); sleep("go", Duration.ZERO); return s + n;        ¦ would go on in sleep(name, time)
+          fee()         ~ «int fee() { return 1; }¦»                                      ~ Job.fee() is gone
+          fee()         ~ «int¦long» fee() { return 1; }                                  ~ Job.fee() is gone
+          fee()         ~ «¦static» int fee() { return 1; }                               ~ Job.fee() is gone
+          fees()        ~ List<«Long¦String»> fees() { return List.of(); }                ~ Job.fees() is gone
+          less(3, 1)    ~ int less(«int a, int b¦int b, int a») { return a - b; }         ~ Job.less(int, int) is gone
+          new Sum(3, 1) ~ record Sum(«int net, int tax¦int tax, int net») {}              ~ new Job.Sum(int, int) is gone
+          new Sum()     ~ «record Sum() {}¦»                                              ~ the class Job.Sum is gone
+          count         ~ «int¦long» count;                                               ~ the field Job.count is gone
+          Size.S.ordinal() ~ enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
-  void anEditThatStrandsRunsIsRefusedUnlessTheirWaitIsDropped(String edited, String reason) {
-    waitIn(FIRST);
-    assertThat(deploys.deploy(source(edited)))
+  void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(
+      String use, String members, String problem) {
+    String source =
+        SOURCE.formatted(
+            "", "await(\"go\", () -> signals > 0); return \"\"« + %s¦»;".formatted(use), members);
+    deploys = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
+    deploys.write("begin", "[\"a\"]");
+    String next = source.replaceAll(EditMatrix.EDIT, "$2");
+
+    assertThat(deploys.deploy(next))
         .singleElement()
         .asString()
-        .contains(reason, "--drop-wait Job.go");
+        .contains(
+            "The runs at Job.go",
+            problem,
+            "@Migration(value = 2, from = \"go\"",
+            "--drop-wait Job.go");
 
-    assertThat(deploys.deployDroppingWaits(source(edited), "Job.go")).isEmpty();
+    assertThat(signalAndLook("a")).startsWith("null ");
+    assertThat(deploys.deploy(next)).isEmpty();
+  }
 
-    assertThat(deploys.status("Job", "a")).isEqualTo("{\"state\":\"cancelled\"}");
-    assertThat(signalAndLook("a")).isEqualTo("null null");
-    assertThat(deploys.status("Job", "a")).isEqualTo("{\"state\":\"cancelled\"}");
-    assertThat(deploys.deploy(source("signals = 0;" + edited))).isEmpty();
+  @Test
+  void onlyWhatAWaitingRunCanStillReachIsBound() {
+    String body =
+        "int n = early(); await(\"go\", () -> signals > 0); n += late(); await(\"on\", () -> signals > 1); return \"\" + n;";
+    String late = "int late() { return 2; }";
+    deploys = new Deploys(SOURCE.formatted("", body, "int early() { return 1; }" + late));
+    deploys.write("begin", "[\"a\"]");
+    deploys.write("begin", "[\"b\"]");
+    signalAndLook("a");
+
+    assertThat(deploys.deploy(SOURCE.formatted("", FIRST, late))).isEmpty();
+    assertThat(deploys.deploy(source(FIRST)))
+        .singleElement()
+        .asString()
+        .contains("--drop-wait Job.go.")
+        .doesNotContain("Job.on");
+    assertThat(deploys.deployDroppingWaits(source(FIRST), "Job.go")).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null 3");
+    assertThat(deploys.status("Job", "b")).isEqualTo("{\"state\":\"cancelled\"}");
+  }
+
+  @Test
+  void storedLambdasKeepTheirCodeAndOutliveTheirRuns() {
+    String body =
+        "String s = key(); java.util.function.Supplier<String> f = () -> s + %d; last = () -> f.get() + \"!\"; await(\"go\", () -> signals > 0); return f.get();";
+    String members =
+        "java.util.function.Supplier<String> last; String last() { return last.get(); }";
+    IntFunction<String> version =
+        n ->
+            SOURCE
+                .formatted("", body.formatted(n), members)
+                .replace("job.waitingAt()", "job.last()");
+    deploys = new Deploys(version.apply(1));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(deploys.deploy(version.apply(2))).isEmpty();
+    deploys.write("begin", "[\"b\"]");
+    assertThat(signalAndLook("a")).isEqualTo("a1! a1");
+    assertThat(deploys.deploy(version.apply(3))).isEmpty();
+
+    assertThat(List.of(signalAndLook("a"), signalAndLook("b"))).containsExactly("a1! a1", "b2! b2");
+  }
+
+  @Test
+  void generatedClassesAreKeptToo() {
+    String body =
+        "await(\"go\", () -> signals > 0); assert signals > 0; return switch (DayOfWeek.of(signals)) { case MONDAY -> new Object() { public String toString() { return \"old\" + secret; } }.toString(); default -> \"?\"; };";
+    String members = "private int secret = 4;";
+    deploys = new Deploys(SOURCE.formatted("", body, members));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(
+            deploys.deploy(
+                SOURCE.formatted(
+                    "", body.replace("MONDAY", "FRIDAY").replace("old", "new"), members)))
+        .isEmpty();
+    assertThat(deploys.deploy(SOURCE.formatted("", FIRST, members))).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null old4");
+  }
+
+  @Test
+  void aVersionIsKeptForASubclassThatNoLongerInheritsIt() {
+    String source =
+        source(FIRST)
+                .replace("new Job(key)", "new Special(key)")
+                .replace("signal(Job", "signal(Special")
+            + "class Special extends Job { Special(String key) { super(key); } %s }";
+    deploys = new Deploys(source.formatted(""));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(
+            deploys.deploy(
+                source.formatted(
+                    "protected String run() { await(\"go\", () -> false); return null; }")))
+        .isEmpty();
+
+    deploys.write("signal", "[\"a\"]");
+    deploys.wake("Special", "a");
+    assertThat(deploys.status("Special", "a")).contains("a7");
+  }
+
+  private Set<String> keptVersions() {
+    Set<String> versions = new TreeSet<>();
+    for (Class<?> type : ((CompiledProgram) Programs.load(deploys.jar())).codecs().classes()) {
+      if (type.getAnnotation(CompiledWait.class) instanceof CompiledWait wait && wait.isKept()) {
+        versions.add(RunVersions.of(type.getName()));
+      }
+    }
+    return versions;
   }
 
   @Test
@@ -138,7 +316,7 @@ class RunDeploysTest {
     assertThat(deploys.deploy(source(FIRST.replace("s + n", "n + s")))).isEmpty();
 
     assertThat(signalAndLook("a")).isEqualTo("null null");
-    assertThat(signalAndLook("b")).isEqualTo("null 7b");
+    assertThat(signalAndLook("b")).isEqualTo("null b7");
   }
 
   @ParameterizedTest
@@ -161,25 +339,9 @@ class RunDeploysTest {
     assertThat(deploys.purged("Job", "a")).doesNotContain("secret");
     deploys.wake("Job", "a");
     assertThat(deploys.holdsDroppedValues("Job", "a")).isFalse();
-    deploys.wake("Job", "a");
+    deploys.wake("Job", "a", Duration.ofMinutes(1));
 
     assertThat(deploys.status("Job", "a")).contains("baton.NotFound");
-  }
-
-  @Test
-  void overloadsNeverGetEachOthersVariables() {
-    String inner =
-        "private String step(String s, int n) { await(\"go\", () -> signals > 0); return s; }";
-    String outer = "private String step(String s) { return step(\"inner\", 1)%s; }";
-    String call = "return step(\"outer\");";
-    deploys = new Deploys(SOURCE.formatted("", call, outer.formatted(" + s") + inner));
-    deploys.write("begin", "[\"a\"]");
-
-    assertThat(deploys.deploy(SOURCE.formatted("", "return step(\"inner\", 1);", inner)).getFirst())
-        .contains("the variable step.s at Job.go, which was not stored");
-    assertThat(deploys.deploy(SOURCE.formatted("", call, outer.formatted("") + inner))).isEmpty();
-
-    assertThat(signalAndLook("a")).isEqualTo("null inner");
   }
 
   @Test
@@ -190,107 +352,19 @@ class RunDeploysTest {
   }
 
   @Test
-  void renamedWaitsSendTheirRunsOnForAsLongAsTheAnnotationsStay() {
-    waitIn(FIRST);
-    String once = "@RenamedWait(from = \"go\", to = \"go on\")";
-    assertThat(deploys.deploy(SOURCE.formatted(once, FIRST.replace("\"go\"", "\"go on\""), "")))
-        .isEmpty();
-    assertThat(deploys.read("look", "[\"a\"]")).isEqualTo("go on null");
-    deploys.write("begin", "[\"b\"]");
-
-    String last = FIRST.replace("\"go\"", "\"last\"");
-    String again = "@RenamedWait(from = \"go on\", to = \"last\")";
-    assertThat(deploys.deploy(SOURCE.formatted(again, last, "")).getFirst())
-        .contains("Job.go, which is now Job.go on", "--drop-wait Job.go.");
-    assertThat(deploys.deploy(SOURCE.formatted(once + again, last, ""))).isEmpty();
-
-    assertThat(List.of(signalAndLook("a"), signalAndLook("b")))
-        .containsExactly("null a7", "null b7");
-  }
-
-  @Test
-  void twoWaitsMayBecomeOneThatNeedsOnlyWhatBothStored() {
-    String both =
-        "int n = 7; String s = key(); if (s.equals(\"a\")) { await(\"go\", () -> signals > 0); return %s; } await(\"other\", () -> signals > 0); return s;";
-    waitIn(both.formatted("s + n"));
-    deploys.write("begin", "[\"b\"]");
-    String merge = "@RenamedWait(from = \"other\", to = \"go\")";
-    assertThat(deploys.deploy(SOURCE.formatted(merge, FIRST, "")).getFirst())
-        .contains("the variable n at Job.other, which was not stored");
-
-    assertThat(deploys.deploy(source(both.formatted("s")))).isEmpty();
-    assertThat(deploys.deploy(SOURCE.formatted(merge, FIRST.replace("s + n", "s"), ""))).isEmpty();
-
-    assertThat(List.of(signalAndLook("a"), signalAndLook("b"))).containsExactly("null a", "null b");
-  }
-
-  @Test
-  void aVariableThatOneDeployDroppedCannotComeBack() {
-    waitIn(FIRST);
-    assertThat(deploys.deploy(source(FIRST.replace("s + n", "s")))).isEmpty();
-    assertThat(deploys.holdsDroppedValues("Job", "a")).isTrue();
-
-    assertThat(deploys.deploy(source(FIRST)).getFirst()).contains("the variable n at Job.go");
-  }
-
-  @Test
-  void aVariableIsKnownByItsMethodToo() {
-    waitIn(FIRST);
-    String helper = "private String step() { " + FIRST + " }";
-
-    assertThat(deploys.deploy(SOURCE.formatted("", "return step();", helper)).getFirst())
-        .contains("the variable step.n at Job.go");
-
-    String moved = "private void step() { await(\"go\", () -> signals > 0); }";
-    assertThat(deploys.deploy(SOURCE.formatted("", "int n = 0; step(); return \"\" + n;", moved)))
-        .isEmpty();
-    assertThat(signalAndLook("a")).isEqualTo("null 7");
-  }
-
-  @Test
-  void aFieldWithAnInitialiserStandsInForAVariableThatWasNotStored() {
-    waitIn(FIRST);
-
-    assertThat(
-            deploys.deploy(
-                SOURCE.formatted(
-                    "",
-                    FIRST.replace("s + n", "s + notes"),
-                    "List<String> notes = new ArrayList<>(List.of(\"new\"));")))
-        .isEmpty();
-
-    assertThat(signalAndLook("a")).isEqualTo("null a[new]");
-  }
-
-  @Test
-  void theClassOfAVariableMayGoWithIt() {
+  void theClassOfAVariableMayGoOnceItsRunsHaveEnded() {
     String kept =
         "Note note = new Note(key()); await(\"go\", () -> signals > 0); return note.text();";
     deploys = new Deploys(SOURCE.formatted("", kept, "record Note(String text) {}"));
     deploys.write("begin", "[\"a\"]");
 
-    assertThat(deploys.deploy(source("await(\"go\", () -> signals > 0); return \"done\";")))
-        .isEmpty();
+    String without = source("await(\"go\", () -> signals > 0); return \"done\";");
+    assertThat(deploys.deploy(without)).singleElement().asString().contains("Job.Note is gone");
+    assertThat(signalAndLook("a")).isEqualTo("null a");
 
-    assertThat(signalAndLook("a")).isEqualTo("null done");
-  }
+    assertThat(deploys.deploy(without)).isEmpty();
 
-  @Test
-  void theTypeOfAnAnswerCannotChangeThoughItsExpressionMay() {
-    waitIn("return \"got \" + await(\"reply\", ask(new Number()));");
-    assertThat(
-            deploys
-                .deploy(source("return \"got \" + await(\"reply\", ask(new Text()));"))
-                .getFirst())
-        .contains("the answer at Job.reply was Integer and is now String");
-
-    assertThat(
-            deploys.deploy(
-                source("var a = ask(new Number()); return \"is \" + await(\"reply\", a);")))
-        .isEmpty();
-    deploys.answerEffects("Job", "a", "5");
-
-    assertThat(signalAndLook("a")).isEqualTo("null is 5");
+    assertThat(signalAndLook("a")).isEqualTo("null a");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package baton.conformance.differ;
 
+import baton.RunStatus;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.conformance.corpus.CorpusApplication;
 import baton.conformance.corpus.Expectation;
@@ -17,6 +18,7 @@ import baton.testkit.Testkit;
 import baton.testkit.state.StateText;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -56,6 +58,10 @@ final class Comparison {
   private Testkit plain;
   private Set<String> entities = Set.of();
   private long position;
+
+  /** Time leaps once, so that runs which have ended are deleted. */
+  private long skippedMillis;
+
   private Counts counts = Counts.NONE;
 
   private Comparison(
@@ -129,6 +135,8 @@ final class Comparison {
         for (int round = request == requests.getLast() ? LAST_ROUNDS_OF_EVENTS : 2;
             round > 0;
             round--) {
+          skippedMillis +=
+              round == LAST_ROUNDS_OF_EVENTS / 2 ? RunStatus.timeKept(Duration.ZERO).toMillis() : 0;
           runEvents.next(plain, entities, round <= 2).forEach(this::runEvent);
         }
       } catch (AssertionError difference) {
@@ -235,7 +243,7 @@ final class Comparison {
 
   private Facts nextFacts(Limits limits) {
     position++;
-    return new Facts(position, FIRST_TIME_MILLIS + 7 * position, 11, 13, limits);
+    return new Facts(position, FIRST_TIME_MILLIS + 7 * position + skippedMillis, 11, 13, limits);
   }
 
   private static <T> T guarded(Mode mode, Supplier<T> action) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
 record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable onLoad)
@@ -103,7 +104,11 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
   /** Every other release is amended, as a jar is that takes over a dictionary. */
   @Override
   public Review review(
-      byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
+      byte[] presentCode,
+      byte[] nextCode,
+      BitSet storedKinds,
+      Supplier<BitSet> kindsInUse,
+      AcceptedLosses consent) {
     if (isOfEarlierCompiler(nextCode)) {
       return new Review(
           List.of(), List.of("An earlier compiler made it."), nextCode, SearchPlan.NONE);

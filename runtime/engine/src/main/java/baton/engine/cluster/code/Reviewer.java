@@ -4,8 +4,10 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
+import baton.review.upgrade.KeptRuns;
 import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import java.util.ArrayList;
@@ -60,6 +62,9 @@ final class Reviewer {
   /** Null unless a search is under way. */
   private StateSearch.Pass pass;
 
+  /** Null until a review asks for it. */
+  private KindsInUse kindsInUse;
+
   private long stepCount;
 
   Reviewer(Log log, ProgramLoader programLoader, DeployRequest request) {
@@ -81,6 +86,7 @@ final class Reviewer {
 
   /** The next review may then be of a later snapshot. */
   void abandonSearch() {
+    kindsInUse = null;
     pass = null;
   }
 
@@ -103,7 +109,15 @@ final class Reviewer {
     }
     Review review;
     try {
-      review = programLoader.review(presentBytes, request.code(), storedKinds, request.consent());
+      review =
+          programLoader.review(
+              presentBytes,
+              request.code(),
+              storedKinds,
+              () -> kindsInUse(presentBytes, latest),
+              request.consent());
+    } catch (LogUnavailable e) {
+      throw e;
     } catch (RuntimeException e) {
       return new Verdict(DeployResult.refused(cannotLoad(e)));
     }
@@ -132,6 +146,23 @@ final class Reviewer {
             storedKinds.cardinality()),
         searches ? search : null,
         searchedThrough);
+  }
+
+  /**
+   * A preview reads no state, so for it all that was ever stored is in use. The answer serves later
+   * snapshots too, as {@link KeptRuns} explains.
+   */
+  private BitSet kindsInUse(byte[] presentBytes, Snapshot latest) {
+    BitSet kinds = latest.storedKinds().toBitSet();
+    if (request.mode() != DeployRequest.Mode.PREVIEW) {
+      if (kindsInUse == null) {
+        Program present = programLoader.load(presentBytes);
+        kindsInUse =
+            new KindsInUse(log, latest, present, KeptRuns.kindsOfWaitingCode(present, kinds));
+      }
+      kinds.andNot(kindsInUse.findUnused(() -> stepCount++));
+    }
+    return kinds;
   }
 
   /** A command whose answer was lost is run again, and must then spare the new code's runs. */

@@ -39,7 +39,7 @@ public final class StateSearch {
   /** A search that has kept up with the cluster leaves no more than these, however large. */
   static final int DELTAS_ALWAYS_READ_AT_SWITCH = 4;
 
-  private static final int STEP_BYTES = 1 << 20;
+  static final int STEP_BYTES = 1 << 20;
   private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
@@ -55,17 +55,22 @@ public final class StateSearch {
 
   /** Over the whole state of that snapshot. */
   Pass through(Snapshot snapshot) {
+    return new Pass(partsOf(log, snapshot));
+  }
+
+  /** All that a snapshot consists of, oldest first. */
+  static List<SnapshotPart> partsOf(Log log, Snapshot snapshot) {
     List<SnapshotPart> parts = new ArrayList<>();
     if (snapshot.base().number() > 0) {
       parts.addAll(SnapshotIndex.CODEC.decode(Blobs.read(log, snapshot.base().index())).parts());
     }
-    parts.addAll(deltasAfter(snapshot.base().number(), snapshot));
-    return new Pass(parts);
+    parts.addAll(deltasAfter(log, snapshot.base().number(), snapshot));
+    return parts;
   }
 
   /** Over what was written between those two snapshots. */
   Pass between(long number, Snapshot last) {
-    return new Pass(deltasAfter(number, last));
+    return new Pass(deltasAfter(log, number, last));
   }
 
   /** Whether what was written between those two snapshots holds none. */
@@ -75,7 +80,7 @@ public final class StateSearch {
 
   /** The same, but it is also false if that would hold up the switch for too long. */
   public boolean allowsSwitchAt(long searchedThrough, Snapshot last) {
-    List<SnapshotPart> parts = deltasAfter(searchedThrough, last);
+    List<SnapshotPart> parts = deltasAfter(log, searchedThrough, last);
     boolean isShort =
         last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
             || parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH;
@@ -83,7 +88,7 @@ public final class StateSearch {
   }
 
   /** Oldest first. A quiet cluster has thousands of small deltas, so many are read at once. */
-  private List<SnapshotPart> deltasAfter(long number, Snapshot last) {
+  private static List<SnapshotPart> deltasAfter(Log log, long number, Snapshot last) {
     List<SnapshotPart> parts = new ArrayList<>();
     for (Snapshot snapshot = last; snapshot.number() > number; ) {
       List<BlobRef> wanted =

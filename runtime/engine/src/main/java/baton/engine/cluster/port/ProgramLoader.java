@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
 public interface ProgramLoader {
@@ -31,8 +32,15 @@ public interface ProgramLoader {
   /**
    * What would come of replacing the code that runs now, given the kinds that have been stored.
    * Throws as {@link #load} does.
+   *
+   * @param kindsInUse gives those of the {@link KeptRuns#kindsOfWaitingCode} that any entity holds
    */
-  Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent);
+  Review review(
+      byte[] presentCode,
+      byte[] nextCode,
+      BitSet storedKinds,
+      Supplier<BitSet> kindsInUse,
+      AcceptedLosses consent);
 
   /**
    * Finds the stored forms that work under the present program, and not under the next, which is

@@ -31,8 +31,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -55,8 +53,6 @@ public final class FeedRoutes {
   private static final long BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   record KeyPage(List<String> keys, String cursor) {}
-
-  record RunCounts(SortedMap<String, Long> waiting, long asOf) {}
 
   private final Backend backend;
   private final CallRoutes calls;
@@ -166,22 +162,20 @@ public final class FeedRoutes {
       throw new Refusal(
           Refusal.Kind.UNKNOWN, "there is no class of runs " + BadCall.quote(className));
     }
+    WaitingRuns runs = new WaitingRuns(exchange.head.uri());
     start(
         exchange,
         listThreads,
         log -> {
           LogHead head = freshHead(log);
           Program.WaitReader waits = log.program(head.code()).newWaitReader();
-          SortedMap<String, Long> counts = new TreeMap<>();
+
           KeyPages.forEachEntity(
               new RetainedSnapshots(log, head.snapshot()),
               className,
               (key, state) ->
-                  waits
-                      .waitOf(className, key, state)
-                      .ifPresent(at -> counts.merge(at, 1L, Long::sum)));
-          Response response =
-              AdminRoutes.json(new RunCounts(counts, head.snapshot().position() - 1));
+                  waits.waitOf(className, key, state).ifPresent(place -> runs.add(key, place)));
+          Response response = AdminRoutes.json(runs.report(head.snapshot().position() - 1));
           exchange.respondLater(() -> response);
         });
   }

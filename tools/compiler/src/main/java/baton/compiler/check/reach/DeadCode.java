@@ -20,10 +20,10 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Removes the instructions that control cannot reach, for which later stages have no frames. */
-final class DeadCode {
+public final class DeadCode {
   private DeadCode() {}
 
-  static void remove(MethodNode method) {
+  public static void remove(MethodNode method) {
     Set<AbstractInsnNode> live = new HashSet<>();
     mark(method.instructions.getFirst(), live);
     for (int before = -1; before != live.size(); ) {

@@ -1,0 +1,22 @@
+package baton.review.upgrade;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Compiles the code that waiting runs keep into the next version's jar. The compiler provides it as
+ * a service, so that a review need not know the compiler.
+ */
+public interface RunLinker {
+  /**
+   * @param jar null if there are obstacles
+   * @param obstacles why kept code does not fit the next version, each with the ways forward
+   */
+  record Linked(byte[] jar, List<String> obstacles) {}
+
+  /**
+   * @param storedClasses the binary names of the present jar's classes whose code is to be kept:
+   *     those of waits, and of the lambdas and anonymous classes in the code that waits
+   */
+  Linked link(byte[] presentJar, byte[] nextJar, Set<String> storedClasses);
+}

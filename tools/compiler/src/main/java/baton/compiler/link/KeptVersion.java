@@ -1,0 +1,130 @@
+package baton.compiler.link;
+
+import baton.abi.jar.JarLoader;
+import baton.compiler.application.Application;
+import baton.compiler.application.CarriedInput;
+import baton.compiler.application.ClassPath;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.code.NamedLambda;
+import baton.compiler.code.Names;
+import baton.compiler.runs.KeptRun;
+import baton.compiler.runs.Mentions;
+import baton.compiler.runs.RunMigration;
+import baton.compiler.runs.WaitingCode;
+import baton.steps.calls.RunVersions;
+import baton.steps.calls.WaitName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+
+/**
+ * One earlier version of one {@code run()}, which the next jar is to have.
+ *
+ * @param old the classes that it was compiled with, under the next version's names
+ * @param storedClasses the internal names of its classes that may be stored
+ */
+record KeptVersion(String version, Application old, WaitingCode code, List<String> storedClasses) {
+  /**
+   * The versions that those stored classes belong to.
+   *
+   * @param storedClasses all have that version in their names
+   */
+  static List<KeptVersion> of(
+      String version,
+      List<String> storedClasses,
+      JarLoader present,
+      ClassPath presentInput,
+      Application next) {
+    Application before = withOwn(classFilesOf(version, present, presentInput), presentInput);
+    Renames renames = new Renames(before, next);
+    Application old =
+        withOwn(
+            before.classPath().own().stream()
+                .map(name -> Graft.toBytes(Graft.parse(before.originalBytes().get(name), renames)))
+                .toList(),
+            presentInput);
+    List<KeptVersion> versions = new ArrayList<>();
+    for (ClassNode type : new OptIns(old).implementing(OptIns.RUN)) {
+      if (WaitingCode.runOf(type, old.hierarchy()) instanceof Method run
+          && run.owner() == type
+          && WaitingCode.waits(run, old.hierarchy())) {
+        KeptVersion whole = new KeptVersion(version, old, WaitingCode.of(run, old), List.of());
+        versions.add(
+            whole.storing(
+                storedClasses.stream()
+                    .filter(name -> whole.owns(name, present, renames))
+                    .toList()));
+      }
+    }
+    versions.removeIf(each -> each.storedClasses.isEmpty());
+    return versions;
+  }
+
+  /** A version that the present jar has not kept is one of its own. */
+  private static List<byte[]> classFilesOf(
+      String version, JarLoader present, ClassPath presentInput) {
+    ClassPath source =
+        present.entry(RunVersions.resourceOf(version)) instanceof byte[] kept
+            ? CarriedInput.read(kept, _ -> List.of())
+            : presentInput;
+    return source.own().stream().map(source.classFiles()::get).toList();
+  }
+
+  private static Application withOwn(List<byte[]> classFiles, ClassPath dependencies) {
+    return new Application(ClassPath.of(classFiles).withDependenciesOf(dependencies), Map.of());
+  }
+
+  private boolean owns(String className, JarLoader present, Renames renames) {
+    if (WaitName.ofClass(Names.binary(className)).isPresent()) {
+      String declaring = new ClassReader(present.entry(className + ".class")).getSuperName();
+      return owner().equals(renames.map(declaring.substring(0, declaring.lastIndexOf("$$Wait_"))));
+    }
+    return code.classes().stream().anyMatch(type -> nameOfCopy(type).equals(className))
+        || code.methods().stream()
+            .anyMatch(
+                method -> className.startsWith(NamedLambda.prefixIn(owner(), method.node().name)));
+  }
+
+  KeptVersion storing(List<String> classes) {
+    return new KeptVersion(version, old, code, classes);
+  }
+
+  /** The class that declares it. */
+  String owner() {
+    return code.run().owner().name;
+  }
+
+  KeptRun mark() {
+    return new KeptRun(RunMigration.newestIn(code.run().owner()), storedClasses);
+  }
+
+  String nameOfCopy(Method method) {
+    return method.node().name + RunVersions.markOf(version);
+  }
+
+  /** The mark is not at the end, where a number tells that a class is anonymous. */
+  String nameOfCopy(ClassNode type) {
+    int last = Math.max(type.name.lastIndexOf('$'), 0);
+    return last == 0
+        ? type.name + RunVersions.markOf(version)
+        : type.name.substring(0, last) + RunVersions.markOf(version) + type.name.substring(last);
+  }
+
+  /** The old classes that a later deploy needs: its own, and those that it must compare. */
+  Set<String> classesToCarry() {
+    Set<String> used = new TreeSet<>(new Mentions(code.allMethods(), old.hierarchy()).classes());
+    used.add(owner());
+    code.classes().forEach(type -> used.add(type.name));
+    new OptIns(old).implementing(OptIns.EFFECT).forEach(effect -> used.add(effect.name));
+    return used.stream()
+        .flatMap(name -> old.hierarchy().supertypes(name).stream())
+        .filter(old.classPath().own()::contains)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

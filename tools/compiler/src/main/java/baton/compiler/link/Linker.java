@@ -1,0 +1,231 @@
+package baton.compiler.link;
+
+import baton.abi.jar.JarLoader;
+import baton.compiler.Compiler;
+import baton.compiler.application.Application;
+import baton.compiler.application.CarriedInput;
+import baton.compiler.application.ClassPath;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.code.Names;
+import baton.compiler.diagnostics.CompileFailed;
+import baton.compiler.diagnostics.Diagnostic;
+import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.runs.LowerRuns;
+import baton.compiler.runs.RunMigration;
+import baton.compiler.runs.WaitingCode;
+import baton.review.upgrade.RunLinker;
+import baton.steps.calls.RunVersions;
+import baton.steps.calls.WaitName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Links the kept versions of {@code run()} into a jar, or says why they do not fit it. */
+public final class Linker implements RunLinker {
+  /**
+   * What lowering some kept versions with the next one has shown.
+   *
+   * @param problems with the kept code, each a clause
+   * @param ofMigrations each a sentence and its fix
+   * @param usedClasses the copies of anonymous and generated classes that a run can still reach
+   */
+  private record Trial(
+      Set<String> problems,
+      Set<String> ofMigrations,
+      Set<String> usedClasses,
+      Map<String, String> variables) {
+    boolean hasPassed() {
+      return problems.isEmpty() && ofMigrations.isEmpty();
+    }
+  }
+
+  @Override
+  public Linked link(byte[] presentJar, byte[] nextJar, Set<String> storedClasses) {
+    JarLoader present = new JarLoader(presentJar);
+    ClassPath presentInput = inputOf(presentJar);
+    // A jar carries only the classes of its dependencies that it uses, and kept code may use
+    // others.
+    ClassPath next = inputOf(nextJar).withDependenciesOf(presentInput);
+    Application unlinked = new Application(next, Map.of());
+    List<KeptVersion> versions = new ArrayList<>();
+    storedClasses.stream()
+        .map(name -> name.replace('.', '/'))
+        .collect(Collectors.groupingBy(RunVersions::of, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (version, names) ->
+                versions.addAll(KeptVersion.of(version, names, present, presentInput, unlinked)));
+    if (versions.isEmpty()) {
+      return new Linked(nextJar, List.of());
+    }
+    Trial trial = trial(next, versions);
+    if (!trial.hasPassed()) {
+      return new Linked(null, obstacles(next, versions, unlinked));
+    }
+    try {
+      byte[] jar =
+          Compiler.recompile(
+              new Application(Graft.onto(next, versions, trial.usedClasses::contains), Map.of()));
+      return new Linked(new JarLoader(jar).with(carried(jar, next, versions)), List.of());
+    } catch (CompileFailed failure) {
+      Trial failed = new Trial(problemsIn(failure), Set.of(), Set.of(), trial.variables);
+      return new Linked(
+          null, versions.stream().map(each -> refusal(each, failed, unlinked)).toList());
+    }
+  }
+
+  private static ClassPath inputOf(byte[] jar) {
+    return CarriedInput.in(jar)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "The jar lacks the class files that it was compiled from."));
+  }
+
+  private static Trial trial(ClassPath next, List<KeptVersion> versions) {
+    Trial trial = new Trial(new TreeSet<>(), new TreeSet<>(), new HashSet<>(), new HashMap<>());
+    Application unlinked = new Application(next, Map.of());
+    versions.stream()
+        .filter(kept -> !staysInItsClass(kept, unlinked))
+        .forEach(
+            kept ->
+                trial.problems.add(
+                    "its class %s is gone, or is no longer theirs"
+                        .formatted(Names.simple(kept.owner()))));
+    if (!trial.hasPassed()) {
+      return trial;
+    }
+    Application linked = new Application(Graft.onto(next, versions, _ -> true), Map.of());
+    Diagnostics diagnostics = new Diagnostics();
+    trial.variables.putAll(LowerRuns.run(linked, diagnostics).variables());
+    for (Diagnostic error : diagnostics.errors()) {
+      if (error.why().equals(RunMigration.RULE)) {
+        trial.ofMigrations.add(
+            "%s: %s. %s".formatted(error.location().within(), error.what(), error.fix()));
+      } else {
+        trial.problems.add(describe(error));
+      }
+    }
+    for (KeptVersion kept : trial.hasPassed() ? versions : List.<KeptVersion>of()) {
+      Method run = kept.code().run();
+      WaitingCode code =
+          WaitingCode.of(
+              linked.hierarchy().resolveMethod(kept.owner(), kept.nameOfCopy(run), run.node().desc),
+              linked);
+      trial.problems.addAll(SignatureCheck.run(code, kept.old(), linked));
+      code.classes().forEach(type -> trial.usedClasses.add(type.name));
+    }
+    return trial;
+  }
+
+  private static boolean staysInItsClass(KeptVersion kept, Application next) {
+    List<String> runs =
+        next.hierarchy().concreteSubtypes(kept.owner()).stream()
+            .map(Application::simpleName)
+            .toList();
+    return next.hierarchy().isSubtype(kept.owner(), OptIns.RUN)
+        && kept.mark().waits().stream().allMatch(wait -> runs.contains(wait.run()));
+  }
+
+  private static Set<String> problemsIn(CompileFailed failure) {
+    return failure.errors().isEmpty()
+        ? Set.of(
+            "it no longer compiles (%s)"
+                .formatted(failure.getMessage().lines().findFirst().orElse("")))
+        : failure.errors().stream()
+            .map(Linker::describe)
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static String describe(Diagnostic error) {
+    return "it would break %s in %s (%s)"
+        .formatted(error.rule().code(), error.location().within(), error.what());
+  }
+
+  /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
+  private static List<String> obstacles(
+      ClassPath next, List<KeptVersion> versions, Application unlinked) {
+    Set<String> obstacles = new LinkedHashSet<>();
+    for (KeptVersion version : versions) {
+      for (String stored : version.storedClasses()) {
+        KeptVersion part = version.storing(List.of(stored));
+        Trial trial = trial(next, List.of(part));
+        obstacles.addAll(trial.ofMigrations);
+        if (!trial.problems.isEmpty()) {
+          obstacles.add(refusal(part, trial, unlinked));
+        }
+      }
+    }
+    assert !obstacles.isEmpty() : "what fails together fails in some part";
+    return List.copyOf(obstacles);
+  }
+
+  private static String refusal(KeptVersion kept, Trial trial, Application next) {
+    List<WaitName> waits = kept.mark().waits();
+    String version = RunVersions.display(kept.version());
+    String problems = String.join("; ", trial.problems);
+    if (waits.isEmpty()) {
+      return "A stored lambda or anonymous object keeps its code from version %s of %s.run(), but %s. Keep that as it was."
+          .formatted(version, Names.simple(kept.owner()), problems);
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "The runs at %s go on in version %s of run(), but %s. Keep that as it was until `baton runs %s` shows none there."
+                .formatted(
+                    waits.stream().map(WaitName::toString).collect(Collectors.joining(", ")),
+                    version,
+                    problems,
+                    waits.getFirst().run()));
+    int newest =
+        next.find(kept.owner()) instanceof ClassNode owner ? RunMigration.newestIn(owner) : 0;
+    for (WaitName wait : waits) {
+      if (trial.variables.get(wait.className().replace('.', '/')) instanceof String variables) {
+        text.append(
+            """
+             Or move them to a wait of the new code, by completing this in %s:
+              @Migration(value = %d, from = "%s", to = "%3$s")
+              private void moveFrom%s(%s) {
+                throw new UnsupportedOperationException("Assign each value to a field, or return a record of the new wait's variables");
+              }
+            """
+                .formatted(
+                    wait.run(),
+                    Math.max(1, Math.max(newest, kept.mark().newestMigration())) + 1,
+                    wait.name(),
+                    WaitName.classSuffixOf(wait.name(), RunVersions.UNMARKED)
+                        .substring("$Wait".length()),
+                    variables));
+      }
+      text.append(" To cancel them by force, deploy with --drop-wait %s.".formatted(wait));
+    }
+    return text.toString();
+  }
+
+  /** The jar carries the class files as they were given, and those of each kept version apart. */
+  private static Map<String, byte[]> carried(
+      byte[] jar, ClassPath next, List<KeptVersion> versions) {
+    Set<String> read = new TreeSet<>(inputOf(jar).classFiles().keySet());
+    read.retainAll(next.classFiles().keySet());
+    Map<String, byte[]> resources =
+        new HashMap<>(Map.of(CarriedInput.RESOURCE, CarriedInput.of(next, read)));
+    versions.stream()
+        .collect(Collectors.groupingBy(KeptVersion::version))
+        .forEach(
+            (version, kept) -> {
+              Set<String> names = new TreeSet<>();
+              kept.forEach(each -> names.addAll(each.classesToCarry()));
+              resources.put(
+                  RunVersions.resourceOf(version),
+                  CarriedInput.of(kept.getFirst().old().classPath(), names));
+            });
+    return resources;
+  }
+}

@@ -1,0 +1,210 @@
+package baton.compiler.link;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
+import baton.compiler.check.reach.CallTarget;
+import baton.compiler.code.Names;
+import baton.compiler.runs.Mentions;
+import baton.compiler.runs.WaitingCode;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+
+/**
+ * Finds what kept code uses, and the next version no longer declares as it did. The JVM would miss
+ * much of that, such as another type argument or two parameters that have changed places, and the
+ * code would then run on with wrong values.
+ */
+final class SignatureCheck {
+  private final Hierarchy old;
+  private final Application next;
+  private final Hierarchy hierarchy;
+  private final Set<String> broken = new TreeSet<>();
+
+  private SignatureCheck(Application old, Application next) {
+    this.old = old.hierarchy();
+    this.next = next;
+    hierarchy = next.hierarchy();
+  }
+
+  /**
+   * Each result is a name and what has become of it.
+   *
+   * @param code as it is in the next version once it is lowered, so without what no run can reach
+   */
+  static Set<String> run(WaitingCode code, Application old, Application next) {
+    SignatureCheck check = new SignatureCheck(old, next);
+    Set<String> classes = new Mentions(code.allMethods(), next.hierarchy()).classes();
+    code.classes().forEach(type -> classes.addAll(type.interfaces));
+    classes.forEach(name -> check.checkClass(name, classes, code.run().owner()));
+    code.classes().forEach(check::checkImplements);
+    for (Method method : code.allMethods()) {
+      method.node().instructions.forEach(each -> check.checkUse(each, method.owner()));
+    }
+    check.checkAnswers(old);
+    return check.broken;
+  }
+
+  private void checkClass(String name, Set<String> used, ClassNode user) {
+    if (!(old.find(name) instanceof ClassNode was)) {
+      return;
+    } else if (!(hierarchy.find(name) instanceof ClassNode now && hierarchy.isLoadable(name))) {
+      broken.add("the class %s is gone".formatted(Names.simple(name)));
+    } else if (((was.access ^ now.access) & ACC_INTERFACE) != 0
+        || !canAccess(user, now, now.access & ACC_PUBLIC)
+        || old.supertypes(name).stream()
+            .anyMatch(each -> used.contains(each) && !hierarchy.isSubtype(name, each))) {
+      broken.add(
+          "the class %s has another kind, access or supertype".formatted(Names.simple(name)));
+    }
+  }
+
+  private void checkImplements(ClassNode kept) {
+    for (String supertype : hierarchy.supertypes(kept.name)) {
+      if (next.find(supertype) instanceof ClassNode type) {
+        type.methods.stream()
+            .map(node -> new Method(type, node))
+            .filter(method -> method.is(ACC_ABSTRACT))
+            .filter(
+                method ->
+                    !(hierarchy.select(kept.name, method) instanceof Method body)
+                        || body.is(ACC_ABSTRACT))
+            .forEach(method -> broken.add("%s is new, and abstract".formatted(method)));
+      }
+    }
+  }
+
+  private void checkUse(AbstractInsnNode instruction, ClassNode user) {
+    if (CallTarget.of(instruction) instanceof CallTarget call) {
+      checkCall(call, user);
+      checkOrdinals(call);
+      if (instruction instanceof InvokeDynamicInsnNode lambda) {
+        String implemented = Type.getReturnType(lambda.desc).getInternalName();
+        checkCall(
+            new CallTarget(INVOKEINTERFACE, implemented, lambda.name, lambda.bsmArgs[0].toString()),
+            user);
+      }
+    } else if (instruction instanceof FieldInsnNode access
+        && old.resolve(access) instanceof Field was) {
+      boolean isWrite = access.getOpcode() == PUTFIELD || access.getOpcode() == PUTSTATIC;
+      if (!(hierarchy.resolve(access) instanceof Field now
+          && now.is(ACC_STATIC) == was.is(ACC_STATIC)
+          && !(isWrite && now.is(ACC_FINAL))
+          && Objects.equals(was.node().signature, now.node().signature)
+          && canAccess(user, now.owner(), now.node().access))) {
+        broken.add("the field %s is gone, or is declared otherwise".formatted(was));
+      }
+    }
+  }
+
+  private void checkCall(CallTarget call, ClassNode user) {
+    if (call.resolve(old) instanceof Method was
+        && !(call.resolve(hierarchy) instanceof Method now && fits(was, now, call, user))) {
+      String parameters =
+          Stream.of(Type.getArgumentTypes(was.node().desc))
+              .map(Names::simple)
+              .collect(Collectors.joining(", "));
+      broken.add("%s(%s) is gone, or has another signature".formatted(was, parameters));
+    }
+  }
+
+  private boolean fits(Method was, Method now, CallTarget call, ClassNode user) {
+    if (!next.contains(now.owner().name) || next.isDependency(now.owner())) {
+      return true;
+    }
+    boolean isAbstract =
+        now.isConstructor()
+            ? !hierarchy.isSubtype(user.name, call.owner())
+                && (now.owner().access & ACC_ABSTRACT) != 0
+            : call.opcode() == INVOKESPECIAL && now.is(ACC_ABSTRACT);
+    return now.isStatic() == was.isStatic()
+        && !isAbstract
+        && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
+        && Objects.equals(was.node().signature, now.node().signature)
+        && keepsPlaces(namesOfParameters(was), namesOfParameters(now))
+        && canAccess(user, now.owner(), now.node().access);
+  }
+
+  private static List<String> namesOfParameters(Method method) {
+    return method.node().parameters != null
+        ? method.node().parameters.stream().map(each -> String.valueOf(each.name)).toList()
+        : method.parameters().stream().map(each -> each.name).toList();
+  }
+
+  /** A parameter may be renamed, but not to the name that another had. */
+  private static boolean keepsPlaces(List<String> was, List<String> now) {
+    return was.stream()
+        .allMatch(name -> !now.contains(name) || now.indexOf(name) == was.indexOf(name));
+  }
+
+  /** javac may compile a switch on an enum to its constants' numbers. */
+  private void checkOrdinals(CallTarget call) {
+    if (call.name().equals("ordinal")
+        && old.find(call.owner()) instanceof ClassNode was
+        && hierarchy.find(call.owner()) instanceof ClassNode now
+        && Collections.indexOfSubList(constantsOf(now), constantsOf(was)) != 0) {
+      broken.add("the constants of %s have other numbers".formatted(Names.simple(was.name)));
+    }
+  }
+
+  private static List<String> constantsOf(ClassNode type) {
+    return type.fields.stream()
+        .filter(field -> (field.access & ACC_ENUM) != 0)
+        .map(field -> field.name)
+        .toList();
+  }
+
+  /** Any effect may be pending, and the code that asked for it need not be among what is kept. */
+  private void checkAnswers(Application earlier) {
+    OptIns optIns = new OptIns(earlier);
+    for (ClassNode was : optIns.implementing(OptIns.EFFECT)) {
+      if (next.find(was.name) instanceof ClassNode now
+          && hierarchy.isSubtype(now.name, OptIns.EFFECT)
+          && !optIns.answerSignature(was).equals(new OptIns(next).answerSignature(now))) {
+        broken.add("the effect %s has another type of answer".formatted(Names.simple(was.name)));
+      }
+    }
+  }
+
+  private boolean canAccess(ClassNode user, ClassNode owner, int access) {
+    if ((access & ACC_PRIVATE) != 0) {
+      return nestOf(user).equals(nestOf(owner));
+    }
+    return (access & ACC_PUBLIC) != 0
+        || packageOf(user).equals(packageOf(owner))
+        || ((access & ACC_PROTECTED) != 0 && hierarchy.isSubtype(user.name, owner.name));
+  }
+
+  private static String nestOf(ClassNode type) {
+    return Objects.requireNonNullElse(type.nestHostClass, type.name);
+  }
+
+  private static String packageOf(ClassNode type) {
+    return type.name.substring(0, type.name.lastIndexOf('/') + 1);
+  }
+}

@@ -1,0 +1,197 @@
+package baton.compiler.runs;
+
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.INSTANCEOF;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Locations;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.diagnostics.Diagnostic;
+import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Rule;
+import baton.compiler.runs.WaitingMethod.Variable;
+import baton.steps.calls.RunVersions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Checks the migrations of one {@code run()}, and writes the code that applies them. */
+final class Moves {
+  private static final int OLD_SLOT = 1;
+  private static final int RESULT_SLOT = 2;
+
+  private final Hierarchy hierarchy;
+  private final Locations locations;
+  private final Diagnostics diagnostics;
+  private final ClassNode owner;
+  private final List<RunMigration> migrations;
+  private final Map<String, WaitLayout> waits = new TreeMap<>();
+  private final Code code = new Code();
+
+  /** The waits are those of the {@code run()} that the class declares, if any. */
+  Moves(ClassNode owner, List<WaitLayout> waits, Application application, Diagnostics diagnostics) {
+    this.owner = owner;
+    this.diagnostics = diagnostics;
+    hierarchy = application.hierarchy();
+    locations = new Locations(application);
+    migrations = RunMigration.in(owner);
+    waits.forEach(wait -> this.waits.put(wait.point().name(), wait));
+    migrations.forEach(this::check);
+  }
+
+  private void check(RunMigration migration) {
+    if (migration.method().isStatic()
+        || migration.number() < 1
+        || !waits.containsKey(migration.to())) {
+      refuse(
+          migration,
+          "%s is a migration of waiting runs, but has no wait \"%s\" to move them to, is static, or has a number below 1"
+              .formatted(migration.method(), migration.to()),
+          "Make it an instance method of the class that declares run(), with the name of an earlier wait in from, and of a present one in to.");
+    } else {
+      Map<String, Variable> needed = waits.get(migration.to()).variablesByName();
+      needed.values().removeIf(Variable::isAnswer);
+      if (needed.entrySet().stream()
+          .anyMatch(
+              each ->
+                  migration.getterOf(each.getKey(), each.getValue().node(), hierarchy) == null)) {
+        refuse(
+            migration,
+            "%s does not return the variables that live across the wait \"%s\""
+                .formatted(migration.method(), migration.to()),
+            "Return a record, or a data class, of (%s)."
+                .formatted(RunMigration.declarationOf(needed)));
+      }
+    }
+  }
+
+  /**
+   * Those that may move the runs at a kept wait: the first ones for it that came after its code.
+   * Several have one number if the variables of several versions differ.
+   */
+  List<RunMigration> candidatesFor(String wait, KeptRun kept) {
+    List<RunMigration> later =
+        migrations.stream()
+            .filter(each -> each.from().equals(wait) && each.number() > kept.newestMigration())
+            .toList();
+    return later.stream().filter(each -> each.number() == later.getFirst().number()).toList();
+  }
+
+  /** Adds the move from a kept wait that has {@link #candidatesFor candidates}. */
+  void add(WaitLayout old, KeptRun kept, List<ClassNode> concrete) {
+    List<RunMigration> candidates = candidatesFor(old.point().name(), kept);
+    List<RunMigration> fitting =
+        candidates.stream().filter(each -> each.takes(old, waits.get(each.to()))).toList();
+    if (fitting.size() != 1) {
+      refuse(
+          candidates.getFirst(),
+          "the runs at the wait \"%s\" of version %s have the variables (%s), and %s migration with the number %d takes just those"
+              .formatted(
+                  old.point().name(),
+                  RunVersions.display(old.version()),
+                  RunMigration.declarationOf(old.variablesByName()),
+                  fitting.isEmpty() ? "no" : "more than one",
+                  candidates.getFirst().number()),
+          "Give it those parameters, so that no value is lost unseen. If other runs need it as it is, add a second method with the same annotation.");
+      return;
+    }
+    for (ClassNode each : concrete) {
+      LabelNode other = new LabelNode();
+      code.load(Code.OBJECT, OLD_SLOT)
+          .add(new TypeInsnNode(INSTANCEOF, old.classNameFor(each)))
+          .jump(IFEQ, other);
+      write(fitting.getFirst(), old, waits.get(fitting.getFirst().to()));
+      code.add(other);
+    }
+  }
+
+  private void write(RunMigration migration, WaitLayout old, WaitLayout next) {
+    MethodNode method = migration.method().node();
+    Type result = Type.getReturnType(method.desc);
+    code.self();
+    migration
+        .method()
+        .parameters()
+        .forEach(each -> read(old, old.variablesByName().get(each.name)));
+    code.invoke(
+        migration.method().is(ACC_PRIVATE) ? INVOKESPECIAL : INVOKEVIRTUAL,
+        owner,
+        method.name,
+        method.desc);
+    code.box(result).store(Code.OBJECT, RESULT_SLOT);
+    RunCalls runCalls = new RunCalls(hierarchy);
+    if (!next.point().kind().hasDeadline()) {
+      runCalls.add(code.self(), "batonClearDeadline");
+    } else if (!old.point().kind().hasDeadline()) {
+      code.self();
+      get(
+          migration,
+          migration.getterOf(RunMigration.DEADLINE, RunMigration.INSTANT, hierarchy),
+          "Instant deadline");
+      runCalls.add(code, "batonBeginWait");
+    }
+    runCalls
+        .add(code.self().push(next.number()), "batonNewWait")
+        .cast(Type.getObjectType(next.className()));
+    next.variablesByName()
+        .forEach(
+            (name, variable) -> {
+              Method getter = migration.getterOf(name, variable.node(), hierarchy);
+              code.op(DUP);
+              if (getter == null && old.point().kind() == WaitKind.ANSWER) {
+                read(old, old.variables().getLast());
+              } else {
+                get(migration, getter, RunMigration.declarationOf(Map.of(name, variable)));
+              }
+              code.field(PUTFIELD, next.className(), variable.fieldName(), variable.type());
+            });
+    code.op(ARETURN);
+  }
+
+  private void read(WaitLayout old, Variable variable) {
+    code.load(Code.OBJECT, OLD_SLOT).cast(Type.getObjectType(old.className()));
+    code.field(GETFIELD, old.className(), variable.fieldName(), variable.type());
+  }
+
+  private void get(RunMigration migration, Method getter, String declaration) {
+    if (getter == null) {
+      refuse(
+          migration,
+          "the wait \"%s\" needs the %s, which the runs that %s moves do not have"
+              .formatted(migration.to(), declaration, migration.method()),
+          "Return a record, or a data class, that has (%s).".formatted(declaration));
+      code.op(ACONST_NULL);
+    } else {
+      code.load(Code.OBJECT, RESULT_SLOT).cast(Type.getReturnType(migration.method().node().desc));
+      code.invoke(INVOKEVIRTUAL, getter.owner(), getter.node().name, getter.node().desc);
+    }
+  }
+
+  /** Call it once all moves have been added. */
+  void define() {
+    if (code.instructions().size() > 0) {
+      new RunCalls(hierarchy).override(owner, "batonMovedWait", code);
+    }
+  }
+
+  private void refuse(RunMigration migration, String what, String fix) {
+    diagnostics.add(
+        new Diagnostic(
+            Rule.WAIT, locations.of(migration.method()), what, RunMigration.RULE, fix, List.of()));
+  }
+}

@@ -1,0 +1,198 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations that move waiting runs from kept code to the present code. */
+class RunMigrationsTest {
+  private static final String SOURCE =
+      """
+      import java.time.*;
+      public class Main {
+        @Workflow public static void begin(String key) { new Job(key).start(); }
+        @Workflow public static void signal(Job job) { job.signals++; }
+        @Workflow public static String look(Job job) { return job.waitingAt() + " " + job.result().orElse(null); }
+      }
+      record Quote() implements Effect<Integer> {}
+      class Job extends Run<String> {
+        int signals;
+        Job(String key) { super(key); }
+        protected String run() { %s }
+        %s
+      }
+      """;
+
+  private static final String GO = "await(\"go\", () -> signals > 0);";
+  private static final String FIRST =
+      "long cents = 50L * key().length();" + GO + "return \"old\" + cents;";
+  private static final String WITH_A_FIELD = "total = 1;" + GO + "return \"new\" + total;";
+  private static final String MIGRATION =
+      "@Migration(value = 2, from = \"go\", to = \"go\") private ";
+  private static final String ADOPT =
+      "long total;" + MIGRATION + "void adopt(long cents) { total += cents; }";
+
+  private Deploys deploys;
+
+  @Test
+  void aVariableBecomesAFieldOnceAndOnlyInEarlierCode() {
+    waitIn(FIRST, "");
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+    assertThat(deploys.lastReview().changes())
+        .anyMatch(each -> each.startsWith("Moves the runs at Job.go"));
+    deploys.write("begin", "[\"b\"]");
+    deploys.wake("Job", "a");
+
+    assertThat(deploy(WITH_A_FIELD.replace("new", "newer"), ADOPT)).isEmpty();
+
+    assertThat(List.of(signalAndLook("a"), signalAndLook("b")))
+        .containsExactly("null new50", "null new1");
+  }
+
+  @Test
+  void theResultGivesTheNewVariablesAndADeadline() {
+    waitIn(FIRST, "");
+    String body =
+        "List<Long> parts = List.of(); boolean isPaid = await(\"paid\", Instant.MAX, () -> signals > 5); return \"\" + isPaid + parts;";
+    String migration = MIGRATION.replace("to = \"go\"", "to = \"paid\"");
+
+    assertThat(deploy(body, migration + "void adopt(long cents) {}"))
+        .singleElement()
+        .asString()
+        .contains("B022", "of (List<Long> parts)");
+    assertThat(
+            deploy(
+                body,
+                "record Paid(List<Long> parts) {}"
+                    + migration
+                    + "Paid adopt(long cents) { return null; }"))
+        .singleElement()
+        .asString()
+        .contains("needs the Instant deadline");
+    assertThat(
+            deploy(
+                body,
+                "record Paid(List<Long> parts, Instant deadline) {}"
+                    + migration
+                    + "Paid adopt(long cents) { return new Paid(List.of(cents), Instant.EPOCH); }"))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null false[50]");
+  }
+
+  @Test
+  void aPendingAnswerGoesAlong() {
+    waitIn("return \"old\" + await(\"go\", ask(new Quote()));", "");
+
+    assertThat(
+            deploy(
+                "return \"new\" + await(\"go\", ask(new Quote()));", MIGRATION + "void adopt() {}"))
+        .isEmpty();
+
+    deploys.answerEffects("Job", "a", "5");
+    assertThat(signalAndLook("a")).isEqualTo("null new5");
+  }
+
+  @Test
+  void aRunMovesWhenItsOldCodeReachesTheWait() {
+    String earlier = "await(\"early\", () -> signals > 0);";
+    waitIn(earlier + FIRST.replace("+ cents", "+ cents + gone()"), "int gone() { return 0; }");
+
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "long total", "int cents", "long cents, long more"})
+  void aMigrationMustTakeJustTheOldVariables(String parameters) {
+    waitIn(FIRST, "");
+
+    assertThat(
+            deploy(WITH_A_FIELD, "long total;" + MIGRATION + "void adopt(" + parameters + ") {}"))
+        .singleElement()
+        .asString()
+        .contains("have the variables (long cents)");
+  }
+
+  @Test
+  void eachVersionMayHaveAMigrationOfItsOwn() {
+    waitIn(FIRST, "");
+    assertThat(deploy("int euros = 2;" + GO + "return \"\" + euros;", "")).isEmpty();
+    deploys.write("begin", "[\"b\"]");
+
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).singleElement().asString().contains("(int euros)");
+    assertThat(
+            deploy(
+                WITH_A_FIELD,
+                ADOPT + MIGRATION + "void adopt(int euros) { total = 100L * euros; }"))
+        .isEmpty();
+
+    assertThat(List.of(signalAndLook("a"), signalAndLook("b")))
+        .containsExactly("null new50", "null new200");
+  }
+
+  @Test
+  void aMigrationStaysUntilItsRunsAreStoredAgain() {
+    waitIn(FIRST, "");
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+
+    assertThat(deploy(WITH_A_FIELD, "long total;"))
+        .singleElement()
+        .asString()
+        .contains("Keep that migration");
+    deploys.wake("Job", "a");
+    assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new50");
+  }
+
+  @Test
+  void theMigrationThatARefusalPrintsLosesNothing() {
+    waitIn(FIRST.replace("\"old\"", "label()"), "String label() { return \"old\"; }");
+    String refusal = deploy(WITH_A_FIELD, "long total;").getFirst();
+    String printed = refusal.substring(refusal.indexOf("@Migration"), refusal.lastIndexOf('}') + 1);
+    assertThat(printed).contains("(long cents)", "throw ");
+
+    assertThat(
+            deploy(
+                WITH_A_FIELD, "long total;" + printed.replaceFirst("throw .*", "total = cents;")))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@Migration(2) void adopt() {}",
+        "@Migration(value = 2, from = \"go\", to = \"og\") void adopt() {}",
+        "@Migration(value = 2, from = \"go\", to = \"go\") static void adopt() {}"
+      })
+  void aMigrationThatLeadsNowhereDoesNotCompile(String migration) {
+    waitIn(FIRST, "");
+
+    assertThat(deploy(GO + "return null;", migration))
+        .singleElement()
+        .asString()
+        .contains("B022", "Job.adopt");
+  }
+
+  private void waitIn(String body, String members) {
+    deploys = new Deploys(SOURCE.formatted(body, members));
+    deploys.write("begin", "[\"a\"]");
+  }
+
+  private List<String> deploy(String body, String members) {
+    return deploys.deploy(SOURCE.formatted(body, members));
+  }
+
+  private String signalAndLook(String key) {
+    deploys.write("signal", "[\"" + key + "\"]");
+    deploys.wake("Job", key);
+    return deploys.read("look", "[\"" + key + "\"]");
+  }
+}
