@@ -56,6 +56,8 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [441. Both ends of a connection on loopback](441-both-ends-on-loopback.md)
 - [442. Slips, tunnels, pages and late deploys](442-slips-and-tunnels.md)
 - [443. Renewed certificates](443-renewed-certificates.md)
+- [430. One walker for the Java client's values](430-one-walker-for-values.md)
+
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)

@@ -141,7 +141,6 @@ def test_an_unsigned_number_of_kotlin_keeps_its_value(control):
     promise(receipt == {"cents": cents}, f"{cents} cents came as {receipt}")
 
 
-@known_issue("map-views")
 def test_a_retry_from_another_jvm_may_have_both_views_of_a_map(control):
     sources = app("@Workflow public static int book(Set<String> seats, Collection<Integer> prices) { return seats.size(); }")
     site = Site(sources).up()

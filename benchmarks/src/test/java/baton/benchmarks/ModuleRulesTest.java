@@ -34,7 +34,7 @@ class ModuleRulesTest {
   /** Each may use only those before it. */
   private static final List<Module> PRODUCT =
       List.of(
-          new Module("sdk/api", "baton"),
+          new Module("sdk/api", "[baton|baton.description]"),
           new Module("runtime/steps", "baton.[steps|abi].."),
           new Module("runtime/review", "baton.review.."),
           new Module("tools/compiler", "baton.compiler.."),
@@ -105,10 +105,10 @@ class ModuleRulesTest {
   void theApiDependsOnNothing() {
     classes()
         .that()
-        .resideInAPackage("baton")
+        .resideInAnyPackage("baton", "baton.description")
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("baton", "java..")
+        .resideInAnyPackage("baton", "baton.description", "java..")
         .check(CLASSES);
   }
 

@@ -14,6 +14,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /** Values whose constructors and setters copy, reorder or fill in what they are given. */
 public final class Forms {
@@ -53,10 +54,8 @@ public final class Forms {
     return given.toString();
   }
 
-  public record Distinct(
-      List<String> fixed, Set<String> linked, Collection<String> view, List<String> sorted) {
+  public record Distinct(Set<String> linked, Collection<String> view, List<String> sorted) {
     public Distinct {
-      fixed = List.copyOf(new HashSet<>(fixed));
       linked = new LinkedHashSet<>(new HashSet<>(linked));
       view = Collections.unmodifiableCollection(new HashSet<>(view));
       sorted = new ArrayList<>(new TreeSet<>(sorted));
@@ -65,7 +64,7 @@ public final class Forms {
 
   @Workflow
   public static Distinct distinct() {
-    Distinct words = new Distinct(WORDS, new LinkedHashSet<>(WORDS), WORDS, WORDS);
+    Distinct words = new Distinct(new LinkedHashSet<>(WORDS), WORDS, WORDS);
     words.sorted.add("a");
     return words;
   }
@@ -225,5 +224,118 @@ public final class Forms {
   @Workflow
   public static Stage stage() {
     return Stage.OPEN;
+  }
+
+  public record Fixed(List<String> words) {
+    public Fixed {
+      words = List.copyOf(new HashSet<>(words));
+    }
+  }
+
+  @Workflow
+  public static Fixed fixed() {
+    return new Fixed(WORDS);
+  }
+
+  public static final class OpenBasket {
+    public final List<String> lines;
+
+    public OpenBasket(List<String> lines) {
+      this.lines = new ArrayList<>(lines);
+    }
+  }
+
+  @Workflow
+  public static int addToOpen(List<String> lines, OpenBasket basket) {
+    lines.add("b");
+    return basket.lines.size();
+  }
+
+  public static final class ClosedBasket {
+    private final List<String> lines;
+
+    public ClosedBasket(List<String> lines) {
+      this.lines = new ArrayList<>(lines);
+    }
+
+    public List<String> lines() {
+      return lines;
+    }
+  }
+
+  @Workflow
+  public static int addToClosed(ClosedBasket basket, List<String> lines) {
+    lines.add("b");
+    return basket.lines.size();
+  }
+
+  public static final class Role {
+    public static final Role OWNER = new Role(8, true);
+    private static final Role GUEST = new Role(0);
+    private static final Role ROOT = new Role(9, true);
+
+    private final int rank;
+
+    public Role(int rank) {
+      this(rank, false);
+    }
+
+    private Role(int rank, boolean isTrusted) {
+      if (rank > 5 && !isTrusted) {
+        throw new IllegalArgumentException("a rank is from 0 to 5");
+      }
+      this.rank = rank;
+    }
+
+    public static Role guest() {
+      return GUEST;
+    }
+
+    public static Role root() {
+      return ROOT;
+    }
+  }
+
+  @Workflow
+  public static String roleName(Role role) {
+    return role == Role.OWNER ? "owner" : role == Role.GUEST ? "guest" : "rank " + role.rank;
+  }
+
+  public static final class Payment {
+    private transient String currency;
+
+    public void setCurrency(String currency) {
+      this.currency = currency;
+    }
+
+    public String getCurrency() {
+      if (currency == null) {
+        currency = "USD";
+      }
+      return currency;
+    }
+  }
+
+  @Workflow
+  public static String currency(Payment payment) {
+    return payment.getCurrency();
+  }
+
+  @Workflow
+  public static Payment payment(String currency) {
+    Payment payment = new Payment();
+    payment.setCurrency(currency);
+    return payment;
+  }
+
+  @Workflow
+  public static LongSupplier quote(long seats) {
+    long total = seats * 350;
+    return new LongSupplier() {
+      @Override
+      public long getAsLong() {
+        return total;
+      }
+    };
   }
 }

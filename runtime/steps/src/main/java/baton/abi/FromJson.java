@@ -54,7 +54,10 @@ public @interface FromJson {
     String[] value();
   }
 
-  /** The setter of that field, or the field itself if other classes may assign it. */
+  /**
+   * The setter of that field, or the field itself if other classes may assign it, or it is a cache
+   * that its own class assigns.
+   */
   @Retention(RetentionPolicy.RUNTIME)
   @interface Sets {
     String value();

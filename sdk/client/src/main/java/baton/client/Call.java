@@ -1,17 +1,16 @@
 package baton.client;
 
-import baton.Entity;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Serializable;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.StreamSupport;
+import java.util.stream.IntStream;
 
 /**
  * One request, with its ID. However often it is sent, it takes effect at most once.
@@ -33,20 +32,16 @@ public final class Call<R> {
   /** Whether that is the workflow's own type, and not one that the caller chose. */
   private final boolean isDeclared;
 
-  /** Where to look for the classes of exceptions, or null to look nowhere. */
-  private final ClassLoader application;
+  /** The workflow's class, or null if the call only names it. */
+  private final Class<?> owner;
 
   private Call(
-      RequestId id,
-      ObjectNode entry,
-      JavaType resultType,
-      boolean isDeclared,
-      ClassLoader application) {
+      RequestId id, ObjectNode entry, JavaType resultType, boolean isDeclared, Class<?> owner) {
     this.isDeclared = isDeclared;
     this.id = id;
     this.entry = entry;
     this.resultType = resultType;
-    this.application = application;
+    this.owner = owner;
   }
 
   /**
@@ -60,7 +55,7 @@ public final class Call<R> {
     JavaType anyJson = ClientJson.MAPPER.constructType(JsonNode.class);
     return new Call<>(
         new RequestId(null),
-        entry(className, key, method, arguments.deepCopy()),
+        entry(className, key, method).set("args", arguments.deepCopy()),
         anyJson,
         false,
         null);
@@ -131,12 +126,12 @@ public final class Call<R> {
   /** The same call under an ID of your own, such as one that you keep across your own restarts. */
   public Call<R> withId(String id) {
     return new Call<>(
-        new RequestId(Objects.requireNonNull(id)), entry, resultType, isDeclared, application);
+        new RequestId(Objects.requireNonNull(id)), entry, resultType, isDeclared, owner);
   }
 
   /** The same call, with its result read as another type. That may be {@link JsonNode}. */
   public <T> Call<T> returning(Class<T> type) {
-    return new Call<>(id, entry, ClientJson.MAPPER.constructType(type), false, application);
+    return new Call<>(id, entry, ClientJson.MAPPER.constructType(type), false, owner);
   }
 
   public String id() {
@@ -162,20 +157,22 @@ public final class Call<R> {
     }
   }
 
-  /** Whether a worker must leave the fields of its objects as they are given. */
-  boolean isExact() {
-    return entry.has("exact");
+  /** What it says of its objects to a worker, or null. */
+  String exact() {
+    return entry.path("exact").asText(null);
   }
 
   /** The path and query of a watch of it. */
   String watchPath() {
     String key = entry.has("key") ? "/" + escape(entry.get("key").asText()) : "";
-    return "/v1/watch/%s%s/%s?args=%s"
+    String description = entry.path("description").asText("");
+    return "/v1/watch/%s%s/%s?args=%s%s"
         .formatted(
             escape(entry.get("class").asText()),
             key,
             escape(entry.get("method").asText()),
-            escape(entry.get("args").toString()));
+            escape(entry.get("args").toString()),
+            description.isEmpty() ? "" : "&description=" + escape(description));
   }
 
   private static String escape(String text) {
@@ -188,19 +185,11 @@ public final class Call<R> {
   @SuppressWarnings("unchecked") // The type came from the method that R came from.
   R resultOf(Reply reply) {
     if (!reply.hasResult()) {
-      throw new Aborted(reply).asOriginal(application);
+      throw new Aborted(reply).asOriginal(owner == null ? null : owner.getClassLoader());
     }
     try {
-      JsonNode details = reply.json().path("details");
-      return (R)
-          ResultReader.fromJson(
-              reply.json().get("result"),
-              details,
-              resultType,
-              new OpenParts(
-                  details,
-                  application == null ? resultType.getRawClass().getClassLoader() : application,
-                  isDeclared));
+      Class<?> known = owner == null ? resultType.getRawClass() : owner;
+      return (R) ResultReader.resultOf(reply.json(), resultType, known, isDeclared);
     } catch (RuntimeException e) { // It may be of a class that the caller takes for an abort.
       throw new UnreadableResult(reply, resultType.toCanonical(), e);
     }
@@ -208,44 +197,21 @@ public final class Call<R> {
 
   private static <R> Call<R> typed(Serializable reference, Object... given) {
     WorkflowReference workflow = WorkflowReference.of(reference, Arrays.asList(given));
-    ArrayNode arguments = ClientJson.MAPPER.createArrayNode();
-    for (int i = 0; i < workflow.arguments().size(); i++) {
-      arguments.add(ClientJson.toJson(workflow.arguments().get(i), workflow.parameterType(i)));
-    }
-    Entity target = workflow.target();
-    String className = workflow.owner().getSimpleName();
-    ObjectNode entry =
-        entry(
-            className,
-            target == null ? null : target.key(),
-            workflow.method().getName(),
-            arguments);
-    for (String pointer : UnorderedArray.pointersIn(arguments)) {
-      entry.withArrayProperty("unordered").add(pointer);
-    }
-    if (mayArriveChanged(arguments)) {
-      entry.put("exact", true);
-    }
-    return new Call<>(
-        new RequestId(null), entry, workflow.resultType(), true, workflow.owner().getClassLoader());
+    Class<?> owner = workflow.owner();
+    String key = workflow.target() == null ? null : workflow.target().key();
+    ObjectNode entry = entry(owner.getSimpleName(), key, workflow.method().getName());
+    List<JavaType> types =
+        IntStream.range(0, workflow.arguments().size()).mapToObj(workflow::parameterType).toList();
+    ArgumentWriter.write(workflow.arguments(), types, ApplicationClasses.walkerFor(owner), entry);
+    return new Call<>(new RequestId(null), entry, workflow.resultType(), true, owner);
   }
 
-  /**
-   * An object is made again, and a negative number may be the bits of one of Kotlin's unsigned
-   * ones.
-   */
-  private static boolean mayArriveChanged(JsonNode json) {
-    return json.isObject()
-        || json.longValue() < 0
-        || StreamSupport.stream(json.spliterator(), false).anyMatch(Call::mayArriveChanged);
-  }
-
-  private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {
+  private static ObjectNode entry(String className, String key, String method) {
     ObjectNode entry = ClientJson.MAPPER.createObjectNode();
     entry.put("class", className);
     if (key != null) {
       entry.put("key", key);
     }
-    return entry.put("method", method).set("args", arguments);
+    return entry.put("method", method);
   }
 }

@@ -39,6 +39,10 @@ final class InFlightCall {
     if (status.equals("rejected")) {
       String reason = reply.at("/error/type").asText();
       String message = reply.at("/error/message").asText();
+      if (message.equals("'exact' must be true or false")) {
+        message =
+            "these arguments would arrive otherwise than they are, until the cluster runs Baton 0.4.0";
+      }
       // A deploy or a new token may turn away the retry of a call that ran.
       boolean isCertain = !requestId.mayHaveRun || reason.equals("conflict");
       answer.completeExceptionally(

@@ -1,14 +1,11 @@
 package baton.client;
 
 import baton.Entity;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -18,12 +15,6 @@ import java.util.stream.IntStream;
  * belongs, or whether it is the same as one of these, so comparing one throws.
  */
 final class ReplyOrder implements Comparator<Object> {
-  private static final Map<String, Comparator<?>> NAMED =
-      Map.of(
-          "natural", Comparator.naturalOrder(),
-          "reverse", Collections.reverseOrder(),
-          "caseInsensitive", String.CASE_INSENSITIVE_ORDER);
-
   private final Map<Object, Integer> places = new HashMap<>();
 
   private ReplyOrder(List<Object> keys) {
@@ -34,48 +25,29 @@ final class ReplyOrder implements Comparator<Object> {
     }
   }
 
-  /**
-   * The comparator that the reply names, where null is the natural order, or else a stand-in.
-   *
-   * @param name from the reply's details, or empty if they have none
-   */
-  static Comparator<Object> of(String name, List<Object> keys) {
-    Comparator<Object> named = named(name);
-    if (named == null || !holdsFor(keys, i -> named.compare(keys.get(i - 1), keys.get(i)) < 0)) {
-      return new ReplyOrder(keys);
-    }
-    return name.equals("natural") ? null : named;
-  }
-
-  /**
-   * A queue of the elements of that binary heap, in the same places. If the reply does not name its
-   * comparator, it throws where it would have to compare.
-   */
-  static Queue<Object> queueOf(String name, List<Object> heap) {
-    Comparator<Object> named = named(name);
-    if (named != null
-        && holdsFor(heap, i -> named.compare(heap.get((i - 1) / 2), heap.get(i)) <= 0)) {
-      Queue<Object> queue = new PriorityQueue<>(name.equals("natural") ? null : named);
-      queue.addAll(heap);
-      return queue;
-    }
-    AtomicBoolean isFilled = new AtomicBoolean();
-    Queue<Object> queue =
-        new PriorityQueue<>(
-            (one, other) -> {
-              if (isFilled.get()) {
-                throw unknownOrder("reorder its elements");
-              }
-              return 1; // Each stays at the end, where it is added.
-            });
-    queue.addAll(heap);
-    isFilled.set(true);
-    return queue;
-  }
-
+  /** The sender's comparator if the client has it and can use it, or else a stand-in. */
   @SuppressWarnings("unchecked") // A key that does not fit throws, as it would on the server.
-  private static Comparator<Object> named(String name) {
-    return (Comparator<Object>) NAMED.get(name);
+  static Comparator<?> of(Comparator<?> senders, List<Object> keys, boolean isHeap) {
+    Comparator<Object> order = (Comparator<Object>) senders;
+    IntPredicate isInOrder =
+        isHeap
+            ? i -> order.compare(keys.get((i - 1) / 2), keys.get(i)) <= 0
+            : i -> order.compare(keys.get(i - 1), keys.get(i)) < 0;
+    if (order != null && holdsFor(keys, isInOrder)) {
+      return order;
+    }
+    return isHeap ? ofHeap(keys.size()) : new ReplyOrder(keys);
+  }
+
+  /** Leaves each element at the end, where it is added, and throws once they are all there. */
+  private static Comparator<Object> ofHeap(int size) {
+    AtomicInteger comparisonsLeft = new AtomicInteger(size - 1);
+    return (one, other) -> {
+      if (comparisonsLeft.getAndUpdate(left -> Math.max(0, left - 1)) <= 0) {
+        throw unknownOrder("reorder its elements");
+      }
+      return 1;
+    };
   }
 
   /** A key's natural order may need an entity's fields, which the client does not have. */

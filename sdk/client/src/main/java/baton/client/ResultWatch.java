@@ -91,8 +91,8 @@ public final class ResultWatch<R> implements AutoCloseable {
     } else if (connection == null) {
       URI worker = rotation.pick();
       HttpRequest.Builder request = settings.request(worker, path);
-      if (read.isExact()) {
-        request.header("Baton-Exact", "true");
+      if (read.exact() != null) {
+        request.header("Baton-Exact", read.exact());
       }
       connection = WatchConnection.open(http, worker, request.build(), millisLeft);
     }

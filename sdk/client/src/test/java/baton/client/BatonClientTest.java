@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.Entity;
 import baton.Workflow;
 import baton.client.FakeWorker.Scripted;
+import baton.description.DescriptionWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -76,6 +77,13 @@ class BatonClientTest {
   void valuesTakeTheContractsFormsBothWays() {
     Optional<LocalDate> due = Optional.of(LocalDate.of(2027, 1, 4));
     Bill bill = new Bill(List.of(wallet), wallet, Map.of(7, new BigDecimal("1.50")), due);
+    String reply =
+        """
+        [{"id":"b","status":"committed","result":{"wallets":["w/1"],"payer":"Wallet/w/1",
+        "sums":{"7":1.50},"due":"2027-01-04"},"details":{"description":"%s"}}]""";
+    String description =
+        DescriptionWriter.describe(bill, ApplicationClasses.walkerFor(Shop.class), 100);
+    worker.script.add(new Scripted(200, reply.formatted(description)));
 
     assertThat(client.call(Call.of(Shop::bill, bill).withId("b"))).isEqualTo(bill);
     assertThat(worker.batches.get(0).get(0))

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
+import baton.description.DescriptionWriter;
+import baton.description.ValueWalker;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -15,10 +18,12 @@ import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -36,6 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientJsonTest {
+  private static final ValueWalker WALKER = ApplicationClasses.walkerFor(ClientJsonTest.class);
+
   sealed interface Result<T> {}
 
   record Ok<T>(T value) implements Result<T> {}
@@ -43,16 +51,13 @@ class ClientJsonTest {
   record Failed<T>(String why) implements Result<T> {}
 
   @Test
-  void aRecordOfASealedInterfaceCarriesItsName() {
+  void aRecordOfASealedInterfaceCarriesItsName() throws Exception {
     JavaType type =
         ClientJson.MAPPER.getTypeFactory().constructParametricType(Result.class, Duration.class);
-    JsonNode json = ClientJson.toJson(new Ok<>(Duration.ofSeconds(1)), type);
+    JsonNode json = entryOf(new Ok<>(Duration.ofSeconds(1)), type).at("/args/0");
 
     assertThat(json).hasToString("{\"@type\":\"Ok\",\"value\":\"PT1S\"}");
-    assertThat(
-            ResultReader.fromJson(
-                json, json.path("details"), type, new OpenParts(json, null, true)))
-        .isEqualTo(new Ok<>(Duration.ofSeconds(1)));
+    assertThat(declaredResultOf(json.toString(), type)).isEqualTo(new Ok<>(Duration.ofSeconds(1)));
   }
 
   static class Tariff {}
@@ -88,9 +93,11 @@ class ClientJsonTest {
     assertRefused(7, Object.class);
     assertRefused(Collections.singletonMap(null, "a"), Map.class);
     assertRefused(Map.of(1L, "a"), Map.class);
-    assertRefused(new TreeMap<>(String.CASE_INSENSITIVE_ORDER), Map.class);
-    assertThat(ClientJson.toJson(-0.0, typeOf(double.class))).hasToString("\"-0.0\"");
-    assertThat(ClientJson.toJson(Map.of("a", List.of(7L)), typeOf(Object.class)))
+    assertRefused(new TreeMap<>(Comparator.comparing(String::length)), Map.class);
+    assertRefused(new IdentityHashMap<>(), Map.class);
+    assertRefused(new Found(), List.class);
+    assertThat(entryOf(-0.0, typeOf(double.class)).at("/args/0")).hasToString("\"-0.0\"");
+    assertThat(entryOf(Map.of("a", List.of(7L)), typeOf(Object.class)).at("/args/0"))
         .hasToString("{\"a\":[7]}");
   }
 
@@ -117,21 +124,21 @@ class ClientJsonTest {
   void aResultThatCannotBeReadDoesNotLookLikeAnAbort() throws Exception {
     assertThatThrownBy(() -> resultOf("\"soon\"", Duration.class))
         .isInstanceOf(UnreadableResult.class);
-    assertThatThrownBy(() -> resultOf("\"ann\"", Account.class))
-        .isInstanceOf(UnreadableResult.class);
     assertThat(resultOf("\"ann\"", Savings.class).key()).isEqualTo("ann");
   }
 
   record Offer(List<Tariff> tariffs, Map<String, Account> owners, Date until) {}
 
   @Test
-  void aReplysDetailsGiveTheClassesAndTheTimes() throws Exception {
-    String json =
-        """
-        {"tariffs": [{}, {}], "owners": {"a/b": "ann", "c": "ann"}, "until": "Thu Jan 01 00:00:01 UTC 1970"},
-        "details": {"/tariffs/1": "%s", "/owners/a~1b": "%s", "/until": "1234"}"""
-            .formatted(HalfPrice.class.getName(), Savings.class.getName());
-    Offer offer = resultOf(json, Offer.class);
+  void aDescriptionGivesTheClassesAndTheTimes() throws Exception {
+    Map<String, Account> owners = new LinkedHashMap<>();
+    owners.put("a/b", Entities.named(Savings.class, "ann"));
+    owners.put("c", Entities.named(Account.class, "ann"));
+    Offer offer =
+        arrived(
+            new Offer(List.of(new Tariff(), new HalfPrice()), owners, new Date(1234)),
+            """
+            {"tariffs": [{}, {}], "owners": {"a/b": "ann", "c": "ann"}, "until": "1970-01-01T00:00:01.234Z"}""");
 
     assertThat(offer.tariffs()).hasExactlyElementsOfTypes(Tariff.class, HalfPrice.class);
     assertThat(offer.owners().values()).hasExactlyElementsOfTypes(Savings.class, Account.class);
@@ -173,23 +180,25 @@ class ClientJsonTest {
 
   record Names(SortedSet<String> sorted, Set<String> set, Map<String, Long> map) {}
 
-  private static Names namesIn(String order) throws Exception {
-    return resultOf(
+  private static Names namesIn(Comparator<String> order) throws Exception {
+    var set = new TreeSet<>(order);
+    set.addAll(List.of("ann", "bob"));
+    var map = new TreeMap<String, Long>(order);
+    map.put("ann", 1L);
+    return arrived(
+        new Names(set, new TreeSet<>(set), map),
         """
-        {"sorted": ["ann", "bob"], "set": ["ann", "bob"], "map": {"ann": 1}},
-        "details": {"/sorted": "%1$s", "/set": "%1$s", "/map": "%1$s"}"""
-            .formatted(order),
-        Names.class);
+        {"sorted": ["ann", "bob"], "set": ["ann", "bob"], "map": {"ann": 1}}""");
   }
 
   @Test
   void aKeyThatIsNotInASortedResultIsSoughtOnlyByTheOrderThatTheReplyNames() throws Exception {
-    assertThat(namesIn("natural").sorted().headSet("b")).containsExactly("ann");
-    assertThat(namesIn("natural").sorted().contains("ANN")).isFalse();
-    assertThat(namesIn("caseInsensitive").set().contains("ANN")).isTrue();
-    assertThat(namesIn("caseInsensitive").map().get("ANN")).isEqualTo(1);
+    assertThat(namesIn(null).sorted().headSet("b")).containsExactly("ann");
+    assertThat(namesIn(null).sorted().contains("ANN")).isFalse();
+    assertThat(namesIn(String.CASE_INSENSITIVE_ORDER).set().contains("ANN")).isTrue();
+    assertThat(namesIn(String.CASE_INSENSITIVE_ORDER).map().get("ANN")).isEqualTo(1);
 
-    Names other = namesIn("other");
+    Names other = namesIn(Comparator.comparing(String::strip));
     assertThat(other.set().contains("ann")).isTrue();
     assertUnsupported(() -> other.sorted().contains("ANN"));
     assertUnsupported(() -> other.set().contains("ANN"));
@@ -200,10 +209,13 @@ class ClientJsonTest {
 
   @Test
   void aPriorityQueueGivesItsElementsInTheServersOrderOrThrows() throws Exception {
-    Waiting waiting =
-        resultOf(
-            "{\"named\": [9, 5, 7], \"unnamed\": [9, 5, 7]}, \"details\": {\"/named\": \"reverse\"}",
-            Waiting.class);
+    var sent =
+        new Waiting(
+            new PriorityQueue<>(Comparator.reverseOrder()),
+            new PriorityQueue<>((a, b) -> b.compareTo(a)));
+    sent.named().addAll(List.of(9L, 5L, 7L));
+    sent.unnamed().addAll(List.of(9L, 5L, 7L));
+    Waiting waiting = arrived(sent, "{\"named\": [9, 5, 7], \"unnamed\": [9, 5, 7]}");
 
     assertThat(Stream.generate(waiting.named()::poll).limit(3)).containsExactly(9L, 7L, 5L);
     assertThat(waiting.unnamed()).containsExactly(9L, 5L, 7L);
@@ -266,36 +278,8 @@ class ClientJsonTest {
   @ParameterizedTest
   @ValueSource(strings = {"{'names':[]}", "{'row':'A','names':'A-17'}", "{'row':1,'names':[]}"})
   void theResultOfAnotherVersionIsNotFilledUp(String text) throws Exception {
-    JsonNode json = ClientJson.MAPPER.readTree(text.replace('\'', '"'));
-    JsonNode none = json.path("details");
-
-    assertThatThrownBy(
-            () ->
-                ResultReader.fromJson(
-                    json, none, typeOf(Seats.class), new OpenParts(none, null, true)))
+    assertThatThrownBy(() -> declaredResultOf(text.replace('\'', '"'), typeOf(Seats.class)))
         .isInstanceOf(IllegalArgumentException.class);
-  }
-
-  static final class Price {
-    static final Price ZERO = new Price();
-    static final Price FREE = new Price();
-
-    private Price() {}
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Price;
-    }
-
-    @Override
-    public int hashCode() {
-      return 0;
-    }
-  }
-
-  @Test
-  void equalConstantsLeaveNoDoubt() throws Exception {
-    assertThat(resultOf("{}", Price.class)).isEqualTo(Price.ZERO).isEqualTo(Price.FREE);
   }
 
   static final class SoldOut {
@@ -306,11 +290,13 @@ class ClientJsonTest {
 
   @Test
   void aSingletonAPatternAndAnEntityOfAnUnknownTypeAreThemselves() throws Exception {
-    assertThat(resultOf("{}", SoldOut.class)).isSameAs(SoldOut.INSTANCE);
-    assertThat(resultOf("\"a\", \"details\": {\"\": \"2\"}", Pattern.class).matcher("A")).matches();
-    String named =
-        "\"Savings/ann\", \"details\": {\"class:\": \"%s\"}".formatted(Savings.class.getName());
-    assertThat(resultOf(named, Savings.class).key()).isEqualTo("ann");
+    assertThat(arrived(SoldOut.INSTANCE, "{}")).isSameAs(SoldOut.INSTANCE);
+    assertThat(arrived(Pattern.compile("a", Pattern.CASE_INSENSITIVE), "\"a\"").matcher("A"))
+        .matches();
+    assertThat(arrived(Entities.named(Savings.class, "ann"), "\"Savings/ann\"").key())
+        .isEqualTo("ann");
+    assertThat(arrived(Entities.named(Savings.class, "Savings/ann"), "\"Savings/ann\"").key())
+        .isEqualTo("Savings/ann");
   }
 
   @SuppressWarnings("serial")
@@ -405,18 +391,16 @@ class ClientJsonTest {
 
   @Test
   void aPropertyMayOverrideAnother() throws Exception {
-    assertThat(ClientJson.toJson(new Sold(), typeOf(Sold.class))).hasToString("{\"id\":\"b\"}");
-    assertThat(resultOf("{\"id\": \"c\"}", Sold.class))
-        .returns("c", Sold::getId)
-        .returns("c", Sold::inheritedId);
+    assertThat(entryOf(new Sold(), typeOf(Sold.class)).at("/args/0")).hasToString("{\"id\":\"b\"}");
+    assertThat(arrived(new Sold(), "{\"id\": \"b\"}"))
+        .returns("b", Sold::getId)
+        .returns("a", Sold::inheritedId);
   }
 
-  static final class Recent extends ArrayList<String> {
-    final int most = 3;
-  }
+  static final class Recent extends ArrayList<String> {}
 
   @Test
-  void aCollectionMayHaveAFieldThatIsAlwaysTheSame() throws Exception {
+  void aCollectionMayBeOfAClassWithNoFields() throws Exception {
     assertThat(resultOf("[\"a\"]", Recent.class)).containsExactly("a");
   }
 
@@ -432,24 +416,6 @@ class ClientJsonTest {
     }
   }
 
-  static final class Role {
-    static final Role ADMIN = new Role();
-
-    final List<String> rights = List.of("all");
-
-    private Role() {}
-
-    static Role highest() {
-      return ADMIN;
-    }
-  }
-
-  @Test
-  void aResultThatCanChangeAndMayBeNewIsNoConstant() throws Exception {
-    assertThat(resultOf("{\"lines\": []}", Basket.class)).isNotSameAs(Basket.EMPTY);
-    assertThat(resultOf("{\"rights\": [\"all\"]}", Role.class)).isSameAs(Role.ADMIN);
-  }
-
   static final class Side {
     static final Side LEFT = new Side();
     static final Side RIGHT = new Side();
@@ -457,29 +423,36 @@ class ClientJsonTest {
     private Side() {}
   }
 
-  /** Each should come back as the constant. */
   @Test
-  void knownIssueAReplyDoesNotSayWhichConstantItHolds() throws Exception {
-    String empty = ClientJson.toJson(Basket.EMPTY, typeOf(Basket.class)).toString();
+  void aResultIsAConstantOnlyIfItWasThatVeryOne() throws Exception {
+    assertThat(arrived(Basket.EMPTY, "{\"lines\": []}")).isSameAs(Basket.EMPTY);
+    assertThat(arrived(Basket.create(), "{\"lines\": []}")).isNotSameAs(Basket.EMPTY);
+    assertThat(arrived(Side.LEFT, "{}")).isSameAs(Side.LEFT);
+    assertThat(arrived(Side.RIGHT, "{}")).isSameAs(Side.RIGHT);
+  }
 
-    assertThat(resultOf(empty, Basket.class)).isNotSameAs(Basket.EMPTY);
-    assertUnreadable(ClientJson.toJson(Side.LEFT, typeOf(Side.class)).toString(), Side.class);
+  static final class Fee {
+    static final Fee USUAL = new Fee();
+
+    long cents = 5;
+  }
+
+  @Test
+  void aConstantThatHasAnotherValueInTheClientIsUnreadable() {
+    assertThatThrownBy(() -> arrived(Fee.USUAL, "{\"cents\": 7}"))
+        .hasMessageContaining("differs on the two sides");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"java.time.DayOfWeek", "shop.Added"})
-  void anOpenPartThatTheClientsClassesLackKeepsItsJsonForm(String className) throws Exception {
-    JsonNode json = ClientJson.MAPPER.readTree("{\"a\": \"PACKED\"}");
-    JsonNode details =
-        ClientJson.MAPPER
-            .createObjectNode()
-            .put("class:*", "java.lang.String")
-            .put("class:/a", className);
+  void anOpenPartThatTheClientsClassesLackKeepsItsJsonFormOnlyInATypeThatTheCallerChose(
+      String className) throws Exception {
+    String json =
+        "[\"PACKED\"], \"details\": {\"description\": \"scalar :%s;list 0\"}".formatted(className);
 
-    assertThat(
-            ResultReader.fromJson(
-                json, details, typeOf(Map.class), new OpenParts(details, null, true)))
-        .isEqualTo(Map.of("a", "PACKED"));
+    assertThat((Object) resultOf(json, List.class)).isEqualTo(List.of("PACKED"));
+    assertThatThrownBy(() -> declaredResultOf(json, typeOf(List.class)))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
@@ -500,15 +473,13 @@ class ClientJsonTest {
     HALF
   }
 
-  @Test
-  void anEnumOfASealedInterfaceIsFoundByItsConstant() throws Exception {
-    assertThat(resultOf("\"NONE\"", Discount.class)).isSameAs(Fixed.NONE);
-  }
+  record Discounts(List<Discount> all) {}
 
-  /** The reply should say which enum it is. */
   @Test
-  void knownIssueAConstantThatTwoEnumsOfAnInterfaceHaveIsUnreadable() {
-    assertUnreadable("\"HALF\"", Discount.class);
+  void anEnumOfAnInterfaceKeepsItsClass() throws Exception {
+    var sent = new Discounts(List.of(Fixed.NONE, Fixed.HALF, Seasonal.HALF));
+
+    assertThat(arrived(sent, "{\"all\": [\"NONE\", \"HALF\", \"HALF\"]}")).isEqualTo(sent);
   }
 
   abstract static class Either<L, R> {}
@@ -522,9 +493,12 @@ class ClientJsonTest {
 
   @Test
   void aSubclassMayHaveARawSupertype() throws Exception {
-    String json = "{\"outcome\": {\"value\": \"no\"}}, \"details\": {\"/outcome\": \"%s\"}";
+    var left = new Left<String>();
+    left.value = "no";
+    @SuppressWarnings("unchecked")
+    var sent = new Bought(left);
 
-    assertThat(resultOf(json.formatted(Left.class.getName()), Bought.class).outcome())
+    assertThat(arrived(sent, "{\"outcome\": {\"value\": \"no\"}}").outcome())
         .hasFieldOrPropertyWithValue("value", "no");
   }
 
@@ -533,11 +507,95 @@ class ClientJsonTest {
   record Best(Map.Entry<String, Savings> entry) {}
 
   @Test
-  void whatAReplyLeavesOpenIsNotGuessed() {
-    assertUnreadable("{}", Tariff.class); // What the code of 0.2.0 sends for a HalfPrice too.
-    assertUnreadable("\"Thu Jan 01 00:00:01 UTC 1970\"", Date.class);
-    assertUnreadable("{\"sums\": {\"ann\": 1}}, \"details\": {\"/sums\": null}", Owners.class);
-    assertUnreadable("{\"entry\": {\"key\": \"a\", \"value\": \"Savings/ann\"}}", Best.class);
+  void whatAReplyOfEarlierCodeLeavesOpenIsNotGuessed() {
+    Map<String, Class<?>> replies =
+        Map.of(
+            "{}", Tariff.class,
+            "\"Thu Jan 01 00:00:01 UTC 1970\"", Date.class,
+            "7", Object.class,
+            "\"ann\"", Account.class,
+            "{\"sums\": {\"ann\": 1}}, \"details\": {\"/sums\": null}", Owners.class,
+            "{\"entry\": {\"key\": \"a\", \"value\": \"Savings/ann\"}}", Best.class);
+    replies.forEach(
+        (json, type) ->
+            assertThatThrownBy(() -> declaredResultOf(json, typeOf(type)), json)
+                .hasMessageContaining("before Baton 0.4.0"));
+  }
+
+  record Transfer(Savings from, Savings to) {}
+
+  @Test
+  void anEntityThatComesTwiceIsOneObject() throws Exception {
+    Transfer transfer = resultOf("{\"from\": \"ann\", \"to\": \"ann\"}", Transfer.class);
+
+    assertThat(transfer.from()).isSameAs(transfer.to());
+  }
+
+  record Cart(List<String> lines) {
+    Cart {
+      lines = new ArrayList<>(lines);
+    }
+  }
+
+  record Carts(List<Cart> all, Cart best) {}
+
+  /** As a worker describes it, where a value record has no identity but its list has. */
+  @Test
+  void aRecordThatCopiesItsListMayBeRepeated() throws Exception {
+    String description =
+        "scalar :java.lang.String;list &1 0;object :%s .lines>1;list 2;object :%s .all>3 .best>2"
+            .formatted(Cart.class.getName(), Carts.class.getName());
+    String json =
+        "{'all': [{'lines': ['a']}], 'best': {'lines': ['a']}}, 'details': {'description': '%s'}";
+
+    Carts carts =
+        (Carts)
+            declaredResultOf(json.formatted(description).replace('\'', '"'), typeOf(Carts.class));
+
+    assertThat(carts.best().lines()).containsExactly("a").isSameAs(carts.all().get(0).lines());
+  }
+
+  @Test
+  void plainRecordsAndListsHaveNoDescription() {
+    assertThat(entryOf(new Seats("A", new ArrayList<>(List.of("ann"))), typeOf(Seats.class)))
+        .hasToString("{\"args\":[{\"row\":\"A\",\"names\":[\"ann\"]}],\"exact\":true}");
+  }
+
+  @Test
+  void aWorkerThatKnowsNoDescriptionsRefusesOnlyWhatWouldDiffer() {
+    assertThat(entryOf(new Tariff(), typeOf(Tariff.class)).get("exact").isBoolean()).isTrue();
+    assertThat(entryOf(Fee.USUAL, typeOf(Fee.class)).get("exact").isBoolean()).isFalse();
+    assertThat(entryOf(new TreeSet<>(), typeOf(Set.class)).get("exact").isBoolean()).isFalse();
+  }
+
+  @Test
+  void anArgumentThatContainsItselfIsRefused() {
+    List<Object> list = new ArrayList<>();
+    list.add(list);
+
+    assertThatThrownBy(() -> entryOf(list, typeOf(List.class)))
+        .hasMessageContaining("contains itself");
+  }
+
+  /** What the client makes of that JSON, with the description of the value that it is of. */
+  @SuppressWarnings("unchecked")
+  private static <T> T arrived(T sent, String json) throws Exception {
+    String description = DescriptionWriter.describe(sent, WALKER, json.length());
+    return (T)
+        declaredResultOf(
+            json + ", \"details\": {\"description\": " + new TextNode(description) + "}",
+            typeOf(sent.getClass()));
+  }
+
+  private static Object declaredResultOf(String json, JavaType type) throws Exception {
+    JsonNode reply = ClientJson.parse(("{\"result\": " + json + "}").getBytes(UTF_8));
+    return ResultReader.resultOf(reply, type, ClientJsonTest.class, true);
+  }
+
+  private static ObjectNode entryOf(Object argument, JavaType type) {
+    ObjectNode entry = ClientJson.MAPPER.createObjectNode();
+    ArgumentWriter.write(List.of(argument), List.of(type), WALKER, entry);
+    return entry;
   }
 
   private static void assertUnreadable(String json, Class<?> type) {
@@ -553,23 +611,11 @@ class ClientJsonTest {
   }
 
   private static void assertRefused(Object value, Class<?> declared) {
-    assertThatThrownBy(() -> ClientJson.toJson(value, typeOf(declared)))
+    assertThatThrownBy(() -> entryOf(value, typeOf(declared)))
         .hasMessageContaining("cannot be sent");
   }
 
   private static JavaType typeOf(Class<?> type) {
     return ClientJson.MAPPER.constructType(type);
-  }
-
-  @Test
-  void theValuesOfAMapKeepTheirOrderBesideItsKeys() {
-    Map<String, Long> owed = Map.of("ann", 1L, "bob", 900L);
-    JsonNode views =
-        ClientJson.MAPPER
-            .createArrayNode()
-            .add(ClientJson.toJson(owed.keySet(), typeOf(Collection.class)))
-            .add(ClientJson.toJson(owed.values(), typeOf(Collection.class)));
-
-    assertThat(UnorderedArray.pointersIn(views)).containsExactly("/0");
   }
 }

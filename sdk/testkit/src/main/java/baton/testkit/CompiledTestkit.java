@@ -10,6 +10,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Exactness;
 import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
@@ -69,9 +70,9 @@ public final class CompiledTestkit extends Testkit {
   }
 
   @Override
-  Reply run(String requestId, Facts facts, Call call, boolean isExact) {
+  Reply run(String requestId, Facts facts, Call call, Exactness exactness) {
     byte[] encoded = encode(call, UnorderedArrays.NONE);
-    byte[] callBytes = isExact ? program.catalogue().markExact(encoded) : encoded;
+    byte[] callBytes = program.catalogue().mark(encoded, exactness);
     // As on a worker, a read has no ID, and is undone along with any cache that it has filled.
     boolean isRead = program.catalogue().isRead(callBytes);
     return onDeepStack(

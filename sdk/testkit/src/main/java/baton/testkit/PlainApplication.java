@@ -9,9 +9,11 @@ import baton.compiler.application.Application;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.UncompiledCalls;
 import baton.steps.calls.UnorderedArrays;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,30 @@ public final class PlainApplication {
     Method method = workflow(call);
     Class<?> owner = owners.get(call.className() + "." + call.method());
     return refusing(() -> calls.encode(owner, method, call.key(), call.argumentsJson(), unordered));
+  }
+
+  /** The arguments of a call with a description, which a worker's own code rebuilds. */
+  Object[] arguments(Call call, String description) throws InvocationTargetException {
+    Class<?> owner = owners.get(call.className() + "." + call.method());
+    byte[] bytes = encode(call, UnorderedArrays.NONE);
+    try {
+      Object[] all =
+          calls.arguments(
+              owner,
+              workflow(call),
+              bytes,
+              description,
+              (type, key) -> Entity.get(entityClass(type.name()), key));
+      return Arrays.copyOfRange(all, call.key() == null ? 0 : 1, all.length);
+    } catch (BadCall refusal) {
+      throw new IllegalArgumentException(refusal.getMessage(), refusal);
+    } catch (Throwable thrown) {
+      throw new InvocationTargetException(thrown);
+    }
+  }
+
+  String describe(Object result, int jsonLength) {
+    return calls.describe(result, jsonLength);
   }
 
   void checkAnswer(Class<?> effect, String json) {

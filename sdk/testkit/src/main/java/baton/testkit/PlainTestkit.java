@@ -9,10 +9,12 @@ import baton.World;
 import baton.steps.Facts;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
+import baton.steps.calls.Exactness;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Arguments;
 import baton.testkit.json.Results;
+import baton.testkit.json.WrittenValue;
 import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.lang.reflect.InvocationTargetException;
@@ -65,7 +67,7 @@ final class PlainTestkit extends Testkit {
   }
 
   @Override
-  Reply run(String requestId, Facts facts, Call call, boolean isExact) {
+  Reply run(String requestId, Facts facts, Call call, Exactness exactness) {
     var _ = encode(call, UnorderedArrays.NONE);
     Method workflow = application.workflow(call);
     return transact(
@@ -74,7 +76,10 @@ final class PlainTestkit extends Testkit {
             requestId,
             facts,
             workflow.getDeclaringClass(),
-            () -> isRead(call) ? read(workflow, call, isExact) : invoke(workflow, call, isExact)));
+            () ->
+                isRead(call)
+                    ? read(workflow, call, exactness)
+                    : invoke(workflow, call, exactness)));
   }
 
   @Override
@@ -274,33 +279,42 @@ final class PlainTestkit extends Testkit {
     return application.workflow(call).getAnnotation(Workflow.class).readOnly();
   }
 
-  private Reply read(Method workflow, Call call, boolean isExact) {
+  private Reply read(Method workflow, Call call, Exactness exactness) {
     world.makeReadOnly();
-    Reply reply = invoke(workflow, call, isExact);
+    Reply reply = invoke(workflow, call, exactness);
     return Rollback.restoreAndCompare() || world.hasChanges()
         ? Reply.aborted(Unsupported.class.getName(), World.PROBLEM_WITH_READ)
         : reply;
   }
 
-  private Reply invoke(Method workflow, Call call, boolean isExact) {
+  private Reply invoke(Method workflow, Call call, Exactness exactness) {
     try {
-      Entity target =
-          call.key() == null
-              ? null
-              : Arguments.entity(application.entityClass(call.className()), call.key());
-      Class<?> owner = target == null ? workflow.getDeclaringClass() : target.getClass();
-      Object result =
-          workflow.invoke(
-              target,
-              isExact
-                  ? arguments.readExactly(owner, workflow, call.argumentsJson())
-                  : arguments.read(owner, workflow, call.argumentsJson()));
-      return Reply.returning(results.writtenResult(result, workflow));
+      Object result = invokeOn(workflow, call, exactness);
+      WrittenValue written = results.writtenResult(result, workflow);
+      return Reply.returning(
+          written, isServed() ? application.describe(result, written.json().length()) : null);
     } catch (InvocationTargetException thrown) {
       return Reply.abortedBy(thrown.getCause());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot make the call " + call, e);
     }
+  }
+
+  private Object invokeOn(Method workflow, Call call, Exactness exactness)
+      throws ReflectiveOperationException {
+    Entity target =
+        call.key() == null
+            ? null
+            : Arguments.entity(application.entityClass(call.className()), call.key());
+    Class<?> owner = target == null ? workflow.getDeclaringClass() : target.getClass();
+    if (exactness.description() != null) {
+      return workflow.invoke(target, application.arguments(call, exactness.description()));
+    }
+    return workflow.invoke(
+        target,
+        exactness.isExact()
+            ? arguments.readExactly(owner, workflow, call.argumentsJson())
+            : arguments.read(owner, workflow, call.argumentsJson()));
   }
 
   @Override

@@ -60,8 +60,11 @@ public final class Reply {
     this.isWordedByTheApplication = isWordedByTheApplication;
   }
 
-  static Reply returning(WrittenValue result) {
-    return new Reply(true, result.json(), result.details(), result, false);
+  /** The description may be null. */
+  static Reply returning(WrittenValue result, String description) {
+    JsonNode details =
+        description == null ? null : Json.NODES.objectNode().put("description", description);
+    return new Reply(true, result.json(), details, result, false);
   }
 
   static Reply abortedBy(Throwable thrown) {

@@ -2,6 +2,7 @@ package baton.testkit;
 
 import baton.steps.calls.BadCall;
 import baton.steps.calls.CallBytes;
+import baton.steps.calls.Exactness;
 import baton.steps.calls.UnorderedArrays;
 import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -74,17 +75,18 @@ public final class TestServer implements AutoCloseable {
             entry.path("key").textValue(),
             entry.path("method").asText(),
             entry.has("args") ? entry.get("args").toString() : "[]");
-    boolean isExact = entry.path("exact").booleanValue();
+    Exactness exactness =
+        Exactness.of(entry.path("exact").asText(), entry.path("description").textValue());
     try {
       if (testkit.isRead(call)) {
-        ObjectNode reply = run(id, call, isExact).put("status", "read");
+        ObjectNode reply = run(id, call, exactness).put("status", "read");
         return reply.set("asOf", reply.remove("position"));
       }
       Set<String> pointers = new HashSet<>();
       entry.path("unordered").forEach(pointer -> pointers.add(pointer.asText()));
       byte[] identity = identityOf(call, UnorderedArrays.at(pointers));
       Answered first =
-          answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call, isExact)));
+          answered.computeIfAbsent(id, _ -> new Answered(identity, run(id, call, exactness)));
       boolean isRetry =
           Arrays.equals(first.identity, identity)
               || IntStream.range(0, UnorderedArrays.GUESSES)
@@ -103,9 +105,9 @@ public final class TestServer implements AutoCloseable {
     return CallBytes.identity(testkit.encode(call, unordered));
   }
 
-  private ObjectNode run(String id, Call call, boolean isExact) {
+  private ObjectNode run(String id, Call call, Exactness exactness) {
     synchronized (testkit) {
-      Reply reply = testkit.run(id, testkit.nextFacts(testkit.time()), call, isExact);
+      Reply reply = testkit.run(id, testkit.nextFacts(testkit.time()), call, exactness);
       ObjectNode json =
           Json.NODES
               .objectNode()

@@ -7,6 +7,7 @@ import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.PendingEffect;
+import baton.steps.calls.Exactness;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  */
 public abstract class Testkit {
   private long position;
+  private boolean isServed;
   private Instant time = Instant.EPOCH;
 
   /** Runs the uncompiled classes in a folder of sources, a folder of classes or a jar. */
@@ -67,11 +69,10 @@ public abstract class Testkit {
 
   /** Runs a transaction under exactly these facts. */
   public final Reply run(String requestId, Facts facts, Call call) {
-    return run(requestId, facts, call, false);
+    return run(requestId, facts, call, Exactness.NONE);
   }
 
-  /** An exact call has the fields of a client's objects, which must end as they are given. */
-  abstract Reply run(String requestId, Facts facts, Call call, boolean isExact);
+  abstract Reply run(String requestId, Facts facts, Call call, Exactness exactness);
 
   /**
    * Runs a wake or an answer as a cluster does. The application never sees that request ID, which
@@ -192,7 +193,13 @@ public abstract class Testkit {
 
   /** Lets a client make the calls, until the server is closed. */
   public final TestServer serve() {
+    isServed = true;
     return new TestServer(this);
+  }
+
+  /** Whether a client may read its replies. */
+  final boolean isServed() {
+    return isServed;
   }
 
   final long position() {

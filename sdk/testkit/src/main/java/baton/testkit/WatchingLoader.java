@@ -156,6 +156,7 @@ final class WatchingLoader extends ResourceLoader {
               : null;
     }
     JsonMembers.mark(lineage, this::parse, this::hasCallers);
+    CacheFields.markAssigned(lineage.getFirst(), classPath.own().contains(reader.getClassName()));
     new UnsignedMarks(this::parse).mark(lineage.getFirst());
     return lineage.getFirst();
   }

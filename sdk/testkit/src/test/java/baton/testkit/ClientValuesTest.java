@@ -9,6 +9,7 @@ import baton.client.Rejected;
 import baton.client.UnreadableResult;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ class ClientValuesTest {
       assertThat(client.call(Call.of(ClientSamples::drawn, seed)))
           .isEqualTo(ClientSamples.drawn(seed));
     }
-    assertUnreadable(Call.of(ClientSamples::mixedKeys));
+    assertThat(client.call(Call.of(ClientSamples::mixedKeys))).isEqualTo(ClientSamples.mixedKeys());
   }
 
   @Test
@@ -236,12 +237,9 @@ class ClientValuesTest {
     assertThat(client.call(Call.of(Forms::address, address))).isEqualTo("US CA true");
   }
 
-  /** The call should give the constant itself. */
   @Test
-  void knownIssueAConstantWithAFieldThatIsNotFinalIsCopied() {
-    assertThat(client.call(Call.of(Forms::stage)))
-        .isNotSameAs(Forms.Stage.OPEN)
-        .hasFieldOrPropertyWithValue("code", "open");
+  void aConstantWithAFieldThatIsNotFinalIsItself() {
+    assertThat(client.call(Call.of(Forms::stage))).isSameAs(Forms.Stage.OPEN);
   }
 
   @Test
@@ -256,19 +254,22 @@ class ClientValuesTest {
   }
 
   @Test
-  void aLinkedMapMayBeginWithDefaultsFromAHashTable() {
-    var headers = new Forms.Headers(Map.of("fig", "1", "new", "2"));
+  void aLinkedMapThatBeginsWithDefaultsFromAHashTableWouldHaveAnotherOrderOnAWorker() {
+    Call<Integer> call = Call.of(Forms::headers, new Forms.Headers(Map.of("fig", "1", "new", "2")));
 
-    assertThat(client.call(Call.of(Forms::headers, headers))).isEqualTo(6);
+    if (isCompiled) {
+      assertThatThrownBy(() -> client.call(call)).hasMessageContaining("changes 'values'");
+    } else {
+      assertThat(client.call(call)).isEqualTo(6);
+    }
   }
 
-  /** The call should give 2 too, or be refused. */
   @Test
-  void knownIssueASetOfNumbersThatItsConstructorReordersIsReorderedAgain() {
+  void aSetOfNumbersIsNotReorderedAgain() {
     var visits = new Forms.Visits(new TreeSet<>(List.of(1L, 2L)));
 
-    assertThat(Forms.lastVisit(visits)).isEqualTo(2);
-    assertThat(client.call(Call.of(Forms::lastVisit, visits))).isEqualTo(1);
+    assertThatThrownBy(() -> client.call(Call.of(Forms::lastVisit, visits)))
+        .hasMessageContaining("changes 'ids'");
   }
 
   @Test
@@ -301,12 +302,58 @@ class ClientValuesTest {
   }
 
   @Test
-  void aRecordInAResultMayPassItsElementsThroughAHashTable() {
+  void aRecordInAResultMayPassItsElementsThroughAHashTableIfTheirOrderCanBeRestored() {
     Forms.Distinct read = client.call(Call.of(Forms::distinct));
 
     assertThat(read.sorted()).isEqualTo(Forms.distinct().sorted());
-    assertThat(List.of(read.fixed(), read.linked(), read.view()))
-        .allSatisfy(each -> assertThat(each).hasSameElementsAs(Forms.distinct().fixed()));
+    assertThat(List.of(read.linked(), read.view()))
+        .allSatisfy(each -> assertThat(each).hasSameElementsAs(Forms.distinct().linked()));
+    assertThat(read.linked())
+        .map(TextNode::new)
+        .containsExactlyElementsOf(
+            client
+                .call(Call.of(Forms::distinct).returning(JsonNode.class))
+                .get("linked")
+                .valueStream()
+                .map(TextNode.class::cast)
+                .toList());
+    if (isCompiled) {
+      assertUnreadable(Call.of(Forms::fixed));
+    }
+  }
+
+  @Test
+  void aPartThatAConstructorCopiesMayBePassedTooUnlessItIsPrivate() {
+    var open = new Forms.OpenBasket(List.of("a"));
+    var closed = new Forms.ClosedBasket(List.of("a"));
+
+    assertThat(client.call(Call.of(Forms::addToOpen, open.lines, open))).isEqualTo(2);
+    assertThatThrownBy(() -> client.call(Call.of(Forms::addToClosed, closed, closed.lines())))
+        .hasMessageContaining("one object has become two");
+  }
+
+  @Test
+  void aCallerGetsAPrivateConstantOnlyIfItCouldMakeOneLikeIt() {
+    assertThat(client.call(Call.of(Forms::roleName, Forms.Role.OWNER))).isEqualTo("owner");
+    assertThat(client.call(Call.of(Forms::roleName, Forms.Role.guest()))).isEqualTo("guest");
+    assertThatThrownBy(() -> client.call(Call.of(Forms::roleName, Forms.Role.root())))
+        .hasMessageContaining("rank is from 0 to 5");
+  }
+
+  @Test
+  void aCacheThatWasAssignedIsNotDropped() {
+    var payment = new Forms.Payment();
+    assertThat(client.call(Call.of(Forms::currency, payment))).isEqualTo("USD");
+
+    payment.setCurrency("JPY");
+    assertThatThrownBy(() -> client.call(Call.of(Forms::currency, payment)))
+        .hasMessageContaining("changes 'currency'");
+    assertUnreadable(Call.of(Forms::payment, "JPY"));
+  }
+
+  @Test
+  void whatAResultCapturesArrivesIfItIsAScalar() {
+    assertThat(client.call(Call.of(Forms::quote, 2L)).getAsLong()).isEqualTo(700);
   }
 
   @Test
@@ -344,11 +391,12 @@ class ClientValuesTest {
   }
 
   @Test
-  void theOrderOfALinkedSetCountsBesideAListOfItsSize() {
+  void aRetryMayHaveASetInAnotherOrderBesideAListOfItsSize() {
     List<String> names = List.of("a", "b");
 
     assertThat(groups(List.of(new LinkedHashSet<>(names), names))).isEqualTo(2);
-    assertThatThrownBy(() -> groups(List.of(new LinkedHashSet<>(names.reversed()), names)))
+    assertThat(groups(List.of(new LinkedHashSet<>(names.reversed()), names))).isEqualTo(2);
+    assertThatThrownBy(() -> groups(List.of(new LinkedHashSet<>(names), names.reversed())))
         .isInstanceOf(Rejected.class);
   }
 

@@ -64,7 +64,8 @@ class TestServerTest {
         JsonNode reply = client.replyTo(call("tariffs", "[]")).json();
 
         assertThat(reply.get("result")).hasToString("[{},{}]");
-        assertThat(reply.get("details")).hasToString("{\"/1\":\"Till$HalfPrice\"}");
+        assertThat(reply.at("/details/description").asText())
+            .isEqualTo("object :Till$Tariff;object :Till$HalfPrice;list 0 1");
       }
     }
   }

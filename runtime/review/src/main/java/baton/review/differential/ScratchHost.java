@@ -12,6 +12,7 @@ import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.ResultDetails;
 import baton.steps.program.Program;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -91,7 +92,11 @@ final class ScratchHost implements Host {
           (name, cell) ->
               visited.put(name, cell.entity == null ? null : runner.encode(cell.entity)));
       return new Result(
-          true, new String(committed.resultJson(), UTF_8), false, visited, workFor(visited));
+          true,
+          ResultDetails.withoutDescription(new String(committed.resultJson(), UTF_8)),
+          false,
+          visited,
+          workFor(visited));
     }
     cells.keySet().forEach(name -> visited.put(name, state.get(name)));
     String error = new String(((Outcome.Aborted) outcome).errorJson(), UTF_8);

@@ -112,6 +112,7 @@ public final class CompiledProgram implements Program {
               classes, entityTypes, retired, dictionary, lazyConstants, hashes, compiler);
       depthLimit = Math.min(depthLimit, lazyConstants.finish());
       catalogue = Catalogue.of(classes, entityTypes, compiler);
+      catalogue.nameConstants(classes);
     } finally {
       Context.install(outer);
     }

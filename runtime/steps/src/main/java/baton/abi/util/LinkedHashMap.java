@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 
 /** Stands in for {@link java.util.LinkedHashMap}. */
 public class LinkedHashMap<K, V> extends HashMap<K, V> implements OrderedMap<K, V> {
-  private boolean inAccessOrder;
+  boolean inAccessOrder;
 
   public LinkedHashMap() {}
 

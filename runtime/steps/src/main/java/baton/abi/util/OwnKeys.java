@@ -43,6 +43,10 @@ public final class OwnKeys {
     return Composed.orJdksConstant(order);
   }
 
+  public static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
+    return map.inAccessOrder;
+  }
+
   public List<Object> keys() {
     return keys;
   }

@@ -12,7 +12,8 @@ import java.util.List;
  * The logged form of a call. It has names and no class or field numbers, so it outlives a deploy.
  *
  * <pre>
- * call  = flags, signature, the target's key if there is one, a value for each parameter
+ * call  = flags, signature, the target's key if there is one, a value for each parameter,
+ *         and perhaps DESCRIPTION text
  * value = NULL | FALSE | TRUE | INTEGER signed | DECIMAL text | DOUBLE bits | STRING text
  *       | LIST value* END | SET value* END | MAP (value value)* END | OBJECT (STRING text value)* END
  * </pre>
@@ -35,7 +36,14 @@ public final class CallBytes {
   /** Its plain objects are {@link ExactObjects}. That is no part of its identity. */
   static final int IS_EXACT = 32;
 
-  private static final int NOT_OF_IDENTITY = HAS_NEGATIVE_ZERO | HAS_DECIMAL | IS_EXACT;
+  /**
+   * It ends with the description of its {@link DescribedArguments}. That is no part of its identity
+   * either, since other kinds of client send none.
+   */
+  static final int IS_DESCRIBED = 128;
+
+  private static final int NOT_OF_IDENTITY =
+      HAS_NEGATIVE_ZERO | HAS_DECIMAL | IS_EXACT | IS_DESCRIBED;
 
   /**
    * The text of the DECIMAL that stands for a number such as {@code -0.0} in a float or a double.
@@ -63,6 +71,7 @@ public final class CallBytes {
   static final int SET = 9;
   static final int MAP = 10;
   static final int OBJECT = 11;
+  static final int DESCRIPTION = 12;
 
   private static final int DIGITS_OF_ANY_LONG = 18;
 
@@ -84,7 +93,7 @@ public final class CallBytes {
       ByteReader in = atArguments(call);
       ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
       out.array()[0] &= ~NOT_OF_IDENTITY;
-      while (in.hasMore()) {
+      while (hasArgument(in)) {
         copySorted(in, out);
       }
       return out.toByteArray();
@@ -111,7 +120,7 @@ public final class CallBytes {
       if (hasTarget) {
         texts.add(in.readString());
       }
-      while (in.hasMore() && texts.size() < maxCount) {
+      while (hasArgument(in) && texts.size() < maxCount) {
         switch (in.readByte()) {
           case STRING -> texts.add(in.readString());
           case INTEGER -> texts.add(Long.toString(in.readSigned()));
@@ -158,6 +167,10 @@ public final class CallBytes {
       in.readString();
     }
     return in;
+  }
+
+  static boolean hasArgument(ByteReader in) {
+    return in.hasMore() && in.array()[in.position()] != DESCRIPTION;
   }
 
   static void skipValue(ByteReader in) {

@@ -17,7 +17,7 @@ public record CallJson(String key, String arguments) {
     in.skipString();
     String key = hasTarget ? in.readString() : null;
     JsonWriter out = new JsonWriter().mark('[');
-    for (boolean isFirst = true; in.hasMore(); isFirst = false) {
+    for (boolean isFirst = true; CallBytes.hasArgument(in); isFirst = false) {
       value(in, isFirst ? out : out.mark(','));
     }
     return new CallJson(key, text(out.mark(']')));

@@ -360,14 +360,34 @@ public final class Catalogue {
   }
 
   /**
-   * Marks a call that this catalogue has just encoded as one of {@link ExactObjects}, and returns
-   * it. Workers of 0.3.0 would ignore the mark, so their jars get none.
+   * Adds to a call that this catalogue has just encoded what its client says of the arguments.
+   * Earlier workers would ignore that, so their jars get only what those knew.
+   *
+   * @throws BadCall if the description is malformed, or is needed and the jar takes none
    */
-  public byte[] markExact(byte[] call) {
-    if (shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
+  public byte[] mark(byte[] call, Exactness exactness) {
+    if (exactness.isExact() && shapes.compiler.isAtLeast(CompilerRelease.V0_3_1)) {
       call[0] |= CallBytes.IS_EXACT;
     }
+    if (exactness.description() != null && shapes.walker != null) {
+      return DescribedArguments.append(call, exactness.description());
+    } else if (exactness.needsDescription()) {
+      throw BadCall.malformed(
+          shapes.walker != null
+              ? "the description is missing"
+              : "these arguments would arrive otherwise than they are, until code that Baton 0.4.0 has compiled is deployed");
+    }
     return call;
+  }
+
+  /**
+   * Names the constants in those classes, which must be initialised. It must precede every call,
+   * since reading a collection may count against a request's limits.
+   */
+  public void nameConstants(List<Class<?>> classes) {
+    if (shapes.walker != null) {
+      classes.forEach(type -> shapes.walker.constants().add(type, shapes.walker));
+    }
   }
 
   /** Whether a call that this catalogue has encoded is of a read-only workflow. */

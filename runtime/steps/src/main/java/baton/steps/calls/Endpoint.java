@@ -25,6 +25,7 @@ public final class Endpoint {
   private final EntityType targetType;
   private final Shape result;
   private final boolean isInternal;
+  private final boolean isHidden;
   private final boolean isReadOnly;
   private final String nameOfRead;
   private volatile Boolean runsConstructors;
@@ -43,6 +44,7 @@ public final class Endpoint {
     this.owner = owner;
     this.method = method;
     isInternal = HiddenMembers.isWorkflow(method.getName());
+    isHidden = isInternal || HiddenMembers.isRunRoute(method.getName());
     isReadOnly =
         method.getAnnotation(Workflow.class) instanceof Workflow marked && marked.readOnly();
     signature = signature(owner, method);
@@ -69,6 +71,7 @@ public final class Endpoint {
     owner = workflow.owner;
     method = workflow.method;
     isInternal = workflow.isInternal;
+    isHidden = workflow.isHidden;
     isReadOnly = workflow.isReadOnly;
     signature = workflow.signature;
     nameOfRead = workflow.nameOfRead;
@@ -108,7 +111,7 @@ public final class Endpoint {
 
   /** Whether the compiler added it, so that no client can name it. */
   public boolean isHidden() {
-    return isInternal || HiddenMembers.isRunRoute(method.getName());
+    return isHidden;
   }
 
   /** See {@link CallBytes#nameOfRead(byte[])}. */
@@ -188,7 +191,7 @@ public final class Endpoint {
 
   /** The same, written first into the caller's buffer as far as that has room. */
   public byte[] resultJson(Object value, int maxBytes, byte[] scratch) {
-    return ResultWriter.toReplyBody(value, result, maxBytes, scratch);
+    return ResultWriter.toReplyBody(value, result, !isHidden, maxBytes, scratch);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package baton.steps.calls;
 
 import baton.abi.util.OwnKeys;
+import baton.description.ContainerKinds;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -26,16 +28,12 @@ public final class KeyOrders {
   public static Optional<String> detailOf(Object value, Class<?> declared) {
     Object base = OwnKeys.beneathViews(value);
     boolean isQueue = Queue.class.isAssignableFrom(declared);
+    boolean isPriorityQueue =
+        base instanceof PriorityQueue || base instanceof baton.abi.util.PriorityQueue;
     String order =
-        switch (base) {
-          case SortedSet<?> set -> nameOf(set.comparator());
-          case SortedMap<?, ?> map -> nameOf(map.comparator());
-          case PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
-          case baton.abi.util.PriorityQueue<?> queue when isQueue -> nameOf(queue.comparator());
-          case Set<?> set when mayBeAView(set) -> orderOfView(set);
-          case Map<?, ?> map when mayBeAView(map) -> orderOfView(map.keySet());
-          default -> null;
-        };
+        (isQueue || !isPriorityQueue) && orderOf(base) instanceof Comparator<?> found
+            ? nameOf(found)
+            : null;
     boolean showsOrder =
         isQueue
             || SortedSet.class.isAssignableFrom(declared)
@@ -61,14 +59,25 @@ public final class KeyOrders {
     return collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
   }
 
+  /** The comparator of a sorted container or of a view of one, and otherwise null. */
+  static Comparator<?> orderOf(Object value) {
+    return switch (OwnKeys.beneathViews(value)) {
+      case SortedSet<?> set -> plainFormOf(set.comparator());
+      case SortedMap<?, ?> map -> plainFormOf(map.comparator());
+      case PriorityQueue<?> queue -> plainFormOf(queue.comparator());
+      case baton.abi.util.PriorityQueue<?> queue -> plainFormOf(queue.comparator());
+      case Set<?> set when mayBeAView(set) -> orderOfView(set);
+      case Map<?, ?> map when mayBeAView(map) -> orderOfView(map.keySet());
+      default -> null;
+    };
+  }
+
+  private static Comparator<?> plainFormOf(Comparator<?> order) {
+    return order == null ? Comparator.naturalOrder() : (Comparator<?>) OwnKeys.plainFormOf(order);
+  }
+
   private static String nameOf(Comparator<?> order) {
-    Object plain = OwnKeys.plainFormOf(order);
-    if (order == null || Comparator.naturalOrder().equals(plain)) {
-      return "natural";
-    } else if (Comparator.reverseOrder().equals(plain)) {
-      return "reverse";
-    }
-    return String.CASE_INSENSITIVE_ORDER.equals(plain) ? "caseInsensitive" : "other";
+    return Objects.requireNonNullElse(ContainerKinds.nameOf(order), "other");
   }
 
   /** The compiler puts classes of its own in the place of the JDK's synchronized views. */
@@ -78,10 +87,10 @@ public final class KeyOrders {
   }
 
   /** Of such a view, only the spliterator tells. */
-  private static String orderOfView(Set<?> keys) {
+  private static Comparator<?> orderOfView(Set<?> keys) {
     Spliterator<?> elements = keys.spliterator();
     return elements.hasCharacteristics(Spliterator.SORTED)
-        ? nameOf(elements.getComparator())
+        ? plainFormOf(elements.getComparator())
         : null;
   }
 

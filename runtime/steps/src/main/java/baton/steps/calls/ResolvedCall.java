@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.description.NotAsSent;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Array;
@@ -56,6 +57,8 @@ public final class ResolvedCall {
   public Object[] arguments(Resolver resolver) {
     if ((call[0] & CallBytes.IS_EXACT) == 0) {
       return build(resolver);
+    } else if ((call[0] & CallBytes.IS_DESCRIBED) != 0) {
+      return rebuild(resolver);
     }
     ExactObjects objects = new ExactObjects();
     Object[] arguments = new ResolvedCall(endpoint, call, bodyOffset, objects).build(resolver);
@@ -67,6 +70,22 @@ public final class ResolvedCall {
       throw new StaleCall(e.getMessage());
     }
     return arguments;
+  }
+
+  private Object[] rebuild(Resolver resolver) {
+    // The copy is exact, and so takes the bits of an unsigned number.
+    ResolvedCall scalars = new ResolvedCall(endpoint, call, bodyOffset, new ExactObjects());
+    try {
+      ByteReader in = new ByteReader(call, bodyOffset, call.length - bodyOffset);
+      return new DescribedArguments(endpoint, in, shape -> scalars.value(in, shape, resolver))
+          .build(resolver);
+    } catch (InvocationTargetException e) {
+      throw ResolvedCall.<RuntimeException>unchecked(e.getCause());
+    } catch (NotAsSent e) {
+      throw new IllegalArgumentException(e.getMessage());
+    } catch (ReflectiveOperationException | MalformedBytes e) {
+      throw new StaleCall(e.getMessage());
+    }
   }
 
   private Object[] build(Resolver resolver) {
@@ -204,7 +223,7 @@ public final class ResolvedCall {
     return map;
   }
 
-  private static Shape variant(ByteReader in, Shape sealed) {
+  static Shape variant(ByteReader in, Shape sealed) {
     boolean isTyped =
         in.readByte() == CallBytes.STRING
             && in.readString().equals(Shape.TYPE_MEMBER)
@@ -287,7 +306,7 @@ public final class ResolvedCall {
     return offsets;
   }
 
-  private static StaleCall stale(Shape shape) {
+  static StaleCall stale(Shape shape) {
     return new StaleCall("an argument is not a " + shape);
   }
 

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.Answer;
 import baton.Entity;
 import baton.abi.JdkNames;
+import baton.description.DescriptionWriter;
 import baton.steps.release.CompilerRelease;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
@@ -22,10 +23,16 @@ import java.util.regex.Pattern;
  * and the order of a sorted collection. It is stored after the result, as the reply's next member,
  * so the result keeps the form that every client knows: {@code "ann",
  * "details":{"":"shop.Savings"}}.
+ *
+ * <p>Those details serve the Java clients of 0.3, and are frozen. Later clients read only the last
+ * one, which is the result's {@link baton.description.Description}.
  */
 public final class ResultDetails {
   /** No result has this in it, since a {@link JsonWriter} writes no space between tokens. */
   private static final String START = ", \"details\":{";
+
+  /** Likewise, no result or other detail has this in it. */
+  private static final String DESCRIPTION = "\"description\": ";
 
   /** A generic class may refer to ever larger types. */
   private static final int MAX_SHAPES = 1_000;
@@ -92,6 +99,40 @@ public final class ResultDetails {
   public static String resultIn(String body) {
     int end = body.lastIndexOf(START);
     return end < 0 ? body : body.substring(0, end);
+  }
+
+  /** The body without its description, which changes with the classes of the result's parts. */
+  public static String withoutDescription(String body) {
+    int start = body.lastIndexOf(DESCRIPTION);
+    if (start < 0) {
+      return body;
+    }
+    String before = body.substring(0, start);
+    return before.endsWith(START)
+        ? resultIn(before)
+        : before.substring(0, before.length() - 1) + "}";
+  }
+
+  /**
+   * Adds the description as the last detail. If there is no room for it, one that no client accepts
+   * takes its place.
+   */
+  static byte[] withDescription(byte[] body, boolean hasDetails, String description, int maxBytes) {
+    for (String text : List.of(description, DescriptionWriter.tooLarge())) {
+      JsonWriter out = new JsonWriter(body.length + text.length() + 64, Integer.MAX_VALUE - 64);
+      out.raw(hasDetails ? Arrays.copyOf(body, body.length - 1) : body);
+      // The space keeps empty details apart from none, for withoutDescription.
+      out.ascii(!hasDetails ? START : body[body.length - 2] == '{' ? " " : ",");
+      if (out.ascii(DESCRIPTION).string(text).mark('}').size() <= maxBytes) {
+        return out.toByteArray();
+      }
+    }
+    return body;
+  }
+
+  /** Whether the JSON alone leaves a doubt of a kind that these details note. */
+  boolean hasDoubt() {
+    return classMembers != null || (out != null && out.size() > START.length());
   }
 
   public static Optional<String> detailsIn(String body) {

@@ -5,8 +5,12 @@ import baton.abi.CompiledRecord;
 import baton.abi.JdkNames;
 import baton.abi.charges.Numbers;
 import baton.abi.codec.Sizes;
+import baton.abi.codec.ValueRecord;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
+import baton.description.DescriptionWriter;
+import baton.description.Part;
+import baton.description.ValueWalker;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Array;
 import java.math.BigInteger;
@@ -53,6 +57,16 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   /** Whether a record of a sealed interface is named where the declared type is open, too. */
   private boolean namesOpenVariants;
 
+  /**
+   * Null unless the result is plain so far. That means that its JSON and its declared type say all
+   * about it, so that it needs no description.
+   */
+  private ValueWalker walker;
+
+  /** The identities of the parts of a plain result. Most have one at most, and need no set. */
+  private Object firstIdentity;
+
+  private Set<Object> identities;
   private int depth;
 
   private ResultWriter(byte[] scratch, int maxBytes, ResultDetails details) {
@@ -61,19 +75,20 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   }
 
   /** The JSON, and then its {@link ResultDetails} if it needs any. */
-  static byte[] toReplyBody(Object result, Shape declared, int maxBytes, byte[] scratch) {
-    if (!declared.mayNeedDetails()) {
-      return toJson(result, declared, maxBytes, scratch);
+  static byte[] toReplyBody(
+      Object result, Shape declared, boolean mayBeDescribed, int maxBytes, byte[] scratch) {
+    ResultDetails details = declared.mayNeedDetails() ? new ResultDetails(maxBytes) : null;
+    ResultWriter writer = new ResultWriter(scratch, maxBytes, details);
+    writer.walker = mayBeDescribed ? declared.shapes.walker : null;
+    writer.write(result, declared);
+    byte[] json = writer.out.toByteArray();
+    byte[] body = details == null ? json : details.after(json);
+    boolean isPlain = writer.walker != null && (details == null || !details.hasDoubt());
+    if (isPlain || !mayBeDescribed || declared.shapes.walker == null) {
+      return body;
     }
-    ResultWriter writer = new ResultWriter(scratch, maxBytes, new ResultDetails(maxBytes));
-    writer.write(result, declared);
-    return writer.details.after(writer.out.toByteArray());
-  }
-
-  static byte[] toJson(Object result, Shape declared, int maxBytes, byte[] scratch) {
-    ResultWriter writer = new ResultWriter(scratch, maxBytes, null);
-    writer.write(result, declared);
-    return writer.out.toByteArray();
+    String description = DescriptionWriter.describe(result, declared.shapes.walker, json.length);
+    return ResultDetails.withDescription(body, body != json, description, maxBytes);
   }
 
   /** An effect's type arguments are erased, and one may have been a sealed interface. */
@@ -136,6 +151,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   /** Takes the commonest values itself, which need no {@link Shape} of their own. */
   private void write(Object value, Shape declared) {
     if (value == null) {
+      if (declared.form == JsonKind.OPTIONAL) {
+        walker = null;
+      }
       out.raw(NULL);
       return;
     }
@@ -177,6 +195,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   private void writeByShape(Object value, Shape declared) {
     depth++;
     Shape actual = shapeOf(value, declared);
+    if (walker != null && !isPlain(value, actual, declared)) {
+      walker = null;
+    }
     // An entry's own fields may be those of its whole map, as with Kotlin's buildMap.
     boolean isEntry =
         declared.raw == Map.Entry.class
@@ -194,6 +215,39 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case VOID, SEALED, SOME_ENTITY, OTHER -> other(value, declared.shapes.of(Object.class));
     }
     depth--;
+  }
+
+  /** Whether a client makes just this of the JSON. The parts beneath are asked in their turn. */
+  private boolean isPlain(Object value, Shape actual, Shape declared) {
+    if (actual.isScalar) {
+      return actual.form == declared.form;
+    } else if (value instanceof ValueRecord) {
+      return declared.form == JsonKind.RECORD || declared.form == JsonKind.SEALED;
+    } else if (declared.raw == List.class && Sizes.isImmutableList(value)) {
+      return true;
+    }
+    Part<Object> part = walker.partOf(value);
+    boolean isImplied =
+        switch (part.kind()) {
+          case OPTIONAL -> actual == declared && declared.element().form != JsonKind.OPTIONAL;
+          case ARRAY -> actual == declared;
+          case OBJECT ->
+              actual.form == JsonKind.RECORD
+                  && (actual == declared || declared.form == JsonKind.SEALED)
+                  && walker.constants().namesOf(value, walker) == null;
+          default -> !part.kind().isSorted() && walker.containers().isImplied(part, declared.raw);
+        };
+    return isImplied && isNew(walker.identityOf(value, part));
+  }
+
+  private boolean isNew(Object identity) {
+    if (identity == null || firstIdentity == null) {
+      firstIdentity = firstIdentity == null ? identity : firstIdentity;
+      return true;
+    } else if (identities == null) {
+      identities = new HashSet<>(List.of(firstIdentity));
+    }
+    return identities.add(identity);
   }
 
   private boolean namesType(Shape actual, Shape declared) {
@@ -290,6 +344,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     }
     if (details != null && isObject && declared.key().isOpen) {
       details.classes.noteKeys(map.keySet());
+    }
+    if (isObject && !declared.key().isScalar && declared.key().form != JsonKind.ENTITY) {
+      walker = null; // A name does not say what class its key has.
     }
     out.mark(isObject ? '{' : '[');
     int index = 0;

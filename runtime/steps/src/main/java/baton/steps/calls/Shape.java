@@ -258,7 +258,12 @@ public final class Shape {
 
   /** Null for a record, and in a jar without {@link Shapes#hasMarks}. */
   PlainClass plainClass() {
-    if (plainClass == null && form == JsonKind.PLAIN && shapes.hasMarks) {
+    return form == JsonKind.PLAIN && shapes.hasMarks ? maker() : null;
+  }
+
+  /** For a plain class whose members are marked. */
+  PlainClass maker() {
+    if (plainClass == null) {
       plainClass =
           new PlainClass(
               raw, fields().stream().map(member -> member.field).toList(), shapes.compiler);

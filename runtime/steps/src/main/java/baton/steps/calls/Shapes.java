@@ -4,6 +4,8 @@ import baton.abi.EntityType;
 import baton.abi.FromJson;
 import baton.abi.JdkNames;
 import baton.abi.Memoising;
+import baton.description.ConstantNames;
+import baton.description.ValueWalker;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.GenericArrayType;
@@ -45,6 +47,9 @@ final class Shapes {
   /** The classes that another of the application's extends. Empty in a jar without marks. */
   final Set<Class<?>> superclasses = new HashSet<>();
 
+  /** Null in a jar from before 0.4.0, whose calls and replies have no descriptions. */
+  final ValueWalker walker;
+
   private final Predicate<Class<?>> applicationClasses;
   private final Map<String, EntityClass> entityClasses = new HashMap<>();
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
@@ -52,16 +57,26 @@ final class Shapes {
   private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
 
   Shapes(Collection<? extends Class<?>> classes, List<EntityType> types, CompilerRelease compiler) {
-    this(classes, Set.copyOf(classes)::contains, types, compiler);
+    this(classes, Set.copyOf(classes)::contains, types, compiler, null);
   }
 
-  /** The test may admit more than the listed classes, such as dependencies not yet loaded. */
+  /**
+   * The test may admit more than the listed classes, such as dependencies not yet loaded. The
+   * loader is null unless it defines classes that were not compiled.
+   */
   Shapes(
       Collection<? extends Class<?>> classes,
       Predicate<Class<?>> applicationClasses,
       List<EntityType> types,
-      CompilerRelease compiler) {
+      CompilerRelease compiler,
+      ClassLoader uncompiled) {
     this.compiler = compiler;
+    if (uncompiled != null) {
+      List<Class<?>> holders = List.copyOf(classes);
+      walker = new WorkerWalker.Uncompiled(new ConstantNames(_ -> holders, uncompiled));
+    } else {
+      walker = compiler.isAtLeast(CompilerRelease.V0_4_0) ? new WorkerWalker(this) : null;
+    }
     isOutdated = compiler == CompilerRelease.V0_2;
     this.applicationClasses = applicationClasses;
     hasMarks = classes.stream().anyMatch(type -> type.isAnnotationPresent(FromJson.class));

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.description.DescriptionWriter;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,12 @@ public final class UncompiledCalls {
             .map(type -> new EntityType(0, type.getSimpleName()))
             .toList();
     shapes =
-        new Shapes(classes, type -> type.getClassLoader() == loader, types, CompilerRelease.NEWEST);
+        new Shapes(
+            classes,
+            type -> type.getClassLoader() == loader,
+            types,
+            CompilerRelease.NEWEST,
+            loader);
   }
 
   /**
@@ -43,6 +49,27 @@ public final class UncompiledCalls {
     byte[] json = (argumentsJson.isEmpty() ? "[]" : argumentsJson).getBytes(StandardCharsets.UTF_8);
     return Catalogue.encode(
         List.of(new Endpoint(0, owner, workflow, shapes)), key, json, 0, json.length, unordered);
+  }
+
+  /**
+   * The target, if there is one, and the arguments of an encoded call that has a description.
+   *
+   * @throws BadCall if the description is malformed
+   */
+  public Object[] arguments(
+      Class<?> owner,
+      Method workflow,
+      byte[] call,
+      String description,
+      ResolvedCall.Resolver resolver) {
+    Endpoint endpoint = new Endpoint(0, owner, workflow, shapes);
+    byte[] described = DescribedArguments.append(call, description);
+    return new ResolvedCall(endpoint, described, 1 + endpoint.encodedSignature.length)
+        .arguments(resolver);
+  }
+
+  public String describe(Object result, int jsonLength) {
+    return DescriptionWriter.describe(result, shapes.walker, jsonLength);
   }
 
   /** What a worker would take from that response to an effect of that class. */

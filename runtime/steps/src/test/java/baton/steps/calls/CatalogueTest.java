@@ -237,7 +237,8 @@ class CatalogueTest {
     List<Object> arguments = new ArrayList<>(Arrays.asList(call.arguments(this::resolve)));
     Object target = key == null ? null : arguments.removeFirst();
     Object result = call.endpoint().method().invoke(target, arguments.toArray());
-    return new String(call.endpoint().resultJson(result, 1 << 20), UTF_8);
+    return ResultDetails.withoutDescription(
+        new String(call.endpoint().resultJson(result, 1 << 20), UTF_8));
   }
 
   private Entity resolve(EntityType type, String key) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.Workflow;
 import baton.abi.FromJson;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +35,7 @@ class JsonTextTest {
     result.add(Date.from(Instant.ofEpochMilli(5)));
     Endpoint report = Catalogue.of(List.of(Depot.class), List.of()).workflows().getLast();
 
-    assertThat(report.resultJson(result, 1_000))
-        .asString()
+    assertThat(earlierDetailsIn(report.resultJson(result, 1_000)))
         .endsWith("\"details\":{\"/100\":\"5\"}");
   }
 
@@ -43,9 +43,12 @@ class JsonTextTest {
   void manyPartsOfOneClassShareADetail() {
     Endpoint report = Catalogue.of(List.of(Depot.class), List.of()).workflows().getLast();
 
-    assertThat(report.resultJson(Collections.nCopies(100, 1L), 1_000))
-        .asString()
+    assertThat(earlierDetailsIn(report.resultJson(Collections.nCopies(100, 1L), 1_000)))
         .containsOnlyOnce("Long");
+  }
+
+  private static String earlierDetailsIn(byte[] body) {
+    return ResultDetails.withoutDescription(new String(body, StandardCharsets.UTF_8));
   }
 
   @Test

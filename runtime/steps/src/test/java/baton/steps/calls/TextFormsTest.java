@@ -111,7 +111,8 @@ class TextFormsTest {
   private static String run(Catalogue catalogue, String method, String argument) throws Exception {
     ResolvedCall call = catalogue.open(encode(catalogue, method, argument));
     Object result = call.endpoint().method().invoke(null, call.arguments(null));
-    return new String(call.endpoint().resultJson(result, 1 << 20), UTF_8);
+    return ResultDetails.withoutDescription(
+        new String(call.endpoint().resultJson(result, 1 << 20), UTF_8));
   }
 
   public static final class Echo {

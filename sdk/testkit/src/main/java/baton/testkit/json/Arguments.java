@@ -120,7 +120,9 @@ public final class Arguments {
   private Object value(JsonNode node, JavaType type) throws ReflectiveOperationException {
     Class<?> raw = type.getRawClass();
     if (raw == Optional.class) {
-      return Optional.ofNullable(value(node, type.containedTypeOrUnknown(0)));
+      return node.isNull() || node.isMissingNode()
+          ? Optional.empty()
+          : Optional.of(value(node, type.containedTypeOrUnknown(0)));
     } else if (raw == OptionalInt.class) {
       return node.isNumber() ? OptionalInt.of(node.intValue()) : OptionalInt.empty();
     } else if (raw == OptionalLong.class) {

@@ -7,9 +7,7 @@ import baton.Run;
 import baton.RunStatus;
 import baton.World;
 import baton.abi.Unsigned;
-import baton.steps.calls.ClassDetails;
 import baton.steps.calls.JsonKind;
-import baton.steps.calls.KeyOrders;
 import baton.steps.calls.ResultDetails;
 import baton.steps.calls.TextForms;
 import baton.steps.calls.UnsignedNumbers;
@@ -24,12 +22,9 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Date;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,19 +34,12 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Spliterator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes Java values in their JSON forms. */
 public final class Results {
   private final DeclaredTypes types;
   private final List<JsonNode> specified = new ArrayList<>();
-  private final ObjectNode details = NODES.objectNode();
-
-  /** The names and indexes that lead to the part that is being written. */
-  private final Deque<Object> path = new ArrayDeque<>();
-
-  private final ClassDetails classes = new ClassDetails(this::pointer, details::put);
 
   /** Whether a record of a sealed interface is named where the declared type is open, too. */
   private boolean namesOpenVariants;
@@ -93,7 +81,7 @@ public final class Results {
   }
 
   private WrittenValue whole(Object value, JavaType declared) {
-    return new WrittenValue(node(value, declared), specified, details);
+    return new WrittenValue(node(value, declared), specified);
   }
 
   /** A run's state, and its wait or its result. */
@@ -114,45 +102,12 @@ public final class Results {
     return node;
   }
 
-  private JsonNode part(Object nameOrIndex, Object value, JavaType declared) {
-    path.addLast(nameOrIndex);
-    JsonNode part = node(value, declared);
-    path.removeLast();
-    return part;
-  }
-
-  private void noteDetail(String detail) {
-    details.put(pointer(), detail);
-  }
-
-  private String pointer() {
-    StringBuilder pointer = new StringBuilder();
-    path.forEach(
-        step -> pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1")));
-    return pointer.toString();
-  }
-
   private JsonNode node(Object value, JavaType declared) {
     if (value != null && !ResultDetails.mayHoldData(value)) {
       return NODES.nullNode();
     }
     if (DeclaredTypes.isUnsigned(declared) && UnsignedNumbers.hasTopBit(value)) {
-      noteDetail(UnsignedNumbers.DETAIL);
       return node(UnsignedNumbers.valueOf((Number) value), types.of(BigInteger.class));
-    }
-    boolean isOpen = value != null && ClassDetails.isOpen(declared.getRawClass());
-    if (isOpen) {
-      classes.noteValue(value);
-    }
-    if (value instanceof Date date) {
-      noteDetail(Long.toString(date.getTime()));
-    } else if (value instanceof Pattern pattern) {
-      noteDetail(Integer.toString(pattern.flags()));
-    } else if (isOfSubclass(value, declared)) {
-      noteDetail(value.getClass().getName());
-    } else if (value instanceof Collection || value instanceof Map) {
-      KeyOrders.detailOf(value, isOpen ? ClassDetails.classOf(value) : declared.getRawClass())
-          .ifPresent(this::noteDetail);
     }
     return switch (value) {
       case null -> NODES.nullNode();
@@ -187,20 +142,6 @@ public final class Results {
     };
   }
 
-  private static boolean isOfSubclass(Object value, JavaType declared) {
-    return switch (value) {
-      case null -> false;
-      case Map.Entry<?, ?> _ when declared.hasRawClass(Map.Entry.class) -> false;
-      case Record _ -> kindOf(declared) == JsonKind.SOME_ENTITY;
-      case Enum<?> _, Collection<?> _, Map<?, ?> _ -> false;
-      case Entity _ when !isConcreteEntity(declared) -> false;
-      default ->
-          !Fields.isJdk(value)
-              && !value.getClass().isArray()
-              && value.getClass() != declared.getRawClass();
-    };
-  }
-
   private static JsonKind kindOf(JavaType type) {
     return JsonKind.of(type.getRawClass(), type.getRawClass().getClassLoader() != null);
   }
@@ -216,13 +157,13 @@ public final class Results {
 
   private JsonNode entry(Map.Entry<?, ?> entry, JavaType keyType, JavaType valueType) {
     ObjectNode object = NODES.objectNode();
-    object.set("key", part("key", entry.getKey(), keyType));
-    return object.set("value", part("value", entry.getValue(), valueType));
+    object.set("key", node(entry.getKey(), keyType));
+    return object.set("value", node(entry.getValue(), valueType));
   }
 
   private JsonNode array(Collection<?> elements, JavaType elementType) {
     ArrayNode array = NODES.arrayNode(elements.size());
-    elements.forEach(element -> array.add(part(array.size(), element, elementType)));
+    elements.forEach(element -> array.add(node(element, elementType)));
     return array;
   }
 
@@ -232,23 +173,12 @@ public final class Results {
         || map.keySet().stream().map(key -> nameOf(key, keyType)).distinct().count() < map.size()) {
       ArrayNode entries = NODES.arrayNode();
       for (Map.Entry<?, ?> entry : map.entrySet()) {
-        path.addLast(entries.size());
         entries.add(entry(entry, keyType, valueType));
-        path.removeLast();
       }
       return entries;
-    } else if (ClassDetails.isOpen(keyType.getRawClass())) {
-      classes.noteKeys(map.keySet());
     }
     ObjectNode object = NODES.objectNode();
-    map.forEach(
-        (key, value) -> {
-          String name = nameOf(key, keyType);
-          if (key instanceof Entity && isOfSubclass(key, keyType)) {
-            noteDetail(null);
-          }
-          object.set(name, part(name, value, valueType));
-        });
+    map.forEach((key, value) -> object.set(nameOf(key, keyType), node(value, valueType)));
     return isOrdered(map) ? specified(object) : object;
   }
 
@@ -290,8 +220,7 @@ public final class Results {
     for (Field field : Fields.of(value.getClass())) {
       if (!field.isSynthetic()) {
         object.set(
-            field.getName(),
-            part(field.getName(), Fields.read(field, value), types.ofField(declared, field)));
+            field.getName(), node(Fields.read(field, value), types.ofField(declared, field)));
       }
     }
     return object;

@@ -14,25 +14,16 @@ import java.util.stream.IntStream;
  */
 public final class WrittenValue {
   private final JsonNode tree;
-  private final JsonNode details;
   private final Set<JsonNode> specified = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** {@code specified} has the nodes of the tree whose order or scale counts. */
-  WrittenValue(JsonNode tree, List<JsonNode> specified, JsonNode details) {
-    this.details = details;
+  WrittenValue(JsonNode tree, List<JsonNode> specified) {
     this.tree = tree;
     this.specified.addAll(specified);
   }
 
   public String json() {
     return tree.toString();
-  }
-
-  /**
-   * The classes of parts that are of a subclass, and the times of dates, as in a worker's reply.
-   */
-  public JsonNode details() {
-    return details;
   }
 
   /** The other must already be known to be the {@linkplain Json#sameValue same value}. */

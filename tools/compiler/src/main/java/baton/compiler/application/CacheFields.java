@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
@@ -17,6 +18,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
@@ -34,6 +36,7 @@ import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import baton.abi.FromJson;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +63,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * use has the same shape, so the field must be transient, or a dependency's hash or text.
  */
 public final class CacheFields {
+  private static final Set<Integer> CLEARS = Set.of(ACONST_NULL, ICONST_0, LCONST_0, DCONST_0);
+
   private CacheFields() {}
 
   public static List<FieldNode> of(ClassNode type, boolean isOwn) {
@@ -72,6 +77,24 @@ public final class CacheFields {
                     && ((field.access & ACC_TRANSIENT) != 0
                         || (!isOwn && method.name.matches("hashCode|toString"))))
         .toList();
+  }
+
+  /**
+   * Marks the caches that other code gives a value too, as a setter does. Such a value may be one
+   * that the method would not compute, so it must not be dropped in silence.
+   */
+  public static void markAssigned(ClassNode type, boolean isOwn) {
+    for (FieldNode cache : of(type, isOwn)) {
+      MethodNode filler = methodOf(type, cache);
+      if (type.methods.stream()
+          .filter(method -> method != filler)
+          .flatMap(method -> accesses(method, PUTFIELD, type, cache).stream())
+          .anyMatch(write -> !CLEARS.contains(write.getPrevious().getOpcode()))) {
+        cache
+            .visitAnnotation(Type.getDescriptor(FromJson.Sets.class), true)
+            .visit("value", cache.name);
+      }
+    }
   }
 
   /** The method that fills the cache, or null if the field is no cache. */

@@ -106,6 +106,7 @@ public final class Substitutes {
 
   static ClassNode read(byte[] classFile, boolean isOwn) {
     ClassNode type = ClassFiles.parse(classFile, new Names(isOwn));
+    CacheFields.markAssigned(type, isOwn);
     CacheFields.of(type, isOwn).forEach(field -> field.access |= ACC_SYNTHETIC);
     String entry = "java/util/AbstractMap$SimpleImmutableEntry";
     // The JDK's entry keeps its fields to itself, so its subclasses could not be stored.

@@ -12,6 +12,7 @@ import baton.steps.Host;
 import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.Runner;
+import baton.steps.calls.ResultDetails;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.util.HashMap;
@@ -65,11 +66,10 @@ final class OneWorker implements Host {
       runner.undo().revert(0, entries);
     }
     runner.undo().clear();
-    return new String(
-        outcome instanceof Outcome.Aborted aborted
-            ? aborted.errorJson()
-            : ((Outcome.Committed) outcome).resultJson(),
-        UTF_8);
+    return outcome instanceof Outcome.Aborted aborted
+        ? new String(aborted.errorJson(), UTF_8)
+        : ResultDetails.withoutDescription(
+            new String(((Outcome.Committed) outcome).resultJson(), UTF_8));
   }
 
   /** The turns and the allocated bytes of the last transaction, which count against its limits. */

@@ -93,6 +93,7 @@ class FrozenAbiTest {
     NAMED.removeIf(name -> name.startsWith("baton.compiler."));
     REFERENCES.removeIf(reference -> reference.owner().startsWith("baton.compiler."));
     notePublicClassesBeside(Entity.class);
+    NAMED.removeIf(name -> name.startsWith("baton.description.")); // It only shares the API's jar.
     notePublicClassesBeside(Allocation.class);
     new StoredStandIns().blanks().forEach(blank -> NAMED.add(blank.get().getClass().getName()));
 

@@ -7,6 +7,7 @@ import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.server.http.watch.WatchTable;
 import baton.steps.calls.BadCall;
+import baton.steps.calls.Exactness;
 import baton.steps.program.Program;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
@@ -34,10 +35,15 @@ public final class WatchRoutes {
     exchange.id = null;
     exchange.rights.requireCall(className, method);
     String uri = percentEncoded(exchange.head.uri());
-    Query query = keyInPath == null ? new Query(uri, "args") : new Query(uri, "args", "key");
+    Query query =
+        keyInPath == null
+            ? new Query(uri, "args", "description")
+            : new Query(uri, "args", "description", "key");
     String key = keyInPath == null ? null : query.key(keyInPath);
     String arguments = query.text("args").orElse("[]");
-    boolean isExact = exchange.head.headers().contains(EXACT_HEADER, "true", false);
+    Exactness exactness =
+        Exactness.of(
+            exchange.head.headers().get(EXACT_HEADER), query.text("description").orElse(null));
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       throw Refusal.malformed("a watch has no end, so use GET");
     } else if (backend.isDraining()) {
@@ -55,7 +61,7 @@ public final class WatchRoutes {
                 BadCall.quote(className + "." + method)
                     + " is not read-only, so it cannot be watched");
           }
-          return isExact ? catalogue.markExact(call) : call;
+          return catalogue.mark(call, exactness);
         },
         (call, reply) ->
             WatchTable.hasRun(reply)

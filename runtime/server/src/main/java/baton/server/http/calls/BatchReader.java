@@ -1,9 +1,11 @@
 package baton.server.http.calls;
 
+import baton.engine.batch.Submission;
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
+import baton.steps.calls.Exactness;
 import baton.steps.calls.JsonInput;
 import baton.steps.calls.UnorderedArrays;
 import com.fasterxml.jackson.core.JsonParser;
@@ -137,6 +139,7 @@ final class BatchReader {
         case "args" -> arguments(draft);
         case "unordered" -> unordered(draft);
         case "exact" -> exact(draft);
+        case "description" -> draft.description = text(field, draft);
         default -> json.skipChildren();
       }
     }
@@ -209,9 +212,10 @@ final class BatchReader {
   }
 
   private void exact(Draft draft) throws IOException {
-    draft.isExact = json.currentToken() == JsonToken.VALUE_TRUE;
-    if (!json.currentToken().isBoolean()) {
-      draft.fault = Refusal.malformed("'exact' must be true or false");
+    if (json.currentToken().isBoolean() || Exactness.DESCRIBED.equals(json.getText())) {
+      draft.exact = json.getText();
+    } else {
+      draft.fault = Refusal.malformed("'exact' must be true, false or \"described\"");
       json.skipChildren();
     }
   }
@@ -238,7 +242,14 @@ final class BatchReader {
     if (draft.id == null && !catalogue.isRead(call)) {
       throw RequestIds.INVALID;
     }
-    return CallEntry.of(draft.id, draft.isExact ? catalogue.markExact(call) : call, catalogue);
+    try {
+      Exactness exactness = Exactness.of(draft.exact, draft.description);
+      return CallEntry.of(draft.id, catalogue.mark(call, exactness), catalogue);
+    } catch (BadCall e) {
+      // Another client may have made this call, and a description is no part of its identity.
+      Submission.Call retry = CallEntry.of(draft.id, call, catalogue).callIfTaken();
+      return new CallEntry(draft.id, null, Refusal.of(e), draft.id != null, retry);
+    }
   }
 
   private byte[] encode(Draft draft) {
@@ -262,7 +273,8 @@ final class BatchReader {
     int argumentsLength;
     byte[] call;
     UnorderedArrays unordered = UnorderedArrays.NONE;
-    boolean isExact;
+    String exact;
+    String description;
     Refusal fault;
   }
 
