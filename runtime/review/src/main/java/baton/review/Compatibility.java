@@ -95,6 +95,8 @@ public final class Compatibility {
       return refusal(
           "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Run `baton deploy APP`, or `baton dev APP`, with the running code's sources or classes unedited, and deploy your edits afterwards. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
           newJar);
+    } else if (isMigrating(present.codecs().dictionary(), everStored)) {
+      return refusal(Review.STILL_MIGRATING, newJar);
     }
     KeptRuns runs = new KeptRuns(presentJar, present, newJar, everStored, kindsInUse, consent);
     if (!runs.obstaclesToLinking().isEmpty()) {
@@ -109,6 +111,14 @@ public final class Compatibility {
     Version presentVersion = versionOf(present);
     TypeDictionary dictionary =
         present.codecs().withValueRecordsMarked(runs.dictionary(), presentVersion.code().unmade());
+    dictionary =
+        new Upgrade(presentVersion, versionOf(compiled), storedKinds).withMigrations(dictionary);
+    // A jar of 0.3.1 has no record of whether the sweep for its dropped waits has ended.
+    if (dictionary.hasMigrations()
+        || !consent.droppedWaits().isEmpty()
+        || present.awaitsSweep(storedKinds)) {
+      dictionary = dictionary.withSweep();
+    }
     CompiledProgram next =
         CompiledProgram.load(
             new JarLoader(
@@ -162,7 +172,8 @@ public final class Compatibility {
                 hashes.obstacles(),
                 binarySearches,
                 walks,
-                changes.obstacles())
+                changes.obstacles(),
+                changes.templates())
             .flatMap(List::stream)
             .toList();
     return new Review(
@@ -179,6 +190,19 @@ public final class Compatibility {
         unpacked.with(added),
         search,
         Stream.concat(warnings.stream(), runs.endedVersions().stream()).toList());
+  }
+
+  /**
+   * Whether objects may still await the migrations of a deployed jar. No other may replace it until
+   * then, since an edit to anything that a migration calls would change what those objects are.
+   */
+  public static boolean isMigrating(JarLoader deployed, BitSet storedKinds) {
+    return isMigrating(
+        TypeDictionary.fromBytes(deployed.entry(TypeDictionary.RESOURCE)), storedKinds);
+  }
+
+  private static boolean isMigrating(TypeDictionary dictionary, BitSet storedKinds) {
+    return dictionary.hasMigrations() && dictionary.awaitsSweep(storedKinds);
   }
 
   private static MisplacedKeys misplacedKeys(
@@ -211,10 +235,6 @@ public final class Compatibility {
   /** It runs with no host and no request, so it fails if it reaches for either. */
   private static Object initialValue(CompiledProgram program, Field field) {
     String name = field.getAnnotation(HasInitialiser.class).method();
-    if (name.isEmpty()) {
-      throw new IllegalStateException(
-          "depends on a parameter, the object, an entity, the request or a caught exception");
-    }
     return program.metered(
         () -> {
           try {

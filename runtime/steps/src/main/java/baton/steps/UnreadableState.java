@@ -6,8 +6,10 @@ package baton.steps;
  * left as they are, for a later version to read.
  */
 public final class UnreadableState extends RuntimeException {
+  public static final String PROBLEM = " cannot be read";
+
   public UnreadableState(String entity, RuntimeException cause) {
     // The cause's own message might differ between workers.
-    super("the stored state of " + entity + " cannot be read", cause);
+    super("the stored state of " + entity + PROBLEM, cause);
   }
 }

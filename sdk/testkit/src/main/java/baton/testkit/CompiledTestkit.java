@@ -17,6 +17,7 @@ import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.UnorderedArrays;
 import baton.steps.program.Program;
+import baton.steps.run.Programs;
 import baton.testkit.state.IndexText;
 import baton.testkit.state.StateText;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +50,13 @@ public final class CompiledTestkit extends Testkit {
             return thread;
           });
 
-  private final Program program;
   private final Mode mode;
-  private final InProcessCluster cluster;
+  private Program program;
+  private InProcessCluster cluster;
+
+  /** Null if it was given only a loaded program. */
+  private Versions versions;
+
   private Map<byte[], String> textOfStored = Map.of();
   private List<LogLine> logLines = List.of();
   private IntSummaryStatistics messageBytes = new IntSummaryStatistics();
@@ -59,6 +65,46 @@ public final class CompiledTestkit extends Testkit {
     this.program = program;
     this.mode = mode;
     this.cluster = new InProcessCluster(program, mode);
+  }
+
+  CompiledTestkit(byte[] jar, Mode mode) {
+    this(WorkerDefaults.during(() -> Programs.load(jar)), mode);
+    versions = new Versions(jar);
+  }
+
+  @Override
+  List<String> deploy(byte[] jar, Set<String> dropped) {
+    if (versions == null) {
+      return super.deploy(jar, dropped);
+    }
+    if (versions.isMigrating(program)) {
+      sweep();
+    }
+    Versions.Deployed next =
+        onDeepStack(() -> versions.deploy(program, jar, dropped, cluster.stored()));
+    if (!next.obstacles().isEmpty()) {
+      throw new DeployRefused(next.obstacles());
+    }
+    program = next.program();
+    cluster = cluster.handedTo(program);
+    textOfStored = Map.of();
+    return next.changes();
+  }
+
+  /** A cluster does this straight after a deploy. Here it waits, so that tests meet first uses. */
+  private void sweep() {
+    for (EntityName name : List.copyOf(cluster.stored().keySet())) {
+      Facts facts = nextFacts(time());
+      Reply reply =
+          run(
+              World.internalRequestId(facts.position()),
+              facts,
+              new InternalCall.Rewrite(name.type().name(), name.key()));
+      if (!reply.committed()) {
+        throw new AssertionError(name + " could not be stored anew: " + reply);
+      }
+    }
+    program.noteSwept();
   }
 
   @Override

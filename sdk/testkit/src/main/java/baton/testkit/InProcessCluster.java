@@ -1,5 +1,6 @@
 package baton.testkit;
 
+import baton.abi.EntityType;
 import baton.steps.Outcome;
 import baton.steps.program.Program;
 import java.util.HashMap;
@@ -21,6 +22,17 @@ final class InProcessCluster {
   InProcessCluster(Program program, Mode mode) {
     this.program = program;
     this.mode = mode;
+  }
+
+  /** The same stored entities, under another version. Each version numbers its own classes. */
+  InProcessCluster handedTo(Program next) {
+    InProcessCluster successor = new InProcessCluster(next, mode);
+    Map<String, EntityType> types = new HashMap<>();
+    next.entityTypes().forEach(type -> types.put(type.name(), type));
+    stored.forEach(
+        (name, state) ->
+            successor.stored.put(new EntityName(types.get(name.type().name()), name.key()), state));
+    return successor;
   }
 
   /** Names are dealt out in the order of their first use. Worker 0 gets one last. */

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 
@@ -38,7 +39,7 @@ public abstract class Testkit {
 
   /** Compiles the application, and runs it with every entity on a worker of its own. */
   public static Testkit compiled(Path application) {
-    return new CompiledTestkit(compile(ApplicationReader.read(application)), Mode.REMOTE);
+    return new CompiledTestkit(jarOf(ApplicationReader.read(application)), Mode.REMOTE);
   }
 
   /** Runs the uncompiled application that this class belongs to, with the test's class path. */
@@ -48,7 +49,7 @@ public abstract class Testkit {
 
   /** Compiles and runs the application that this class belongs to, with the test's class path. */
   public static Testkit compiled(Class<?> anyOfItsClasses) {
-    return new CompiledTestkit(compile(applicationOf(anyOfItsClasses)), Mode.REMOTE);
+    return new CompiledTestkit(jarOf(applicationOf(anyOfItsClasses)), Mode.REMOTE);
   }
 
   private static Application applicationOf(Class<?> type) {
@@ -65,6 +66,33 @@ public abstract class Testkit {
   /** Compiles and loads. It uses the application up. */
   public static Program compile(Application application) {
     return WorkerDefaults.during(() -> Programs.load(Compiler.compile(application)));
+  }
+
+  private static byte[] jarOf(Application application) {
+    return WorkerDefaults.during(() -> Compiler.compile(application));
+  }
+
+  /**
+   * Replaces the code as {@code baton deploy} does, with the same review and the same trial of its
+   * migrations, and keeps the entities. Only a compiled testkit can.
+   *
+   * @param next a folder of sources, a folder of classes or a jar
+   * @param dropped what {@code --drop} would be given
+   * @return what it changes, each a sentence
+   * @throws DeployRefused and then the old code stays
+   */
+  public final List<String> deploy(Path next, String... dropped) {
+    return deploy(jarOf(ApplicationReader.read(next)), Set.of(dropped));
+  }
+
+  /** The same for the application that this class belongs to, with the test's class path. */
+  public final List<String> deploy(Class<?> anyOfItsClasses, String... dropped) {
+    return deploy(jarOf(applicationOf(anyOfItsClasses)), Set.of(dropped));
+  }
+
+  List<String> deploy(byte[] jar, Set<String> dropped) {
+    throw new UnsupportedOperationException(
+        "only Testkit.compiled(...) stores its entities, as a deploy needs");
   }
 
   /** Runs a transaction under exactly these facts. */

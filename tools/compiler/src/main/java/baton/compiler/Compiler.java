@@ -62,6 +62,7 @@ import baton.compiler.state.FieldBarriers;
 import baton.compiler.state.FieldInitialisers;
 import baton.compiler.state.GenerateCodecs;
 import baton.compiler.state.KeepEnclosingEntities;
+import baton.compiler.state.MigrationMethods;
 import baton.compiler.state.StateClasses;
 import baton.compiler.values.CompareIdentities;
 import baton.compiler.values.FindValueRecords;
@@ -234,6 +235,7 @@ public final class Compiler {
     FieldInitialisers.extract(application, storedCode.bodies());
     HideStandIns.run(application);
     SureCompareAndSets.run(application);
+    MigrationMethods.define(application);
     Set<JumpInsnNode> shortcuts = StringTests.shortcuts(application);
     Set<JumpInsnNode> generalShortcuts = StringTests.shortcutsForAnyClass(application);
     Meters.insert(application);

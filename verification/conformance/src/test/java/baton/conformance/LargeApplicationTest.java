@@ -53,8 +53,7 @@ class LargeApplicationTest {
     }
 
     Review review =
-        Compatibility.review(
-            jar, jar, program.storedKinds(), new AcceptedLosses(Set.of(), Set.of(), false));
+        Compatibility.review(jar, jar, program.storedKinds(), new AcceptedLosses(Set.of(), false));
     assertThat(review.obstacles()).isEmpty();
     assertThat(Programs.load(review.code()).entityTypes()).hasSameSizeAs(program.entityTypes());
   }

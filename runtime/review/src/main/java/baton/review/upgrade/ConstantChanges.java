@@ -99,6 +99,10 @@ final class ConstantChanges {
                 if (mapping.next().constantNames().get(name) == null || !areAlike(was, now)) {
                   dropped.noteChanged(name);
                 }
+              } else if (now == null
+                  && was instanceof Enum<?> constant
+                  && new EnumChanges(mapping).isMigrated(constant.getDeclaringClass())) {
+                dropped.noteChanged(name);
               } else if (now == null || !areAlike(was, now)) {
                 obstacles.add(describeChange(name, was, now));
               } else if (rivalOf(was, now) instanceof String rival) {

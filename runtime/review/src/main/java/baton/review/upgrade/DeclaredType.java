@@ -34,6 +34,11 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
         () -> of(field.getGenericType(), inside(holder).bindings()), () -> of(field.getType()));
   }
 
+  /** That of a parameter, as a method of the class declares it. */
+  static DeclaredType ofMember(Type declared, Class<?> holder) {
+    return of(declared, inside(holder).bindings());
+  }
+
   /** A signature may name a variable of an enclosing method that the compiler has left out. */
   private static <T> T orErased(Supplier<T> generic, Supplier<T> erased) {
     try {

@@ -5,6 +5,8 @@ import static baton.review.upgrade.GenericTypes.nameOf;
 import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.CodecTable;
+import baton.abi.codec.Constructed;
+import baton.abi.codec.FromLibrary;
 import baton.abi.codec.HasInitialiser;
 import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.StoredClasses;
@@ -34,8 +36,8 @@ import java.util.stream.Collectors;
 
 /**
  * Lists what a deploy changes, from the version that runs to the next. It objects to each loss of
- * data that is not among the {@link AcceptedLosses}, and records the initial values of new fields
- * in the next dictionary.
+ * data that is not among the {@link AcceptedLosses}, and to each new field that needs a migration.
+ * It records the initial values of the other new fields in the next dictionary.
  */
 public final class DeployChanges {
   /** Runs the initialiser of one of the next version's fields, outside any request. */
@@ -48,12 +50,13 @@ public final class DeployChanges {
   private final CodecTable next;
   private final ClassMapping mapping;
   private final CodeChanges codeChanges;
-  private final KotlinClasses nextKotlin;
+  private final KotlinChanges kotlin;
   private final StoredTypes stored;
   private final AcceptedLosses consent;
   private final Initialisers initialisers;
   private final List<String> sentences = new ArrayList<>();
   private final List<String> obstacles = new ArrayList<>();
+  private final List<String> templates = new ArrayList<>();
   private final List<LargeInitialValues.Added> large = new ArrayList<>();
   private TypeDictionary dictionary;
 
@@ -66,10 +69,11 @@ public final class DeployChanges {
       Initialisers initialisers) {
     old = oldVersion.codecs();
     next = nextVersion.codecs();
-    nextKotlin = nextVersion.kotlin();
+
     this.consent = consent;
     this.initialisers = initialisers;
     mapping = new ClassMapping(old, next);
+    kotlin = new KotlinChanges(mapping, oldVersion.kotlin(), nextVersion.kotlin());
     codeChanges = new CodeChanges(mapping, oldVersion.code(), nextVersion.code());
     stored = new StoredTypes(old, storedKinds);
     dictionary = next.dictionary();
@@ -81,6 +85,11 @@ public final class DeployChanges {
 
   public List<String> obstacles() {
     return List.copyOf(obstacles);
+  }
+
+  /** For each class whose changes are refused, a migration for its author to complete. */
+  public List<String> templates() {
+    return List.copyOf(templates);
   }
 
   public TypeDictionary dictionary() {
@@ -200,46 +209,84 @@ public final class DeployChanges {
           "Makes %s a %s, which may change which of its stored objects are equal."
               .formatted(nameOf(type), Record.class.isAssignableFrom(type) ? "class" : "record"));
     }
-    Map<String, Field> newFields = StoredClasses.fieldsByAnyName(successor);
+    compareFields(new ClassMigration(type, kotlin));
+  }
+
+  private void compareFields(ClassMigration change) {
+    Class<?> type = change.type;
+    boolean isStored = stored.hasInstances(type);
+    boolean migrates = isStored && change.exists();
+    boolean losesValues = false;
+    Set<Field> open = new HashSet<>();
+    if (migrates) {
+      sentences.add(
+          "Migrates each stored %s to version %d.".formatted(nameFor(type), change.nextNumber()));
+    }
+    Map<String, Field> newFields = StoredClasses.fieldsByAnyName(change.successor);
     Map<Field, String> sources = new HashMap<>();
-    StoredClasses.fieldsOf(type)
-        .forEach(
-            (name, field) -> {
-              Field newField = newFields.get(name);
-              if (HiddenMembers.isField(name)) {
-                return; // Upgrade refuses the loss of its interface.
-              } else if (newField == null && FieldUses.isOuter(field.getName())) {
-                return; // The edit of a method, or another target release, has removed it.
-              } else if (newField == null) {
-                removed(type, nameFor(type, name));
-              } else if (sources.putIfAbsent(newField, name) instanceof String other) {
-                merged(type, other, name);
-              } else {
-                kept(nameFor(type, name), field, newField);
-              }
-            });
-    StoredClasses.fieldsOf(successor)
+    for (Map.Entry<String, Field> old : change.oldFields.entrySet()) {
+      String name = old.getKey();
+      Field newField = newFields.get(name);
+      boolean fits = change.keptAs.containsKey(name);
+      if (HiddenMembers.isField(name)
+          || (newField == null && FieldUses.isOuter(old.getValue().getName()))) {
+        continue; // Upgrade refuses the loss of an interface. An edit may remove an enclosing
+        // object.
+      } else if (migrates && !fits && change.takes(name)) {
+        sentences.add("Hands %s to the migration.".formatted(nameFor(type, name)));
+      } else if (newField == null || (migrates && !fits)) {
+        losesValues |= !mayRemove(type, nameFor(type, name), migrates);
+      } else if (sources.putIfAbsent(newField, name) instanceof String other) {
+        merged(type, other, name);
+      } else {
+        kept(nameFor(type, name), old.getValue(), newField);
+        if (isStored && !fits && !codeChanges.isSameBuild()) {
+          open.add(newField); // Upgrade objects to its type.
+        }
+      }
+    }
+    List<Field> added = new ArrayList<>();
+    StoredClasses.fieldsOf(change.successor)
         .forEach(
             (name, field) -> {
               if (!sources.containsKey(field)
                   && !HiddenMembers.isField(name)
                   && !FieldUses.isOuter(field.getName())) {
-                added(type, successor, name, field);
+                added.add(field);
+                if (!isStored || migrates) {
+                  sentences.add("Adds %s.".formatted(nameFor(change.successor, name)));
+                } else if (!mayAdd(type, change.successor, name, field)) {
+                  open.add(field);
+                }
               }
             });
+    if (!migrates && (losesValues || !open.isEmpty()) && canHaveMigration(change.successor)) {
+      open.addAll(losesValues ? added : List.of());
+      templates.add(
+          "To migrate the stored objects, complete this, and put it after the other constructors of %s:\n%s"
+              .formatted(
+                  nameFor(change.successor), new MigrationTemplate(change, kotlin, open).text()));
+    }
   }
 
-  private void removed(Class<?> type, String field) {
+  private static boolean canHaveMigration(Class<?> type) {
+    return !type.isAnnotationPresent(FromLibrary.class)
+        && !ClassMapping.isNumbered(type)
+        && !type.getName().startsWith("baton.");
+  }
+
+  private boolean mayRemove(Class<?> type, String field, boolean migrates) {
     if (!stored.hasInstances(type)) {
       sentences.add("Removes %s, which was never stored.".formatted(field));
-      return;
+      return true;
     }
     sentences.add("Drops %s, and its value in every stored object.".formatted(field));
     if (!consent.allowsDropping(field)) {
       obstacles.add(
-          "%s is gone, and its stored values would be lost. If it has a new name, put @Renamed on it. To drop it for good, deploy with --drop %s."
-              .formatted(field, field));
+          "%s is gone, and its stored values would be lost. If it has a new name, put @Renamed on it. If they are needed, make it a parameter of %s migration. To drop it for good, deploy with --drop %1$s."
+              .formatted(field, migrates ? "the" : "a"));
     }
+    return consent.allowsDropping(field);
   }
 
   private void merged(Class<?> type, String first, String second) {
@@ -261,48 +308,54 @@ public final class DeployChanges {
     }
   }
 
-  private void added(Class<?> type, Class<?> successor, String name, Field field) {
+  /** Whether the stored objects of a class can get the field without a migration. */
+  private boolean mayAdd(Class<?> type, Class<?> successor, String name, Field field) {
     String fullName = nameFor(successor, name);
     String empty =
         !field.getType().isPrimitive()
             ? "null"
             : field.getType() == boolean.class ? "false" : "zero";
-    if (!stored.hasInstances(type)) {
-      sentences.add("Adds %s.".formatted(fullName));
-      return;
-    } else if (field.isSynthetic()
-        && name.matches("(val)?\\$.*")
-        && !field.isAnnotationPresent(HasInitialiser.class)) {
+    String problem = null;
+    if (field.isSynthetic() && name.matches("(val)?\\$.*") && !name.startsWith("$$delegate_")) {
       obstacles.add(
           "%s now uses an enclosing object or a variable (%s), which the stored ones do not have. Leave it as it was, and add another class."
               .formatted(nameOf(type), name));
-      return;
-    }
-    if (!field.isAnnotationPresent(HasInitialiser.class)
-        && !field.getType().isPrimitive()
-        && nextKotlin.layersOf(field).stream().noneMatch(KotlinType::allowsNull)
-        && !consent.leftEmpty().contains(fullName)) {
-      obstacles.add(
-          "%s is new, and would be null in stored objects, which its type does not allow. Give it a default, or make it nullable. If no code reads it there, deploy with --leave-empty %1$s."
-              .formatted(fullName));
-    }
-    try {
-      if (field.isAnnotationPresent(HasInitialiser.class)
-          && !consent.leftEmpty().contains(fullName)) {
+      return true;
+    } else if (field.isAnnotationPresent(Constructed.class)) {
+      problem = "gets its first value from more than a simple initialiser";
+    } else if (field.isAnnotationPresent(HasInitialiser.class)) {
+      try {
         long bytes = recordInitialValue(type, next.retired().storedName(successor, name), field);
         if (bytes > LargeInitialValues.MOST_UNSEARCHED_BYTES && !isEntity(type)) {
           large.add(new LargeInitialValues.Added(fullName, type.getName(), bytes));
         }
         sentences.add(
             "Adds %s, which has its initial value in stored objects.".formatted(fullName));
-        return;
+        return true;
+      } catch (IllegalStateException cannotRun) {
+        problem = "its initialiser " + cannotRun.getMessage();
       }
-    } catch (IllegalStateException cannotRun) {
-      obstacles.add(
-          "%s is new, and its initialiser cannot run for stored objects, since it %s. Make the code fill the field where it finds it %s, and deploy with --leave-empty %s."
-              .formatted(fullName, cannotRun.getMessage(), empty, fullName));
+    } else if (!field.getType().isPrimitive()
+        && kotlin.next().layersOf(field).stream().noneMatch(KotlinType::allowsNull)) {
+      problem = "its type does not allow null";
     }
-    sentences.add("Adds %s, which is %s in stored objects.".formatted(fullName, empty));
+    boolean hasNoOtherWay = !canHaveMigration(successor);
+    if (problem == null
+        || successor.getName().startsWith("baton.")
+        || (hasNoOtherWay && consent.allowsDropping(fullName))) {
+      sentences.add("Adds %s, which is %s in stored objects.".formatted(fullName, empty));
+      return true;
+    }
+    obstacles.add(
+        "%s is new, and %s, so stored objects need a migration.%s"
+            .formatted(
+                fullName,
+                problem,
+                hasNoOtherWay
+                    ? " Its class cannot have one, so leave it as it was. If no stored object of it is used any more, deploy with --drop %s."
+                        .formatted(fullName)
+                    : ""));
+    return false;
   }
 
   /** Returns the size of the value. */
@@ -328,6 +381,10 @@ public final class DeployChanges {
   static String nameFor(Class<?> type, String field) {
     return StoredWaits.isWait(type)
         ? StoredWaits.describe(type, field)
-        : nameOf(type).replace('$', '.') + "." + field;
+        : nameFor(type) + "." + field;
+  }
+
+  static String nameFor(Class<?> type) {
+    return nameOf(type).replace('$', '.');
   }
 }

@@ -58,7 +58,12 @@ final class DroppedValues {
   /** The stored names of what the next version lacks or has changed. */
   private final Set<String> excused = new HashSet<>();
 
-  DroppedValues(Version old, ClassMapping mapping, StoredTypes stored, IndexChanges indexes) {
+  DroppedValues(
+      Version old,
+      ClassMapping mapping,
+      StoredTypes stored,
+      IndexChanges indexes,
+      Function<Class<?>, Set<String>> keptNames) {
     this.stored = stored;
     names = new TreeSet<>(old.history().inDroppedFields());
     Deque<DeclaredType> dropped = new ArrayDeque<>();
@@ -68,7 +73,7 @@ final class DroppedValues {
     for (Class<?> type : stored.classes()) {
       Class<?> successor = mapping.successor(type);
       if (successor != null && stored.hasInstances(type) && !HiddenIndex.isNode(type)) {
-        sortFields(type, StoredClasses.fieldsByAnyName(successor).keySet(), dropped);
+        sortFields(type, keptNames.apply(type), dropped);
       }
     }
     // An index counts as a field. If it is gone but still has entries, the search finds them.

@@ -78,14 +78,15 @@ public final class IdentityChanges {
             .collect(Collectors.toSet());
   }
 
-  /** Each copy gets its own initial value, so a change inside that counts too. */
+  /** Each copy gets its own initial or migrated value, so a change inside that counts too. */
   private static boolean canChange(Class<?> type) {
     return !Record.class.isAssignableFrom(type)
         && StoredClasses.fieldsOf(type).values().stream()
             .anyMatch(
                 field ->
                     field.isAnnotationPresent(Reassigned.class)
-                        || (field.isAnnotationPresent(HasInitialiser.class)
+                        || ((field.isAnnotationPresent(HasInitialiser.class)
+                                || StoredClasses.versionOf(type) > 1)
                             && !field.getType().isPrimitive()));
   }
 

@@ -4,7 +4,6 @@ import baton.abi.codec.StoredClasses;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import kotlin.metadata.ClassKind;
@@ -15,21 +14,9 @@ import kotlin.metadata.ClassKind;
  * the next, since what fitted each deploy's types in turn fits the last.
  */
 record KotlinChanges(ClassMapping mapping, KotlinClasses old, KotlinClasses next) {
-  /** For the stored objects of a class that has a successor. */
-  List<String> obstacles(Class<?> type, AcceptedLosses consent) {
-    Class<?> successor = mapping.successor(type);
-    Map<String, Field> newFields = StoredClasses.fieldsByAnyName(successor);
+  /** For what the stored objects of a class inherit. It must have a successor. */
+  List<String> obstacles(Class<?> type) {
     List<String> obstacles = new ArrayList<>();
-    StoredClasses.fieldsOf(type)
-        .forEach(
-            (name, was) -> {
-              // A type that does not fit on the JVM is an obstacle already.
-              if (newFields.get(name) instanceof Field now
-                  && mapping.fits(DeclaredType.of(was, type), DeclaredType.of(now, successor))) {
-                obstacleTo(was, now, DeployChanges.nameFor(type, name), consent)
-                    .ifPresent(obstacles::add);
-              }
-            });
     for (Class<?> each = type; StoredClasses.isOwn(each); each = each.getSuperclass()) {
       if (mapping.successor(each) instanceof Class<?> heir) {
         obstacleInSuperclass(each, heir).ifPresent(obstacles::add);
@@ -38,26 +25,24 @@ record KotlinChanges(ClassMapping mapping, KotlinClasses old, KotlinClasses next
     return obstacles;
   }
 
-  private Optional<String> obstacleTo(
-      Field oldField, Field newField, String name, AcceptedLosses consent) {
+  /** Whether the values of one field fit the other by Kotlin's rules, if they do by the JVM's. */
+  boolean fits(Field oldField, Field newField) {
     KotlinType was = old.typeOf(oldField);
     KotlinType now = next.typeOf(newField);
-    if (!keepsValueClasses(oldField, newField)
-        || was.isMoreReadOnlyThan(now)
-        || (hidesArguments(oldField) && differ(was, now))) {
-      return Optional.of(Upgrade.describeMisfit(name, was, now));
-    } else if (consent.leftEmpty().contains(name)) {
-      return Optional.empty();
-    }
     List<KotlinType> oldLayers = old.layersOf(oldField);
     List<KotlinType> newLayers = next.layersOf(newField);
-    return IntStream.range(0, oldLayers.size())
-        .filter(i -> oldLayers.get(i).hasMoreNullsThan(newLayers.get(i)))
-        .mapToObj(
-            i ->
-                "The type of %s was %s and is now %s, which does not fit a stored null. Keep it nullable. If none is stored, deploy with --leave-empty %1$s."
-                    .formatted(name, oldLayers.get(i), newLayers.get(i)))
-        .findFirst();
+    return keepsValueClasses(oldField, newField)
+        && !was.isMoreReadOnlyThan(now)
+        && !(hidesArguments(oldField) && differ(was, now))
+        && IntStream.range(0, oldLayers.size())
+            .noneMatch(i -> oldLayers.get(i).hasMoreNullsThan(newLayers.get(i)));
+  }
+
+  /** If a value class has the same name as before, it is its bare value that has changed. */
+  String describeMisfit(String name, Field was, Field now) {
+    return old.typeOf(was).toString().equals(next.typeOf(now).toString())
+        ? Upgrade.describeMisfit(name, old.layersOf(was).getLast(), next.layersOf(now).getLast())
+        : Upgrade.describeMisfit(name, old.typeOf(was), next.typeOf(now));
   }
 
   /** The arguments that a class gives to its superclass are the types of inherited fields. */

@@ -3,6 +3,7 @@ package baton.review.upgrade;
 import baton.abi.jar.JarLoader;
 import baton.review.kotlin.KotlinMetadata;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import kotlin.metadata.Attributes;
 import kotlin.metadata.ClassKind;
 import kotlin.metadata.KmClass;
 import kotlin.metadata.KmProperty;
+import kotlin.metadata.KmValueParameter;
 import kotlin.metadata.jvm.JvmExtensionsKt;
 import kotlin.metadata.jvm.JvmFieldSignature;
 
@@ -47,6 +49,27 @@ public final class KotlinClasses {
       input = new JarLoader(inputJar);
     }
     return input == null ? null : input.entry(binaryName.replace('.', '/') + ".class");
+  }
+
+  boolean isKotlin(Class<?> type) {
+    return named(type.getName()).isPresent();
+  }
+
+  /** The class as it was written. The jar must carry it. */
+  ClassModel classModelOf(Class<?> type) {
+    return ClassFile.of().parse(classFileOf(type.getName()));
+  }
+
+  /** The names of the parameters of Kotlin's primary constructor, or null if there is none. */
+  List<String> primaryParametersOf(Class<?> type) {
+    return named(type.getName()).stream()
+        .flatMap(each -> each.getConstructors().stream())
+        .filter(each -> !Attributes.isSecondary(each))
+        .map(
+            primary ->
+                primary.getValueParameters().stream().map(KmValueParameter::getName).toList())
+        .findAny()
+        .orElse(null);
   }
 
   boolean is(Class<?> type, ClassKind kind) {
@@ -92,12 +115,7 @@ public final class KotlinClasses {
 
   /** As it was written, since the compiler may have put a stand-in in its place. */
   private String superclassNameOf(Class<?> type) {
-    return ClassFile.of()
-        .parse(classFileOf(type.getName()))
-        .superclass()
-        .orElseThrow()
-        .asInternalName()
-        .replace('/', '.');
+    return classModelOf(type).superclass().orElseThrow().asInternalName().replace('/', '.');
   }
 
   /** The type of a value class's one property. */

@@ -46,7 +46,7 @@ public record LargeInitialValues(List<Added> fields) {
       bytes += field.bytes * values.stream().filter(value -> value.getClass() == type).count();
       if (bytes > room) {
         return Optional.of(
-            "%s is new, and its initial value would add %d bytes to %s/%s. Make the code fill the field where it finds it null, and deploy with --leave-empty %1$s."
+            "%s is new, and its initial value would add %d bytes to %s/%s. Give it no initialiser, and have the code fill it where it finds it null."
                 .formatted(field.name, bytes, typeName, key));
       }
     }

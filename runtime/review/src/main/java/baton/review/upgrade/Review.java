@@ -17,6 +17,9 @@ public record Review(
     byte[] code,
     SearchPlan search,
     List<String> warnings) {
+  public static final String STILL_MIGRATING =
+      "Some objects still await the last deploy's migration. The leader is storing them anew, so try again later.";
+
   public Review(List<String> changes, List<String> obstacles, byte[] code, SearchPlan search) {
     this(changes, obstacles, code, search, List.of());
   }

@@ -1,5 +1,6 @@
 package baton.review.upgrade;
 
+import baton.abi.codec.SupersededForm;
 import baton.abi.run.CompiledProgram;
 import baton.abi.run.Sandbox;
 import baton.steps.program.Program;
@@ -29,8 +30,17 @@ public final class StoredFormCheck implements Program.StateCheck {
 
   @Override
   public Optional<String> obstacleIn(String typeName, String key, byte[] state) {
+    try {
+      return firstObstacleIn(typeName, key, state);
+    } catch (SupersededForm _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<String> firstObstacleIn(String typeName, String key, byte[] state) {
     return large
         .obstacleIn(was, typeName, key, state)
+        .or(() -> MigrationTrial.obstacleIn(now, typeName, key, state))
         .or(() -> keys.obstacleIn(typeName, key, state))
         .or(() -> caches.obstacleIn(was, now, typeName, key, state))
         .or(() -> identities.obstacleIn(now, typeName, key, state));

@@ -14,6 +14,7 @@ import baton.abi.LoweredLambda;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.abi.codec.TypeDictionary;
 import baton.review.upgrade.CodeGraph.Ref;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenMembers;
@@ -60,25 +61,39 @@ public final class Upgrade {
   private final DroppedValues dropped;
 
   private final IdentityChanges identities;
+  private final Map<Class<?>, ClassMigration> migrations = new LinkedHashMap<>();
   private final Set<String> obstacles = new LinkedHashSet<>();
 
   /** Null until it is needed. */
   private GraphChanges graphChanges;
 
+  /** Only the present version is compared by Kotlin's types, and only if something was edited. */
+  private boolean checksKotlin;
+
   public Upgrade(Version old, Version next, BitSet storedKinds) {
+    this(old, next, storedKinds, new BitSet());
+  }
+
+  private Upgrade(Version old, Version next, BitSet storedKinds, BitSet replacedKinds) {
     this.old = old;
     this.next = next.codecs();
     nextVersion = next;
     this.storedKinds = storedKinds;
     mapping = new ClassMapping(old.codecs(), next.codecs());
-    stored = new StoredTypes(old.codecs(), storedKinds);
+    stored = new StoredTypes(old.codecs(), storedKinds, replacedKinds);
     codeChanges = new CodeChanges(mapping, old.code(), next.code());
     kotlin = new KotlinChanges(mapping, old.kotlin(), next.kotlin());
     successors = codeChanges.successorsOfValues(stored);
     values = new SubtypeIndex(successors.keySet());
     indexes = new IndexChanges(old, next, mapping, stored);
-    dropped = new DroppedValues(old, mapping, stored, indexes);
-
+    for (Class<?> type : stored.classes()) {
+      if (stored.hasInstances(type)
+          && mapping.successor(type) != null
+          && !StoredWaits.isOfWaitingCode(type)) {
+        migrations.put(type, new ClassMigration(type, kotlin));
+      }
+    }
+    dropped = new DroppedValues(old, mapping, stored, indexes, this::keptNamesOf);
     identities = new IdentityChanges(old.codecs(), next.codecs());
   }
 
@@ -89,7 +104,12 @@ public final class Upgrade {
    */
   public static List<String> obstaclesFromEarlier(
       Version earlier, Version next, LastDeploy deploy) {
-    Upgrade upgrade = new Upgrade(earlier, next, next.history().storedUpTo(earlier.history()));
+    Upgrade upgrade =
+        new Upgrade(
+            earlier,
+            next,
+            next.history().storedUpTo(earlier.history()),
+            next.codecs().dictionary().replacedNumbers());
     upgrade.checkLayouts();
     // What uses stored values as the running code does is no obstacle, since a refusal helps
     // nobody.
@@ -97,6 +117,30 @@ public final class Upgrade {
       upgrade.checkUses(deploy.keptComparisons());
     }
     return List.copyOf(upgrade.obstacles);
+  }
+
+  /** Null unless the next version migrates the stored objects of that class. */
+  private ClassMigration migrationOf(Class<?> type) {
+    return migrations.get(type) instanceof ClassMigration change && change.exists() ? change : null;
+  }
+
+  private Set<String> keptNamesOf(Class<?> type) {
+    return migrationOf(type) instanceof ClassMigration change
+        ? change.keptAs.keySet()
+        : StoredClasses.fieldsByAnyName(mapping.successor(type)).keySet();
+  }
+
+  /**
+   * That dictionary, in which the next version's migrations replace the layouts of their classes.
+   */
+  public TypeDictionary withMigrations(TypeDictionary dictionary) {
+    TypeDictionary replaced = dictionary.withMigrationsFinished();
+    for (ClassMigration change : migrations.values()) {
+      if (change.exists()) {
+        replaced = old.codecs().withMigration(replaced, change.type, change.keptAs);
+      }
+    }
+    return replaced;
   }
 
   /** Checks the next version against the one that it replaces. */
@@ -110,11 +154,15 @@ public final class Upgrade {
         stored.classes().stream().filter(type -> !StoredWaits.isOfWaitingCode(type)).toList();
     classes.forEach(this::checkClass);
     classes.forEach(this::checkBoxing);
-
-    if (!codeChanges.isSameBuild()) {
+    checksKotlin = !codeChanges.isSameBuild();
+    if (checksKotlin) {
       classes.stream()
           .filter(type -> stored.hasInstances(type) && successors.containsKey(type))
-          .forEach(type -> obstacles.addAll(kotlin.obstacles(type, consent)));
+          .forEach(type -> obstacles.addAll(kotlin.obstacles(type)));
+    }
+    migrations.values().forEach(change -> obstacles.addAll(change.obstacles()));
+    if (!stored.classes().isEmpty()) {
+      obstacles.addAll(new EnumChanges(mapping).obstacles());
     }
     stored.classes().stream()
         .filter(StoredWaits::isWait)
@@ -130,37 +178,11 @@ public final class Upgrade {
   public List<String> remarks() {
     return Stream.of(
             new ConstantChanges(mapping, codeChanges, kotlin, stored).removedEnumFields().stream(),
-            stored.classes().stream()
-                .filter(type -> type.isEnum() && !newOrdinals(type).equals(oldOrdinals(type)))
-                .map(this::describeNewOrdinals),
+            new EnumChanges(mapping).sentences().stream(),
             identities.sentences(stored).stream(),
             indexes.sentences().stream())
         .flatMap(sentences -> sentences)
         .toList();
-  }
-
-  private String describeNewOrdinals(Class<?> type) {
-    return !newOrdinals(type).equals(newOrdinals(type).stream().sorted().toList())
-        ? "Reorders the constants of %s, in each stored EnumSet and EnumMap too."
-            .formatted(nameOf(type))
-        : "Changes the ordinals of the constants of %s.".formatted(nameOf(type));
-  }
-
-  /** Of the constants that stay. */
-  private List<Integer> oldOrdinals(Class<?> type) {
-    return stayingConstants(type).map(Enum::ordinal).toList();
-  }
-
-  private List<Integer> newOrdinals(Class<?> type) {
-    return stayingConstants(type)
-        .map(was -> ((Enum<?>) next.constantNamed(ConstantChanges.nameOf(was))).ordinal())
-        .toList();
-  }
-
-  private Stream<Enum<?>> stayingConstants(Class<?> type) {
-    return Stream.of(type.getEnumConstants())
-        .<Enum<?>>map(constant -> (Enum<?>) constant)
-        .filter(was -> next.constantNamed(ConstantChanges.nameOf(was)) instanceof Enum);
   }
 
   /** The changes to hash codes that have escaped. They are not among the {@link #obstacles}. */
@@ -248,8 +270,18 @@ public final class Upgrade {
     List<Ref> changed = graphChanges().changedCallbacks(ReachedClasses.of(old, stored));
     Set<String> orders = escapedOrders(changed, consent);
     List<Ref> lost = new EndedCaches(old.codecs(), next).lostFields();
+    List<Ref> migrated =
+        migrations.values().stream()
+            .filter(ClassMigration::exists)
+            .map(change -> new Ref(CodeGraph.Kind.CODE, change.type.getName()))
+            .toList();
     List<Ref> searched =
-        Stream.of(changed, lost, identities.searchedClasses(stored), large.searchedClasses())
+        Stream.of(
+                changed,
+                lost,
+                identities.searchedClasses(stored),
+                large.searchedClasses(),
+                migrated)
             .flatMap(List::stream)
             .toList();
     return new SearchPlan(names, searched, orders);
@@ -322,9 +354,10 @@ public final class Upgrade {
               if (field.getType().isPrimitive()
                   && newFields.get(name) instanceof Field now
                   && !now.getType().isPrimitive()
-                  && stored.mayBeNarrower(field, type)) {
+                  && stored.mayBeNarrower(field, type)
+                  && keptNamesOf(type).contains(name)) {
                 obstacles.add(
-                    "%s.%s may still be stored as a narrower type than %s, and would be boxed as that. Give the new field another name, and fill it from the old one."
+                    "%s.%s may still be stored as a narrower type than %s, and would be boxed as that. Give the new field another name, and fill it from the old one in a migration."
                         .formatted(nameOf(type), name, field.getType()));
               }
             });
@@ -494,15 +527,35 @@ public final class Upgrade {
                   StoredWaits.isWait(type)
                       ? StoredWaits.describe(type, name)
                       : nameOf(type) + "." + name;
-              if (redeclared(field, successor) instanceof Field same && !same.equals(newField)) {
+              ClassMigration change = migrationOf(type);
+              if (change != null
+                  && change.takes(name)
+                  && mapping.fits(DeclaredType.of(field, type), change.typeTaking(name))) {
+                checkContents(DeclaredType.of(field, type), change.typeTaking(name), holder);
+              }
+              if (change != null
+                  && !change.keptAs.containsKey(name)
+                  && !HiddenMembers.isField(name)) {
+                return; // DeployChanges sees to it that its values are taken, or dropped.
+              } else if (redeclared(field, successor) instanceof Field same
+                  && !same.equals(newField)) {
                 obstacles.add(
                     "%s is stored under a name that depends on which fields hide which, and that has changed. Give a new field a name of its own, or rename this one with @Renamed(\"%s\")."
                         .formatted(holder, name));
               } else if (newField != null) {
-                checkOldNames(type, name, field, newFields);
+                if (change == null) {
+                  checkOldNames(type, name, field, newFields);
+                }
                 checkConstant(field, newField, holder);
                 checkType(
                     DeclaredType.of(field, type), DeclaredType.of(newField, successor), holder);
+                if (migrations.get(type) instanceof ClassMigration each
+                    && !each.keptAs.containsKey(name)
+                    && mapping.fits(
+                        DeclaredType.of(field, type), DeclaredType.of(newField, successor))
+                    && checksKotlin) {
+                  obstacles.add(kotlin.describeMisfit(holder, field, newField));
+                }
               }
             });
     if (StoredClasses.standInBeneath(type) instanceof Class<?> base) {
@@ -574,7 +627,7 @@ public final class Upgrade {
   }
 
   static String describeMisfit(String holder, Object was, Object now) {
-    return "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
+    return "The type of %s was %s and is now %s. Keep it, or carry its values over in a migration."
         .formatted(holder, was, now);
   }
 

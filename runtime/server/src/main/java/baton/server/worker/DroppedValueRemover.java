@@ -10,6 +10,7 @@ import baton.engine.state.StateKey;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.archive.RetainedSnapshots;
+import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.nio.charset.StandardCharsets;
@@ -25,10 +26,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 
 /**
- * Has each entity stored anew whose bytes still hold the value of a dropped field. Bases and
- * compaction only copy bytes, so a purge would keep those values otherwise. A deploy ends with a
- * snapshot, and what is written after it has none, so the latest snapshot shows them all. A run at
- * a dropped wait counts as such an entity, and storing it anew sets its timer.
+ * Has each entity stored anew whose bytes still hold the value of a dropped field, or an object
+ * that awaits its migration. Bases and compaction only copy bytes, so a purge would keep those
+ * values otherwise. A deploy ends with a snapshot, and what is written after it has none, so the
+ * latest snapshot shows them all. A run at a dropped wait counts as such an entity, and storing it
+ * anew sets its timer.
  */
 final class DroppedValueRemover {
   private static final int MAX_AT_ONCE = 256;
@@ -42,6 +44,9 @@ final class DroppedValueRemover {
 
   private BlobRef noSenderFor;
 
+  /** An entity that the last pass could not read, or null. */
+  private String unreadable;
+
   DroppedValueRemover(EngineThread engine, LogReader reader) {
     this.engine = engine;
     this.reader = reader;
@@ -49,13 +54,22 @@ final class DroppedValueRemover {
 
   /** Throws, and names the entity, if one cannot be stored anew. */
   synchronized void removeAll() {
+    removeFromReadable();
+    if (unreadable != null) {
+      throw new IllegalStateException(unreadable + UnreadableState.PROBLEM);
+    }
+  }
+
+  /** The same, but it passes over the entities that cannot be read, which no rewrite could help. */
+  synchronized void removeFromReadable() {
     LogHead head = reader.head();
     if (head.code().blobRef().equals(doneFor)) {
       return;
     }
+    unreadable = null;
     Program program = reader.program(head.code());
     program.newDroppedValueTest().ifPresent(test -> rewriteAll(head, test));
-    doneFor = head.code().blobRef();
+    doneFor = unreadable == null ? head.code().blobRef() : null;
   }
 
   /**
@@ -92,14 +106,23 @@ final class DroppedValueRemover {
     return senders.stream().findFirst();
   }
 
+  /**
+   * A form that cannot be read is usually an early one, which was mended so that a migration would
+   * pass. So its entity is tried too.
+   */
   private void rewriteAll(LogHead head, Program.StateTest holdsDroppedValues) {
     List<InternalCall> waiting = new ArrayList<>();
     forEachWrite(
         head,
         (name, change) -> {
-          if (!change.isDeletion()
-              && holdsDroppedValues.test(name.typeName(), name.key(), change.value())) {
-            waiting.add(new InternalCall.Rewrite(name.typeName(), name.key()));
+          InternalCall call = new InternalCall.Rewrite(name.typeName(), name.key());
+          try {
+            if (!change.isDeletion()
+                && holdsDroppedValues.test(name.typeName(), name.key(), change.value())) {
+              waiting.add(call);
+            }
+          } catch (UnreadableState _) {
+            waiting.add(call);
           }
           if (waiting.size() == MAX_AT_ONCE) {
             runAll(waiting);
@@ -151,12 +174,15 @@ final class DroppedValueRemover {
   }
 
   /** A gap means that the entity has been deleted. */
-  private static void requireDone(InternalCall call, SubmissionReply reply) {
-    if (reply.status() != SubmissionReply.Status.COMMITTED && !reply.isGap()) {
+  private void requireDone(InternalCall call, SubmissionReply reply) {
+    String body = new String(reply.body(), StandardCharsets.UTF_8);
+    if (reply.status() == SubmissionReply.Status.ABORTED
+        && body.contains(UnreadableState.PROBLEM)) {
+      unreadable = call.entity();
+    } else if (reply.status() != SubmissionReply.Status.COMMITTED && !reply.isGap()) {
       throw new IllegalStateException(
           "%s still holds the value of a dropped field, and could not be stored anew: %s %s"
-              .formatted(
-                  call.entity(), reply.status(), new String(reply.body(), StandardCharsets.UTF_8)));
+              .formatted(call.entity(), reply.status(), body));
     }
   }
 }

@@ -30,6 +30,11 @@ final class LoadedPrograms implements ProgramLoader {
   }
 
   @Override
+  public boolean isMigrating(byte[] deployedCode, BitSet storedKinds) {
+    return Compatibility.isMigrating(new JarLoader(deployedCode), storedKinds);
+  }
+
+  @Override
   public Set<String> waitsDroppedFor(byte[] deployedCode) {
     return LastDeploy.fromBytes(new JarLoader(deployedCode).entry(LastDeploy.RESOURCE))
         .droppedWaits();

@@ -53,8 +53,10 @@ final class PurgeSchedule implements Runnable {
   private final long startNanos = System.nanoTime();
   private boolean isLogUpgraded;
 
-  /** The version for which the runs at dropped waits were last looked for. */
+  /** The last version that needs no more sweeping. */
   private Program sweptFor;
+
+  private long nextSweepNanos = System.nanoTime();
 
   private long nextHorizonNanos = System.nanoTime() + HORIZON_PERIOD.toNanos();
   private long nextRenewalNanos = System.nanoTime();
@@ -114,10 +116,8 @@ final class PurgeSchedule implements Runnable {
     if (isLeader
         && codeVersions.program() instanceof Program program
         && program != sweptFor
-        && program.hasDroppedWaits()) {
-      // A sweep that fails is left to the periodic purge, since each try reads all of the state.
-      sweptFor = program;
-      purger.endDroppedRuns();
+        && System.nanoTime() - nextSweepNanos >= 0) {
+      sweep(program);
     }
     if (isLeader && System.nanoTime() - nextHorizonNanos >= 0) {
       nextHorizonNanos = System.nanoTime() + HORIZON_PERIOD.toNanos();
@@ -136,6 +136,19 @@ final class PurgeSchedule implements Runnable {
         && System.nanoTime() - nextStoreTryNanos >= 0) {
       nextStoreTryNanos = System.nanoTime() + period.toNanos();
       purger.purgeStore();
+    }
+  }
+
+  /**
+   * Each try reads all of the state, so one that fails is followed by a pause as long as itself.
+   */
+  private void sweep(Program program) throws InterruptedException {
+    long began = System.nanoTime();
+    try {
+      purger.sweepFor(program);
+      sweptFor = program;
+    } finally {
+      nextSweepNanos = sweptFor == program ? began : 2 * System.nanoTime() - began;
     }
   }
 

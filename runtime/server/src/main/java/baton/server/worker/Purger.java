@@ -10,6 +10,7 @@ import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
+import baton.steps.program.Program;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -110,10 +111,17 @@ final class Purger {
   }
 
   /**
-   * Has the runs at dropped waits woken, so that their {@code keepFor()} need not await a purge.
+   * Stores anew what a deploy has left for that: objects that await a migration, and runs at
+   * dropped waits. The next snapshot records the end, so that no later leader does it again. That
+   * must not be one that lacks any of the rewrites, since a restore could go back to it.
    */
-  void endDroppedRuns() {
-    droppedValues.removeAll();
+  void sweepFor(Program running) throws InterruptedException {
+    if (running.awaitsSweep(reader.head().snapshot().storedKinds().toBitSet())) {
+      droppedValues.removeFromReadable();
+      var _ = snapshotOfNow();
+      running.noteSwept();
+      var _ = snapshotOfNow();
+    }
   }
 
   /**

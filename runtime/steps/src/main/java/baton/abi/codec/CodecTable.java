@@ -7,6 +7,7 @@ import baton.abi.LoweredLambda;
 import baton.abi.codec.TypeDescription.Sort;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.release.CompilerRelease;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -56,6 +58,8 @@ public final class CodecTable {
   private final TypeCodec[] byStoredTag;
 
   private int build;
+
+  private volatile boolean isSwept;
 
   /** Has only the built-in codecs. */
   public CodecTable() {
@@ -208,7 +212,7 @@ public final class CodecTable {
       case CONSTANT -> codec.readHead(null) instanceof Enum ? 2 : 4;
       case STATE -> 3;
       case THROWABLE, CLASS -> 4;
-      case HASH_CODE, VALUE_RECORD_MARK -> 5;
+      case HASH_CODE, VALUE_RECORD_MARK, SWEEP -> 5;
     };
   }
 
@@ -339,7 +343,40 @@ public final class CodecTable {
           .filter(Objects::nonNull)
           .forEach(codec -> numbers.set(codec.storedTag - Tags.FIRST_OWN));
     }
+    if (isSwept) {
+      dictionary.sweepNumber().ifPresent(numbers::set);
+    }
     return numbers;
+  }
+
+  /** Says that a committed snapshot has all that the sweep for this version has stored anew. */
+  public void noteSwept() {
+    isSwept = true;
+  }
+
+  /**
+   * That dictionary, with every layout of one of this version's classes replaced by a migration.
+   *
+   * @param keptAs for each of the class's fields that goes on as it is, the name of the new one
+   */
+  public TypeDictionary withMigration(
+      TypeDictionary next, Class<?> type, SortedMap<String, String> keptAs) {
+    Map<Field, String> presentNames = new HashMap<>();
+    StoredClasses.fieldsOf(type).forEach((name, field) -> presentNames.put(field, name));
+    Map<String, String> names = new HashMap<>();
+    StoredClasses.fieldsByAnyName(type)
+        .forEach(
+            (name, field) -> names.put(retired.storedName(type, name), presentNames.get(field)));
+    TypeDictionary replaced = next;
+    for (int number = 0; number < dictionary.size(); number++) {
+      if (byStoredTag[Tags.FIRST_OWN + number] instanceof ClassCodec layout
+          && layout.type == type
+          && dictionary.entries().get(number).replacement() == null
+          && dictionary.entries().get(number).description().sort() != Sort.VALUE_RECORD_MARK) {
+        replaced = replaced.withReplacement(number, names, keptAs);
+      }
+    }
+    return replaced;
   }
 
   /** The constants by the names that they are stored under. */
@@ -460,14 +497,14 @@ public final class CodecTable {
         byName.get(new TypeDescription(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new MigratingCodec.Gone(stored.name());
     return switch (stored.sort()) {
-      case HASH_CODE -> null;
+      case HASH_CODE, SWEEP -> null;
       case CLASS, VALUE_RECORD_MARK ->
           current != null ? current : SimpleCodec.constant(Object.class);
       case CONSTANT -> current != null ? current : new SimpleCodec<>(null, in -> lose(in, gone));
       case REFERENCE ->
           current != null ? current : new SimpleCodec<>(null, in -> skipKey(in, gone));
       default ->
-          current != null && stored.equals(current.description)
+          current != null && stored.equals(current.description) && entry.replacement() == null
               ? current
               : migrating(entry, storedTag, (ClassCodec) current);
     };
@@ -475,7 +512,10 @@ public final class CodecTable {
 
   /** A migrated object must behave as it will once it has been stored and read again. */
   private TypeCodec migrating(TypeDictionary.Entry entry, int storedTag, ClassCodec current) {
-    TypeCodec codec = new MigratingCodec(entry, current, retired);
+    TypeCodec codec =
+        entry.replacement() == null
+            ? new MigratingCodec(entry, current, retired)
+            : new ReplacedCodec(entry, current);
     codec.storedTag = storedTag;
     if (current != null && compiler.isAtLeast(CompilerRelease.V0_3_1)) {
       codec.isMarked = current.isMarked;

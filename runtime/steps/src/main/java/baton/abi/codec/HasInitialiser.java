@@ -10,8 +10,8 @@ import java.lang.annotation.Target;
 @Target(ElementType.FIELD)
 public @interface HasInitialiser {
   /**
-   * A static method of the field's class that returns the initial value. Empty if the initialiser
-   * needs a parameter, the object, an entity or the request.
+   * A static method of the field's class that returns the initial value. Empty if the field is
+   * {@link Constructed}.
    */
   String method() default "";
 }

@@ -80,7 +80,7 @@ final class MigratingCodec extends ClassCodec {
         .anyMatch(member -> field.equals(fields.get(member.name())) && member.type() != type);
   }
 
-  private static void set(Object object, Field field, Object value) {
+  static void set(Object object, Field field, Object value) {
     try {
       field.set(object, value);
     } catch (IllegalAccessException | IllegalArgumentException e) {
@@ -88,7 +88,7 @@ final class MigratingCodec extends ClassCodec {
     }
   }
 
-  private static Object read(ValueReader in, char type) {
+  static Object read(ValueReader in, char type) {
     return switch (type) {
       case 'Z' -> in.readBoolean();
       case 'B' -> (byte) in.readByte();

@@ -1,7 +1,9 @@
 package baton.abi.codec;
 
+import baton.Migration;
 import baton.Renamed;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +80,24 @@ public final class StoredClasses {
     List<String> names = new ArrayList<>(List.of(type.getName()));
     names.addAll(oldNames(type.getDeclaredAnnotation(Renamed.class)));
     return names;
+  }
+
+  /** The number of its latest migration, or 1. The compiler copies a constructor's to the class. */
+  public static int versionOf(Class<?> type) {
+    return type.getDeclaredAnnotation(Migration.class) instanceof Migration latest
+        ? latest.value()
+        : 1;
+  }
+
+  /** The method of a class that has a {@link CompiledMigration}. */
+  public static Method migrationOf(Class<?> type) {
+    Method method =
+        Arrays.stream(type.getDeclaredMethods())
+            .filter(each -> each.getName().equals(CompiledMigration.METHOD))
+            .findAny()
+            .orElseThrow();
+    method.setAccessible(true);
+    return method;
   }
 
   public static Object read(Field field, Object owner) {

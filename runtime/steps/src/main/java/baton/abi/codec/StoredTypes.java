@@ -32,11 +32,20 @@ public final class StoredTypes {
    * The numbers are those of the {@link TypeDictionary}. Any that later versions added are ignored.
    */
   public StoredTypes(CodecTable codecs, BitSet numbers) {
+    this(codecs, numbers, new BitSet());
+  }
+
+  /** The same, without the layouts that migrations of later versions have replaced. */
+  public StoredTypes(CodecTable codecs, BitSet numbers, BitSet replaced) {
     this.codecs = codecs;
     List<TypeDictionary.Entry> entries = codecs.dictionary().entries();
     for (int number = 0; number < entries.size(); number++) {
       TypeDescription description = entries.get(number).description();
       if (!numbers.get(number) && !codecs.dictionary().isInInitialValue(number)) {
+        continue;
+      } else if (replaced.get(number)
+          || entries.get(number).isSuperseded()
+          || description.sort() == Sort.SWEEP) {
         continue;
       } else if (description.sort() == Sort.HASH_CODE) {
         escapedHashes.add(description.name());
@@ -105,6 +114,7 @@ public final class StoredTypes {
     return hasInstances(type)
         && IntStream.range(layouts.get(type).nextSetBit(0), entries.size())
             .filter(number -> entries.get(number).description().sort() != Sort.HASH_CODE)
+            .filter(number -> entries.get(number).description().sort() != Sort.SWEEP)
             .mapToObj(codecs::codecNumbered)
             .anyMatch(
                 codec ->

@@ -30,7 +30,11 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
      * A class that counts as having begun as a value record, whatever its layouts before this entry
      * say. Nothing is written under it.
      */
-    VALUE_RECORD_MARK;
+    VALUE_RECORD_MARK,
+    /**
+     * A sweep of the state. Nothing is written under it, and it counts as stored once it has ended.
+     */
+    SWEEP;
 
     boolean isStoredAsCopies() {
       return this == FREE_RECORD || this == SEPARATE_RECORD;

@@ -1,13 +1,19 @@
 package baton.abi.codec;
 
+import baton.abi.codec.TypeDescription.Member;
 import baton.abi.codec.TypeDescription.Sort;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -31,7 +37,25 @@ public final class TypeDictionary {
    */
   record InitialValue(String field, byte[] storedForm) {}
 
-  record Entry(TypeDescription description, List<InitialValue> initialValues) {}
+  /**
+   * Says that a migration replaces the objects of a layout. The layout's fields then have the names
+   * of the version before the migration, and no name if that had dropped them.
+   *
+   * @param keptAs for each old field that goes on as it is, the name of the new one
+   * @param isFinished whether a sweep has left no such object, so that the migration may be gone
+   */
+  record Replacement(SortedMap<String, String> keptAs, boolean isFinished) {}
+
+  /** The replacement is null unless there is one. */
+  record Entry(
+      TypeDescription description, List<InitialValue> initialValues, Replacement replacement) {
+    boolean isSuperseded() {
+      return replacement != null && replacement.isFinished;
+    }
+  }
+
+  /** Precedes an entry that has a replacement. It is the ordinal of no sort. */
+  private static final int REPLACED = 0x7F;
 
   private final List<Entry> entries;
 
@@ -56,13 +80,16 @@ public final class TypeDictionary {
     return inInitialValues.get(number);
   }
 
-  /** Appends those that it does not have yet. */
+  /** Appends those that it does not have yet. A replaced layout is never written again. */
   TypeDictionary with(List<TypeDescription> descriptions) {
-    Set<TypeDescription> known = new HashSet<>(entries.stream().map(Entry::description).toList());
+    Set<TypeDescription> known = new HashSet<>();
+    entries.stream()
+        .filter(entry -> entry.replacement == null)
+        .forEach(entry -> known.add(entry.description));
     List<Entry> all = new ArrayList<>(entries);
     for (TypeDescription description : descriptions) {
       if (known.add(description)) {
-        all.add(new Entry(description, List.of()));
+        all.add(new Entry(description, List.of(), null));
       }
     }
     return new TypeDictionary(all, inInitialValues);
@@ -91,9 +118,85 @@ public final class TypeDictionary {
   TypeDictionary withDescriptions(UnaryOperator<TypeDescription> change) {
     return new TypeDictionary(
         entries.stream()
-            .map(entry -> new Entry(change.apply(entry.description), entry.initialValues))
+            .map(
+                entry ->
+                    new Entry(
+                        change.apply(entry.description), entry.initialValues, entry.replacement))
             .toList(),
         inInitialValues);
+  }
+
+  /**
+   * Has a migration replace the objects of one layout.
+   *
+   * @param names of its fields in the version before the migration, by their stored names
+   */
+  TypeDictionary withReplacement(
+      int number, Map<String, String> names, SortedMap<String, String> keptAs) {
+    List<Entry> all = new ArrayList<>(entries);
+    TypeDescription was = all.get(number).description;
+    List<Member> members =
+        was.members().stream()
+            .map(member -> new Member(member.type(), names.getOrDefault(member.name(), "")))
+            .toList();
+    List<InitialValue> values =
+        all.get(number).initialValues.stream()
+            .map(value -> new InitialValue(names.getOrDefault(value.field, ""), value.storedForm))
+            .toList();
+    all.set(
+        number,
+        new Entry(
+            new TypeDescription(was.sort(), was.name(), was.baseTag(), members),
+            values,
+            new Replacement(keptAs, false)));
+    return new TypeDictionary(all, inInitialValues);
+  }
+
+  /** For the next version. The sweep must have ended. */
+  public TypeDictionary withMigrationsFinished() {
+    Replacement finished = new Replacement(Collections.emptySortedMap(), true);
+    return new TypeDictionary(
+        entries.stream()
+            .map(
+                entry ->
+                    entry.replacement == null
+                        ? entry
+                        : new Entry(entry.description, List.of(), finished))
+            .toList(),
+        inInitialValues);
+  }
+
+  /** The numbers of the layouts that migrations replace, or have replaced. */
+  public BitSet replacedNumbers() {
+    BitSet numbers = new BitSet();
+    IntStream.range(0, size())
+        .filter(number -> entries.get(number).replacement != null)
+        .forEach(numbers::set);
+    return numbers;
+  }
+
+  /** Whether the deploy of this version has brought a migration. */
+  public boolean hasMigrations() {
+    return entries.stream().anyMatch(entry -> entry.replacement != null && !entry.isSuperseded());
+  }
+
+  /** Has the leader sweep the state once, after the deploy of this version. */
+  public TypeDictionary withSweep() {
+    return with(List.of(new TypeDescription(Sort.SWEEP, Integer.toString(size()))));
+  }
+
+  /**
+   * The number that counts as stored once the latest sweep has ended. Empty if none was asked for.
+   */
+  public OptionalInt sweepNumber() {
+    return IntStream.range(0, size())
+        .filter(number -> entries.get(number).description.sort() == Sort.SWEEP)
+        .max();
+  }
+
+  /** Whether the latest sweep has yet to end, in a cluster that has stored those kinds. */
+  public boolean awaitsSweep(BitSet storedKinds) {
+    return sweepNumber().stream().anyMatch(number -> !storedKinds.get(number));
   }
 
   /** How many layouts are read as that class. */
@@ -124,7 +227,7 @@ public final class TypeDictionary {
       Stream<InitialValue> values =
           Stream.concat(
               entry.initialValues.stream(), Stream.of(new InitialValue(field, storedForm)));
-      all.set(number, new Entry(entry.description, values.toList()));
+      all.set(number, new Entry(entry.description, values.toList(), entry.replacement));
     }
     BitSet used = (BitSet) inInitialValues.clone();
     used.or(numbersUsed);
@@ -134,6 +237,10 @@ public final class TypeDictionary {
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeBytes(inInitialValues.toByteArray());
     for (Entry entry : entries) {
+      if (entry.replacement instanceof Replacement(var keptAs, boolean isFinished)) {
+        out.writeByte(REPLACED).writeBoolean(isFinished).writeUnsigned(keptAs.size());
+        keptAs.forEach((was, now) -> out.writeString(was).writeString(now));
+      }
       entry.description.write(out);
       out.writeUnsigned(entry.initialValues.size());
       entry.initialValues.forEach(
@@ -151,13 +258,23 @@ public final class TypeDictionary {
     BitSet inInitialValues = BitSet.valueOf(in.readBytes());
     List<Entry> entries = new ArrayList<>();
     while (in.hasMore()) {
+      Replacement replacement = in.skipIf(REPLACED) ? readReplacement(in) : null;
       TypeDescription description = TypeDescription.read(in);
       List<InitialValue> values = new ArrayList<>();
       for (long left = in.readUnsigned(); left > 0; left--) {
         values.add(new InitialValue(in.readString(), in.readBytes()));
       }
-      entries.add(new Entry(description, values));
+      entries.add(new Entry(description, values, replacement));
     }
     return new TypeDictionary(entries, inInitialValues);
+  }
+
+  private static Replacement readReplacement(ByteReader in) {
+    boolean isFinished = in.readBoolean();
+    SortedMap<String, String> keptAs = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      keptAs.put(in.readString(), in.readString());
+    }
+    return new Replacement(keptAs, isFinished);
   }
 }

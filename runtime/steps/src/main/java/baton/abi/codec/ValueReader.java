@@ -17,7 +17,8 @@ import java.util.function.LongPredicate;
 public final class ValueReader {
   private static final int SEEN_CAPACITY = 256;
 
-  private record Waiting(TypeCodec codec, Object value, long mark, boolean isInDroppedField) {}
+  private record Waiting(
+      TypeCodec codec, Object value, long mark, boolean isInDroppedField, OldObjects.Node node) {}
 
   final CodecTable codecs;
   final EntityStubs stubs;
@@ -59,6 +60,9 @@ public final class ValueReader {
 
   /** Null unless a deploy is searching the state. */
   private KindCensus census;
+
+  /** Null unless the state is being read for its migrations. */
+  private OldObjects old;
 
   private Runnable beforeGrowing = () -> {};
   private Runnable afterGrowing = () -> {};
@@ -113,9 +117,39 @@ public final class ValueReader {
     return this;
   }
 
-  /** Gives a stub the state that is in the entity's stored form. */
+  /**
+   * Gives a stub the state that is in the entity's stored form.
+   *
+   * @throws MigrationDue if only {@link #readOldState} can read it
+   */
   public void readState(Entity stub, byte[] state) {
-    begin(new ByteReader(state), MarkWord.IN_STATE);
+    old = null;
+    readState(stub, state, MarkWord.IN_STATE);
+  }
+
+  /**
+   * The same, but it leaves blank what awaits a migration. Objects get that mark unless they are
+   * frozen.
+   */
+  public OldObjects readOldState(Entity stub, byte[] state, long mark) {
+    old = new OldObjects();
+    readState(stub, state, mark);
+    return old;
+  }
+
+  OldObjects oldObjects() {
+    if (old == null) {
+      throw new MigrationDue();
+    }
+    return old;
+  }
+
+  long frozenOwner() {
+    return frozenOwner;
+  }
+
+  private void readState(Entity stub, byte[] state, long mark) {
+    begin(new ByteReader(state), mark);
     stored = true;
     migrated = false;
     hasDropped = false;
@@ -129,8 +163,11 @@ public final class ValueReader {
     }
     readBody(layout, stub, newMark);
     CompiledEntity entity = (CompiledEntity) stub;
-    entity.batonMark(MarkWord.IN_STATE);
+    entity.batonMark(mark);
     entity.batonSizeBound = bytes.readUnsigned();
+    if (old != null) {
+      old.sizeBytes = entity.batonSizeBound;
+    }
     heapBytes += Sizes.onTheHeap(entity.batonSizeBound, valueCount);
     // Another version's fields may add up to more than the stored size says.
     if (migrated) {
@@ -166,9 +203,9 @@ public final class ValueReader {
 
   /** Reads a value that was written apart from the state that is being read. */
   Object readInitialValue(String field, byte[] storedForm) {
-    ValueReader apart =
-        new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
+    ValueReader apart = new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), newMark);
     apart.stored = true;
+    apart.old = old;
     apart.frozenField = frozenOwner == 0 ? 0 : MarkWord.name(frozenOwner, Constants.nameOf(field));
     apart.census = census == null ? null : census.forPart();
     beforeGrowing.run();
@@ -198,8 +235,23 @@ public final class ValueReader {
     hasDropped = true;
     boolean wasInDroppedField = isInDroppedField();
     setInDroppedField(true);
+    OldObjects.Node holder = currentNode();
+    if (old != null) {
+      old.enterDropped();
+    }
     reading.run();
+    setCurrentNode(holder);
     setInDroppedField(wasInDroppedField);
+  }
+
+  private OldObjects.Node currentNode() {
+    return old == null ? null : old.current;
+  }
+
+  private void setCurrentNode(OldObjects.Node node) {
+    if (old != null) {
+      old.current = node;
+    }
   }
 
   private boolean isInDroppedField() {
@@ -327,6 +379,9 @@ public final class ValueReader {
     } else if (census != null) {
       census.metAgain(number);
     }
+    if (old != null) {
+      old.metAgain(value);
+    }
     return value;
   }
 
@@ -376,11 +431,18 @@ public final class ValueReader {
         census.numbered(number);
       }
     }
+    OldObjects.Node holder = currentNode();
+    if (old != null) {
+      old.enter();
+    }
     depth++;
     Object value = codec.readHead(this);
     depth--;
     if (hasIdentity) {
       seen[number] = value;
+      if (old != null) {
+        old.made(value);
+      }
     } else if (codec.mayLackIdentity) {
       noteLostIdentity(value);
     }
@@ -392,12 +454,13 @@ public final class ValueReader {
     }
     boolean hasBody = codec.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {
-      waiting.add(new Waiting(codec, value, mark, isInDroppedField()));
+      waiting.add(new Waiting(codec, value, mark, isInDroppedField(), currentNode()));
     } else if (hasBody) {
       readBody(codec, value, mark);
     } else if (depth == 0) {
       readWaiting();
     }
+    setCurrentNode(holder);
     return value;
   }
 
@@ -429,6 +492,7 @@ public final class ValueReader {
     depth++;
     for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
       setInDroppedField(next.isInDroppedField);
+      setCurrentNode(next.node);
       fill(next.codec, next.value, next.mark);
     }
     depth--;

@@ -10,6 +10,7 @@ import baton.abi.codec.CodecTable;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.FunctionCaptures;
 import baton.abi.codec.RetiredFields;
+import baton.abi.codec.SupersededForm;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
@@ -22,6 +23,7 @@ import baton.abi.values.Context;
 import baton.steps.Host;
 import baton.steps.Limits;
 import baton.steps.Runner;
+import baton.steps.UnreadableState;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.HiddenMembers;
@@ -246,13 +248,17 @@ public final class CompiledProgram implements Program {
 
   @Override
   public Optional<StateTest> newDroppedValueTest() {
-    if (codecs.retired().counts().isEmpty() && !hasDroppedWaits()) {
+    if (codecs.retired().counts().isEmpty()
+        && !hasDroppedWaits()
+        && !codecs.dictionary().hasMigrations()) {
       return Optional.empty();
     }
     StepRunner reader = new StepRunner(this, null);
     Map<String, EntityType> types = typesByName();
     return Optional.of(
-        (typeName, key, state) -> reader.holdsDroppedValues(types.get(typeName), key, state));
+        (typeName, key, state) ->
+            unlessSuperseded(
+                () -> reader.holdsDroppedValues(types.get(typeName), key, state), false));
   }
 
   @Override
@@ -273,7 +279,8 @@ public final class CompiledProgram implements Program {
     return (typeName, key, state) ->
         !dropped.isEmpty()
             && types.get(typeName).hasPending()
-            && reader.sendsAnyOf(dropped, types.get(typeName), key, state);
+            && unlessSuperseded(
+                () -> reader.sendsAnyOf(dropped, types.get(typeName), key, state), false);
   }
 
   @Override
@@ -287,7 +294,33 @@ public final class CompiledProgram implements Program {
   public KindReader newLiveKindReader() {
     StepRunner reader = new StepRunner(this, null);
     Map<String, EntityType> types = typesByName();
-    return (typeName, key, state) -> reader.liveKindsIn(types.get(typeName), key, state);
+    return (typeName, key, state) ->
+        unlessSuperseded(() -> reader.liveKindsIn(types.get(typeName), key, state), new BitSet());
+  }
+
+  /** For those who read each form that a snapshot's parts have, and not only an entity's last. */
+  private static <T> T unlessSuperseded(Supplier<T> reading, T otherwise) {
+    try {
+      return reading.get();
+    } catch (UnreadableState problem) {
+      if (SupersededForm.isCauseOf(problem)) {
+        return otherwise;
+      }
+      throw problem;
+    }
+  }
+
+  /** A jar of 0.3.1 has no record of its sweep. */
+  @Override
+  public boolean awaitsSweep(BitSet storedKinds) {
+    return compiler.isAtLeast(CompilerRelease.V0_4_0)
+        ? codecs.dictionary().awaitsSweep(storedKinds)
+        : hasDroppedWaits();
+  }
+
+  @Override
+  public void noteSwept() {
+    codecs.noteSwept();
   }
 
   public Sandbox newSandbox() {

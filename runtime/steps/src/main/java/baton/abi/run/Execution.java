@@ -7,6 +7,8 @@ import baton.World;
 import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
+import baton.abi.codec.KindCensus;
+import baton.abi.codec.OldObject;
 import baton.abi.codec.StubFactory;
 import baton.abi.values.Context;
 import baton.steps.Facts;
@@ -73,11 +75,19 @@ public final class Execution extends Context {
   /** The lazy value whose getter {@link FieldCaches} is calling a second time, or null. */
   Object memoised;
 
+  /**
+   * The object whose migration is running. Null unless this is the execution of a {@link Migrator}.
+   */
+  OldObject migrating;
+
   final byte[] jsonScratch = new byte[1024];
 
   private final List<Object> gathered = new ArrayList<>();
   private Frame newestPushed;
   private Frame firstPushed;
+
+  /** Null until it is needed. */
+  private Migrator migrator;
 
   Execution(CompiledProgram program, Host host) {
     this(program.entityTypes(), program.steps(), program, host);
@@ -146,6 +156,18 @@ public final class Execution extends Context {
   protected void noteEscapedHash(Class<?> type) {
     if (program != null && !program.escapedHashes.contains(type)) {
       program.escapedHashes.add(type);
+    }
+  }
+
+  @Override
+  protected byte[] migrate(Entity stub, byte[] state, KindCensus census) {
+    migrator = migrator != null ? migrator : new Migrator(program);
+    return migrator.migrate(new Cell(typeOf(stub), stub.key()), state, census);
+  }
+
+  void refuseIfMigrating(String what) {
+    if (migrating != null) {
+      throw meter.unsupported("a migration cannot use " + what);
     }
   }
 
@@ -256,6 +278,7 @@ public final class Execution extends Context {
 
   /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
   boolean moveTo(EntityType type, String key, boolean creates) {
+    refuseIfMigrating("another entity");
     conditions.refuseIfTesting();
     checkOnLeaving();
     try {

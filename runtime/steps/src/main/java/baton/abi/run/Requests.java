@@ -43,6 +43,7 @@ public final class Requests {
 
   private static TransactionHeader transaction() {
     Execution execution = Execution.current();
+    execution.refuseIfMigrating("Request");
     execution.conditions.refuseIfTesting();
     execution.localInputs++;
     return execution.transaction;

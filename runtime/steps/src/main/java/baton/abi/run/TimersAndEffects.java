@@ -49,6 +49,7 @@ public final class TimersAndEffects {
 
   public static long position() {
     Execution execution = Execution.current();
+    execution.refuseIfMigrating("an effect");
     execution.localInputs++;
     return execution.host.position(execution.transaction.facts);
   }
@@ -60,6 +61,7 @@ public final class TimersAndEffects {
   }
 
   public static void requireSendable(Object effect) {
+    Execution.current().refuseIfMigrating("an effect");
     requireAlive();
     Objects.requireNonNull(effect, "effect");
   }
@@ -95,6 +97,7 @@ public final class TimersAndEffects {
   /** The timer goes with the entity's state. */
   public static void delete() {
     Execution execution = Execution.current();
+    execution.refuseIfMigrating("delete()");
     Entity entity = execution.owner();
     Cell cell = execution.cell;
     if (HiddenState.hasEffects(entity)) {

@@ -111,12 +111,15 @@ public final class Lookalikes {
     };
   }
 
-  /** A deploy gives each copy its own initial value, whose identity therefore shows nothing. */
+  /**
+   * A deploy or a migration gives each copy its own value, whose identity therefore shows nothing.
+   */
   private static Object partIn(Field field, Object owner) {
     Object part = StoredClasses.read(field, owner);
     return part != null
             && IdentitySearches.hasIdentity(part)
-            && field.isAnnotationPresent(HasInitialiser.class)
+            && (field.isAnnotationPresent(HasInitialiser.class)
+                || StoredClasses.versionOf(owner.getClass()) > 1)
         ? null
         : part;
   }

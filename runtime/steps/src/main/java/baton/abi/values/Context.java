@@ -5,6 +5,7 @@ import baton.abi.Cell;
 import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.EntityStubs;
+import baton.abi.codec.KindCensus;
 import baton.abi.codec.StubFactory;
 import baton.abi.journal.Journal;
 import baton.abi.meter.Meter;
@@ -113,6 +114,11 @@ public class Context {
 
   /** Notes that a hash code of that class may end up in stored state. */
   protected void noteEscapedHash(Class<?> type) {}
+
+  /** The form that the present code would store for a state that awaits migrations. */
+  protected byte[] migrate(Entity stub, byte[] state, KindCensus census) {
+    throw new IllegalStateException("only a program has migrations");
+  }
 
   public final EntityType entityType(int number) {
     return entityTypes[number];

@@ -5,6 +5,7 @@ import baton.Entity;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
+import baton.abi.codec.MigrationDue;
 import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.Sizes;
 import baton.abi.codec.Unencodable;
@@ -69,6 +70,10 @@ public final class Values {
   private SizeAccounting accounting;
   private ValueTransfer transfer;
   private long lastHeapBytes;
+  private KindCensus census;
+
+  /** Whether the state that was last decoded needed a migration. */
+  private boolean isMigrated;
 
   public Values(Context context) {
     this.context = context;
@@ -426,8 +431,32 @@ public final class Values {
     }
   }
 
-  /** Gives a stub its stored state. It journals nothing and runs none of the application's code. */
+  /**
+   * Gives a stub its stored state. It journals nothing, and charges nothing for the migrations that
+   * it may have run.
+   */
   public void decode(Entity stub, byte[] state) {
+    isMigrated = false;
+    try {
+      read(stub, state);
+    } catch (MigrationDue _) {
+      decodeMigrated((CompiledEntity) stub, state);
+    }
+  }
+
+  private void decodeMigrated(CompiledEntity stub, byte[] state) {
+    byte[] migrated = context.migrate(stub, state, census);
+    stateReader.countIn(null);
+    try {
+      read(stub, migrated);
+    } finally {
+      stateReader.countIn(census);
+    }
+    stub.batonEarlierForm = state;
+    isMigrated = true;
+  }
+
+  private void read(Entity stub, byte[] state) {
     try {
       stateReader.readState(stub, state);
     } catch (RuntimeException problem) {
@@ -463,12 +492,13 @@ public final class Values {
 
   /** Has that census count the states that are decoded from now on. */
   public void countDecodedIn(KindCensus census) {
+    this.census = census;
     stateReader.countIn(census);
   }
 
-  /** Whether the state that was last decoded held the value of a field that is gone. */
+  /** Whether the state that was last decoded held a field that is gone, or needed a migration. */
   public boolean hasDecodedDroppedValues() {
-    return stateReader.hasDropped();
+    return isMigrated || stateReader.hasDropped();
   }
 
   /**

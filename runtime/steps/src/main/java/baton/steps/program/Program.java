@@ -86,7 +86,21 @@ public interface Program {
     return false;
   }
 
-  /** Finds the stored forms that hold a dropped field or wait. Empty if none was dropped. */
+  /**
+   * Whether a deploy has left entities to be stored anew, in a cluster that has stored those kinds.
+   * They are among those that {@link #newDroppedValueTest} finds.
+   */
+  default boolean awaitsSweep(BitSet storedKinds) {
+    return false;
+  }
+
+  /** Says that a committed snapshot has them all. The {@link #storedKinds} then record that. */
+  default void noteSwept() {}
+
+  /**
+   * Finds the stored forms that hold a dropped field or wait, or await a migration. Empty if none
+   * can.
+   */
   default Optional<StateTest> newDroppedValueTest() {
     return Optional.empty();
   }

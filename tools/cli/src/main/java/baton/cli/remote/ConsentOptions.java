@@ -16,13 +16,6 @@ public final class ConsentOptions {
   List<String> dropped = new ArrayList<>();
 
   @Option(
-      names = "--leave-empty",
-      split = ",",
-      paramLabel = "CLASS.FIELD",
-      description = "Leave this new field zero or null in stored objects, despite its initialiser.")
-  List<String> leftEmpty = new ArrayList<>();
-
-  @Option(
       names = "--drop-wait",
       paramLabel = "CLASS.NAME",
       description = "Cancel by force every run that is stored at this wait.")
@@ -35,7 +28,6 @@ public final class ConsentOptions {
   boolean isEdited;
 
   public AcceptedLosses acceptedLosses() {
-    return new AcceptedLosses(
-        Set.copyOf(dropped), Set.copyOf(leftEmpty), isEdited, Set.copyOf(droppedWaits));
+    return new AcceptedLosses(Set.copyOf(dropped), isEdited, Set.copyOf(droppedWaits));
   }
 }

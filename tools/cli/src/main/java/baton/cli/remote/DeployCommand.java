@@ -129,7 +129,7 @@ public final class DeployCommand implements Callable<Integer> {
       path.add("edited");
     }
     consent.dropped.forEach(field -> path.add("drop=" + URLEncoder.encode(field, UTF_8)));
-    consent.leftEmpty.forEach(field -> path.add("leave-empty=" + URLEncoder.encode(field, UTF_8)));
+
     consent.droppedWaits.forEach(wait -> path.add("drop-wait=" + URLEncoder.encode(wait, UTF_8)));
     return path.toString();
   }

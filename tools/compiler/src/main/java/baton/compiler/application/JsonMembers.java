@@ -305,6 +305,7 @@ public final class JsonMembers {
     List<Maker> matched =
         type.methods.stream()
             .filter(method -> method.name.equals("<init>") || isFactory(method))
+            .filter(method -> !MigrationMarks.isOnlyAMigration(type, method))
             .filter(
                 method ->
                     (method.access & ACC_SYNTHETIC) == 0

@@ -39,6 +39,7 @@ public final class Checks {
     RunCheck.run(application, runs.conditions(), diagnostics);
     OptInCheck.run(application, diagnostics);
     RenamedCheck.run(application, diagnostics);
+    MigrationCheck.run(application, diagnostics);
     if (diagnostics.errors().isEmpty()) {
       AddHiddenMembers.run(application);
     }

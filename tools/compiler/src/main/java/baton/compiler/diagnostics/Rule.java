@@ -91,7 +91,11 @@ public enum Rule {
   STRING_IDENTITY(
       "B023",
       "A string is copied when it is stored or sent, so nothing says if equal ones are one object.",
-      "Use equals, or Objects.equals if either may be null.");
+      "Use equals, or Objects.equals if either may be null."),
+  MIGRATION(
+      "B024",
+      "A deploy finds a class's migration by its number, and the old fields by the names of its parameters.",
+      "Number the migrations of each class from 2, and put each on one constructor.");
 
   private final String code;
   private final String why;

@@ -90,8 +90,10 @@ public final class FieldBarriers {
             .filter(access -> access.getOpcode() == PUTFIELD)
             .toList();
     MethodFlow flow =
-        method.isConstructor() && !writes.isEmpty() ? new MethodFlow(method, hierarchy) : null;
-    int initialised = flow == null ? 0 : indexOfSuperCall(method, flow);
+        (method.isConstructor() || MigrationMethods.isCopy(method)) && !writes.isEmpty()
+            ? new MethodFlow(method, hierarchy)
+            : null;
+    int initialised = flow == null || !method.isConstructor() ? 0 : indexOfSuperCall(method, flow);
     for (FieldInsnNode write : writes) {
       Field field = hierarchy.resolve(write);
       boolean isTooEarly =

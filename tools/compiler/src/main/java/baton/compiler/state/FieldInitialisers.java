@@ -1,71 +1,77 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.IAND;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.ISTORE;
 
+import baton.abi.codec.Constructed;
+import baton.abi.codec.FromLibrary;
 import baton.abi.codec.HasInitialiser;
 import baton.compiler.application.Application;
-import baton.compiler.application.Method;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.code.Code;
 import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
-import baton.review.kotlin.KotlinMetadata;
+import baton.compiler.state.Constructor.Assignment;
 import baton.review.upgrade.StoredCode.Body;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import kotlin.metadata.Attributes;
-import kotlin.metadata.KmClass;
-import kotlin.metadata.KmValueParameter;
-import org.objectweb.asm.AnnotationVisitor;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Copies each instance field's initialiser into a static method. A deploy that adds the field calls
- * that to learn its value in the objects that are stored already, whose constructors will not run
- * again.
- *
- * <p>Class files do not tell an initialiser from an assignment in a constructor. So a field counts
- * as initialised if every constructor always assigns it something that is not made of parameters.
- * In Kotlin an initialiser may use the parameters, so there only a property that is a parameter
- * itself, and has no default, counts as having none.
+ * Says of each instance field whether a deploy may add it without a migration. That is so if
+ * nothing that any constructor reaches assigns it, or nothing but one simple initialiser: an
+ * expression with no branch or variable, or a Kotlin default that is one. If its value can change,
+ * nothing that a constructor reaches may read it either. A simple initialiser is copied into a
+ * static method, which the deploy calls. Every other field is marked {@link Constructed}.
  */
 public final class FieldInitialisers {
   private static final String METHOD_PREFIX = "baton$initial$";
 
-  private final List<ConstructorCode> constructors;
+  /** The last parameter of each constructor that Kotlin adds. */
+  private static final String MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
+
+  private final Hierarchy hierarchy;
   private final CodeText text;
+  private final CodeReach construction;
+  private final Map<ClassNode, List<Constructor>> constructors = new HashMap<>();
 
-  /** Those that call the superclass's, and so hold the initialisers. */
-  private final List<ConstructorCode> initialising;
-
-  /** Null for a class of Java's. */
-  private final KmClass kotlin;
-
-  private FieldInitialisers(Application application, ClassNode type, CodeText text) {
-    this.text = text;
-    constructors =
-        type.methods.stream()
-            .filter(method -> method.name.equals("<init>"))
-            .map(method -> new ConstructorCode(new Method(type, method), application.hierarchy()))
-            .toList();
-    initialising = constructors.stream().filter(each -> !each.delegates()).toList();
-    kotlin =
-        Optional.ofNullable(application.originalBytes().get(type.name))
-            .flatMap(KotlinMetadata::classIn)
-            .orElse(null);
+  private FieldInitialisers(Application application, Map<String, Body> bodies) {
+    hierarchy = application.hierarchy();
+    text = new CodeText(bodies);
+    List<AbstractInsnNode> code = new ArrayList<>();
+    application.methods().stream()
+        .filter(method -> method.isConstructor())
+        .forEach(method -> method.node().instructions.forEach(code::add));
+    construction = new CodeReach(application, code);
   }
 
   public static void extract(Application application, Map<String, Body> bodies) {
+    FieldInitialisers pass = new FieldInitialisers(application, bodies);
     for (ClassNode type : application.classes()) {
-      List<FieldNode> fields = type.fields.stream().filter(FieldInitialisers::mayHaveOne).toList();
-      if (!fields.isEmpty() && (type.access & ACC_ENUM) == 0) {
-        fields.forEach(new FieldInitialisers(application, type, new CodeText(bodies))::extract);
+      if (application.isDependency(type)) {
+        type.visitAnnotation(Type.getDescriptor(FromLibrary.class), true);
+      }
+      if ((type.access & ACC_ENUM) == 0) {
+        type.fields.stream()
+            .filter(FieldInitialisers::mayHaveOne)
+            .forEach(node -> pass.mark(new Field(type, node)));
       }
     }
     application.hierarchy().forgetAnswers();
@@ -77,76 +83,121 @@ public final class FieldInitialisers {
         && ((field.access & ACC_SYNTHETIC) == 0 || field.name.startsWith("$$delegate_"));
   }
 
-  private void extract(FieldNode field) {
-    Map<ConstructorCode, BitSet> slices = new LinkedHashMap<>();
-    for (ConstructorCode constructor : initialising) {
-      BitSet slice =
-          new FirstAssignment(constructor, field, text)
-              .slice(kotlin != null, mayBeLeftToAMethod(field))
-              .orElse(null);
-      if (slice == null) {
-        return;
-      } else if (parameterNamed(field.name) instanceof KmValueParameter parameter
-          && constructor.parameterCopiedBy(slice) instanceof Integer slot) {
-        if (Attributes.getDeclaresDefaultValue(parameter)) {
-          extractDefault(field, constructor, slot);
-        }
-        return;
-      }
-      slices.put(constructor, slice);
-    }
-    if (slices.isEmpty()) {
+  private List<Constructor> constructorsOf(ClassNode type) {
+    return constructors.computeIfAbsent(type, _ -> Constructor.allOf(type, hierarchy));
+  }
+
+  private void mark(Field field) {
+    Set<AbstractInsnNode> writes = construction.writes.get(field);
+    if (writes == null) {
       return;
     }
-    AnnotationVisitor mark = mark(field);
-    if (initialising.stream()
-            .map(each -> text.of(each.instructionsOf(slices.get(each))))
-            .distinct()
-            .count()
-        == 1) {
-      ConstructorCode first = initialising.getFirst();
-      copyOut(first, slices.get(first), Instructions.freeSlot(first.method.node()), field, mark);
+    List<Constructor> roots =
+        constructorsOf(field.owner()).stream().filter(Constructor::isRoot).toList();
+    List<List<AbstractInsnNode>> values =
+        roots.stream().flatMap(root -> initialiserIn(root, field).stream()).toList();
+    if (values.size() == roots.size()
+        && values.size() == writes.size()
+        && values.stream().map(text::of).distinct().count() == 1
+        && !(construction.read.contains(field) && Constructor.isMutable(field, hierarchy))) {
+      copyOut(values.getFirst(), field);
+      return;
+    }
+    field.node().visitAnnotation(Type.getDescriptor(Constructed.class), true);
+    if (!values.isEmpty()) {
+      field.node().visitAnnotation(Type.getDescriptor(HasInitialiser.class), true);
     }
   }
 
-  /** Any other property has an initialiser, which kotlinc leaves out if it is zero or null. */
-  private boolean mayBeLeftToAMethod(FieldNode field) {
-    return kotlin == null
-        || kotlin.getProperties().stream()
-            .anyMatch(each -> each.getName().equals(field.name) && Attributes.isLateinit(each));
-  }
-
-  /** Of Kotlin's primary constructor. Null if there is none. */
-  private KmValueParameter parameterNamed(String name) {
-    return Stream.ofNullable(kotlin)
-        .flatMap(declared -> declared.getConstructors().stream())
-        .filter(constructor -> !Attributes.isSecondary(constructor))
-        .flatMap(primary -> primary.getValueParameters().stream())
-        .filter(parameter -> parameter.getName().equals(name))
+  private Optional<List<AbstractInsnNode>> initialiserIn(Constructor root, Field field) {
+    return root.assignments.stream()
+        .filter(each -> each.field().equals(field) && root.alwaysPasses(each.start()))
         .findFirst()
-        .orElse(null);
+        .flatMap(
+            each ->
+                each.variables().isEmpty() ? Optional.of(each.value()) : kotlinDefault(root, each))
+        .filter(value -> value.stream().allMatch(this::isSimple));
   }
 
-  private void extractDefault(FieldNode field, ConstructorCode primary, int slot) {
-    AnnotationVisitor mark = mark(field);
-    KotlinDefaults.of(primary, constructors)
-        .ifPresent(
-            defaults ->
-                defaults
-                    .sliceFor(slot)
-                    .ifPresent(slice -> copyOut(defaults.code(), slice, slot, field, mark)));
+  /** What the methods that it calls need, the deploy finds out as it runs them. */
+  private boolean isSimple(AbstractInsnNode instruction) {
+    return Instructions.jumpTargets(instruction).isEmpty()
+        && !(instruction instanceof MethodInsnNode call && call.owner.equals("baton/Request"));
   }
 
-  /** Unless the mark then gets a method, a deploy that adds the field is refused. */
-  private static AnnotationVisitor mark(FieldNode field) {
-    return field.visitAnnotation(Type.getDescriptor(HasInitialiser.class), true);
-  }
-
-  private static void copyOut(
-      ConstructorCode code, BitSet slice, int result, FieldNode field, AnnotationVisitor mark) {
-    if (code.standsAlone(slice, field)) {
-      code.copyOut(slice, field, result, METHOD_PREFIX + field.name);
-      mark.visit("method", METHOD_PREFIX + field.name);
+  /**
+   * Kotlin fills in defaults in another constructor, which has masks after the parameters. For each
+   * bit that is set, it stores a default in that bit's parameter. The default counts only if every
+   * other constructor of the class and its subclasses leaves it to that one.
+   */
+  private Optional<List<AbstractInsnNode>> kotlinDefault(Constructor primary, Assignment copy) {
+    String descriptor = primary.method.node().desc;
+    String pattern = Pattern.quote(descriptor.replace(")V", "")) + "I+" + MARKER + "\\)V";
+    Constructor defaults =
+        constructorsOf(primary.method.owner()).stream()
+            .filter(each -> each.method.node().desc.matches(pattern))
+            .findFirst()
+            .orElse(null);
+    if (defaults == null
+        || copy.value().size() != 1
+        || !(copy.value().getFirst() instanceof VarInsnNode parameter)) {
+      return Optional.empty();
     }
+    for (JumpInsnNode test : Instructions.of(defaults.method.node(), JumpInsnNode.class)) {
+      if (test.getOpcode() == IFEQ
+          && test.getPrevious().getOpcode() == IAND
+          && defaults.alwaysPasses(test)
+          && Instructions.literalOf(test.getPrevious().getPrevious()).orElse(null)
+              instanceof Integer bit) {
+        List<AbstractInsnNode> guarded = new ArrayList<>();
+        for (AbstractInsnNode each = test.getNext(); each != test.label; each = each.getNext()) {
+          if (each.getOpcode() >= 0) {
+            guarded.add(each);
+          }
+        }
+        if (guarded.removeLast() instanceof VarInsnNode store
+            && store.getOpcode() >= ISTORE
+            && store.var == parameter.var) {
+          return Optional.of(guarded)
+              .filter(value -> Constructor.variablesOf(value).isEmpty())
+              .filter(_ -> isLeftToDefault(primary, defaults, bit));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isLeftToDefault(Constructor primary, Constructor defaults, int bit) {
+    String owner = primary.method.owner().name;
+    return hierarchy.subtypes(owner).stream()
+        .flatMap(type -> constructorsOf(type).stream())
+        .filter(each -> !each.method.is(ACC_SYNTHETIC) && each.firstCall != null)
+        .map(each -> each.firstCall)
+        .filter(call -> call.owner.equals(owner))
+        .allMatch(
+            call ->
+                call.desc.equals(defaults.method.node().desc)
+                    ? Instructions.literalOf(call.getPrevious().getPrevious()).orElse(null)
+                            instanceof Integer mask
+                        && (mask & bit) != 0
+                    : !call.desc.replace(MARKER, "").equals(primary.method.node().desc));
+  }
+
+  private static void copyOut(List<AbstractInsnNode> value, Field field) {
+    Code code = new Code();
+    value.forEach(instruction -> code.add(instruction.clone(Map.of())));
+    String name = METHOD_PREFIX + field.node().name;
+    var copy =
+        code.returnValue(Type.getType(field.node().desc))
+            .define(
+                field.owner(),
+                ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC,
+                name,
+                "()" + field.node().desc);
+    copy.visitMaxs(2 * value.size(), Instructions.freeSlot(copy));
+    field
+        .node()
+        .visitAnnotation(Type.getDescriptor(HasInitialiser.class), true)
+        .visit("method", name);
   }
 }

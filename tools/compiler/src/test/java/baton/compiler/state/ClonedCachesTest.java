@@ -191,7 +191,7 @@ class ClonedCachesTest {
     assertThat(cloned.purged("Shop", "s")).isEqualTo(constructed.purged("Shop", "s"));
     assertThat(cloned.read("read", "[]")).isEqualTo("5");
 
-    AcceptedLosses edited = new AcceptedLosses(Set.of(), Set.of(), true);
+    AcceptedLosses edited = new AcceptedLosses(Set.of(), true);
     assertThat(cloned.deploy(() -> OneWorker.jarOf(STORED), edited)).isEmpty();
     String reply = cloned.write("read", "[]");
     assertThatThrownBy(() -> assertThat(reply).isEqualTo("1")).isInstanceOf(AssertionError.class);

@@ -8,7 +8,6 @@ import baton.review.upgrade.Review;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,7 @@ class DeployTest {
   }
 
   private static AcceptedLosses dropping(String... fields) {
-    return new AcceptedLosses(Set.of(fields), Set.of(), false);
+    return new AcceptedLosses(Set.of(fields), false);
   }
 
   @Test
@@ -83,11 +82,11 @@ class DeployTest {
     String renamed = shop("String address; Stats stats;", "address").replace("int visits = 1;", "");
 
     assertThat(deploy(renamed, dropping("Buyer.email")).obstacles())
-        .singleElement()
+        .first()
         .asString()
         .contains("--drop Stats.visits");
     assertThat(deploy(renamed, dropping("Stats.visits")).obstacles())
-        .singleElement()
+        .first()
         .asString()
         .contains("--drop Buyer.email");
     assertThat(read("ann")).isEqualTo("ann@x");
@@ -138,10 +137,12 @@ class DeployTest {
     String source = shop("Tier tier = Tier.GOLD;", "tier");
     start(source);
 
-    assertThat(accept(source.replace("BASIC, GOLD", "GOLD, BASIC")).changes())
-        .containsExactly("Reorders the constants of Tier, in each stored EnumSet and EnumMap too.");
-    assertThat(accept(source.replace("BASIC, GOLD", "FREE, GOLD, BASIC")).changes())
-        .containsExactly("Changes the ordinals of the constants of Tier.");
+    assertThat(
+            accept(
+                    source.replace(
+                        "enum Tier { BASIC, GOLD", "@Migration(2) enum Tier { GOLD, BASIC"))
+                .changes())
+        .containsExactly("Changes the constants of Tier from [BASIC, GOLD] to [GOLD, BASIC].");
   }
 
   @Test
@@ -195,7 +196,7 @@ class DeployTest {
     String fields =
         """
         final List<String> tags = new ArrayList<>(List.of("new"));
-        int limit = Tier.values().length > 1 ? 8 : 0;
+        int limit = Tier.values().length * 4;
         Tier tier = Tier.GOLD;
         Stats stats = new Stats();
         Map<Tier, Long> spent = new HashMap<>(Map.of(Tier.BASIC, 5L));
@@ -221,9 +222,7 @@ class DeployTest {
                     shop("int limit; Tier tier;", "limit").replace(", GOLD", ""),
                     AcceptedLosses.NONE)
                 .obstacles())
-        .singleElement()
-        .asString()
-        .contains("Tier.GOLD is gone");
+        .anyMatch(obstacle -> obstacle.contains("Tier.GOLD is gone"));
     write("show", "ann");
     accept(shop("@Renamed(\"limit\") long most = 9; Tier tier;", "most + tier"));
     write("open", "eve");
@@ -234,7 +233,7 @@ class DeployTest {
   }
 
   @Test
-  void anInitialiserThatCannotRunIsRefusedWithTheFix() {
+  void anInitialiserThatCannotRunNeedsAMigration() {
     start(shop("", "0"));
     String next =
         shop(
@@ -246,128 +245,12 @@ class DeployTest {
             int broken = Integer.parseInt("x");
             """,
             "own + since + tag + sponsor + broken");
-    Set<String> fields =
-        Set.of("Buyer.own", "Buyer.since", "Buyer.tag", "Buyer.sponsor", "Buyer.broken");
 
     assertThat(deploy(next, AcceptedLosses.NONE).obstacles())
-        .map(obstacle -> obstacle.replaceFirst(".* --leave-empty (.*)\\.$", "$1"))
-        .containsExactlyInAnyOrderElementsOf(fields);
-    assertThat(deploy(next, new AcceptedLosses(Set.of(), fields, false)).obstacles()).isEmpty();
-    assertThat(read("ann")).isEqualTo("nullnullnullnull0");
-  }
-
-  @Test
-  void anInitialiserMayBeSeveralStatements() {
-    start(shop("", "0"));
-    String fields =
-        """
-        int a = switch (Tier.values().length) {
-          case 0 -> 1;
-          default -> { try { yield Integer.parseInt("12"); } catch (RuntimeException e) { yield -1; } }
-        };
-        int b, c, d;
-        final List<Integer> e;
-        { try { b = Integer.parseInt("x"); } catch (RuntimeException bad) { b = -2; } }
-        { if (Tier.values().length == 0) c = 1; else c = 3; d += 4; }
-        { var all = new ArrayList<Integer>(); for (int i = 5; i < 7; i++) all.add(i); e = all; }
-        """;
-    accept(shop(fields, "List.of(a, b, c, d, e)"));
-
-    assertThat(read("ann")).isEqualTo("[12, -2, 3, 4, [5, 6]]");
-  }
-
-  @Test
-  void whatAConstructorMakesOfItsParametersIsNoInitialiser() {
-    start(shop("", "0"));
-    String next =
-        shop("String name; int limit; final List<String> tags;", "name + limit + tags")
-            .replace(
-                "super(key);",
-                "super(key); name = key; if (key.isEmpty()) limit = 2; tags = new ArrayList<>();");
-
-    assertThat(accept(next).changes())
-        .contains("Adds Buyer.limit, which is zero in stored objects.");
-    assertThat(read("ann")).isEqualTo("null0[]");
-  }
-
-  @Test
-  void anAssignmentCountsWhateverElseItsBlockDoes() {
-    start(shop("", "0"));
-    String constructor =
-        """
-        super(key);
-        try { name = key.trim(); a = 1; b = 2; } catch (RuntimeException e) { throw new IllegalStateException(key); }
-        synchronized (this) { name = key; c = 3; }
-        if (key != null) { d = 4; } else throw new IllegalStateException();
-        """;
-    accept(
-        shop("String name; int a, b, c, d;", "List.of(a, b, c, d)")
-            .replace("super(key);", constructor));
-
-    assertThat(read("ann")).isEqualTo("[1, 2, 3, 4]");
-  }
-
-  @Test
-  void anAssignmentCountsInAFinallyButNotWhereAHandlerPassesItBy() {
-    start(shop("", "0"));
-    String constructor =
-        "super(key); try { Long.parseLong(key); valid = true; } catch (NumberFormatException e) {} finally { q = 1; }";
-    String next =
-        shop("boolean valid; int q;", "List.of(valid, q)").replace("super(key);", constructor);
-
-    assertThat(deploy(next, AcceptedLosses.NONE).obstacles())
-        .singleElement()
-        .asString()
-        .contains("--leave-empty Buyer.valid");
-    assertThat(deploy(next, new AcceptedLosses(Set.of(), Set.of("Buyer.valid"), false)).obstacles())
-        .isEmpty();
-    assertThat(read("ann")).isEqualTo("[false, 1]");
-  }
-
-  @Test
-  void aValueThatCannotChangeIsAnInitialiserThoughItMeetsAParameter() {
-    start(shop("", "0"));
-    String constructor =
-        """
-        super(key);
-        var usual = List.of("a"); tags = usual; usual.contains(key);
-        var fifth = new java.math.BigDecimal("0.2"); rate = fifth; fifth.pow(key.length());
-        var free = new Fee(0, Tier.GOLD); fee = free; free.equals(key);
-        """;
-    String members =
-        "List<String> tags; java.math.BigDecimal rate; Fee fee; record Fee(long cents, Tier tier) {}";
-    accept(shop(members, "List.of(tags, rate, fee.tier())").replace("super(key);", constructor));
-
-    assertThat(read("ann")).isEqualTo("[[a], 0.2, GOLD]");
-  }
-
-  @Test
-  void whatAConstructorFillsFromItsParametersIsNoInitialiser() {
-    start(shop("", "0"));
-    accept(
-        shop("final List<String> tags;", "tags")
-            .replace(
-                "super(key);",
-                "super(key); var all = new ArrayList<String>(); all.add(key); tags = all;"));
-
-    assertThat(read("ann")).isEqualTo("null");
-  }
-
-  @Test
-  void constructorsThatDifferOnlyInAVariableOrAStepHaveNoCommonInitialiser() {
-    start(shop("", "0"));
-    String first = "int a = 1, b = 2; a += 1; limit = a;";
-    for (String other : List.of(first.replace("+= 1", "+= 5"), first.replace("= a", "= b"))) {
-      String next =
-          shop("int limit; Object twin() { return new Buyer(key(), 0); }", "limit")
-              .replace(
-                  "super(key);",
-                  "super(key); %s } Buyer(String key, long n) { super(key); %s"
-                      .formatted(first, other));
-
-      assertThat(deploy(next, AcceptedLosses.NONE).obstacles())
-          .anyMatch(obstacle -> obstacle.contains("--leave-empty Buyer.limit"));
-    }
+        .filteredOn(obstacle -> obstacle.endsWith("need a migration."))
+        .map(obstacle -> obstacle.split(" ")[0])
+        .containsExactlyInAnyOrder(
+            "Buyer.own", "Buyer.since", "Buyer.tag", "Buyer.sponsor", "Buyer.broken");
   }
 
   /** Nothing shows which constructor made a stored object, so the deploy should be refused. */
@@ -386,9 +269,7 @@ class DeployTest {
                     source.replace("super(key); }", "super(key); rate = () -> 5; }"),
                     AcceptedLosses.NONE)
                 .obstacles())
-        .singleElement()
-        .asString()
-        .contains("--leave-empty");
+        .anyMatch(obstacle -> obstacle.contains("need a migration"));
     accept(source.replace("super(key); }", "super(key); rate = () -> 4; }"));
 
     assertThat(read("ann")).isEqualTo("4");
@@ -411,7 +292,12 @@ class DeployTest {
     start(first);
     assertThat(accept(second).changes()).contains("Adds the entity class Coupon.");
     write("show", "ann");
-    assertThat(accept(first).changes()).contains("Removes the entity class Coupon.");
+    assertThat(deploy(first, AcceptedLosses.NONE).obstacles())
+        .singleElement()
+        .asString()
+        .contains("@Migration(2) on the enum");
+    assertThat(accept(first.replace("enum Tier", "@Migration(2) enum Tier")).changes())
+        .contains("Removes the entity class Coupon.");
     assertThat(read("ann")).isEqualTo("BASIC");
 
     accept(second);
@@ -463,27 +349,5 @@ class DeployTest {
     accept(source.replace("n + 7", "n + 8"));
 
     assertThat(read("ann")).isEqualTo("one");
-  }
-
-  @Test
-  void anInitialiserIncludesChangesToWhatAnUnmodifiableListHolds() {
-    start(shop("", "0"));
-    String constructor =
-        "super(key); var all = List.of(new int[1], new int[1]); all.get(0)[0] = 3; bins = all;";
-    accept(shop("List<int[]> bins;", "bins.get(0)[0]").replace("super(key);", constructor));
-
-    assertThat(read("ann")).isEqualTo("3");
-  }
-
-  @Test
-  void anAssignmentInATryCountsIfNothingBeforeItCanThrow() {
-    start(shop("", "0"));
-    String constructor =
-        "super(key); try { int n = 1; if (key == null) n += n; most = 100; tags = new ArrayList<>(); Long.parseLong(key); } catch (NumberFormatException e) {}";
-    accept(
-        shop("long most; List<String> tags;", "Arrays.asList(most, tags)")
-            .replace("super(key);", constructor));
-
-    assertThat(read("ann")).isEqualTo("[100, []]");
   }
 }

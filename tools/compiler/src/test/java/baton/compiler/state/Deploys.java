@@ -8,6 +8,7 @@ import baton.compiler.diagnostics.CompileFailed;
 import baton.review.Compatibility;
 import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.Review;
+import baton.review.upgrade.StateTrial;
 import baton.review.upgrade.StoredFormCheck;
 import baton.steps.PendingEffect;
 import baton.steps.calls.InternalCall;
@@ -141,16 +142,33 @@ final class Deploys {
   }
 
   List<String> deploy(Supplier<byte[]> compilation, String... dropped) {
-    return deploy(compilation, new AcceptedLosses(Set.of(dropped), Set.of(), false));
+    return deploy(compilation, new AcceptedLosses(Set.of(dropped), false));
   }
 
   List<String> deployDroppingWaits(String source, String... waits) {
     return deploy(
-        () -> OneWorker.jarOf(source),
-        new AcceptedLosses(Set.of(), Set.of(), false, Set.of(waits)));
+        () -> OneWorker.jarOf(source), new AcceptedLosses(Set.of(), false, Set.of(waits)));
+  }
+
+  /** Stores anew each entity that awaits a migration, as a cluster's leader does. */
+  void sweep() {
+    if (Compatibility.isMigrating(new JarLoader(jar), storedKinds)) {
+      for (String entity : List.copyOf(state.keySet())) {
+        String[] name = entity.split("/", 2);
+        purged(name[0], name[1]);
+      }
+      present.noteSwept();
+      storedKinds.or(present.storedKinds());
+    }
+  }
+
+  List<String> obstaclesWithoutSweep(String source) {
+    return Compatibility.review(jar, OneWorker.jarOf(source), storedKinds, AcceptedLosses.NONE)
+        .obstacles();
   }
 
   List<String> deploy(Supplier<byte[]> compilation, AcceptedLosses consent) {
+    sweep();
     try {
       review = Compatibility.review(jar, compilation.get(), storedKinds, this::kindsInUse, consent);
     } catch (CompileFailed failure) {
@@ -161,15 +179,12 @@ final class Deploys {
     earlier.forEach(version -> obstacles.addAll(Compatibility.checkEarlier(version, next)));
     hasSearched = obstacles.isEmpty() && !review.search().isEmpty();
     if (hasSearched) {
-      Program.StateCheck keys = new StoredFormCheck(present, next);
-      Program.KindReader reader = next.newLiveKindReader();
+      Program.StateCheck trial = new StateTrial(next, () -> new StoredFormCheck(present, next));
       state.forEach(
           (entity, bytes) -> {
             String[] name = entity.split("/", 2);
-            BitSet kinds = reader.kindsIn(name[0], name[1], bytes);
-            review.search().obstacleIn(entity, kinds).ifPresent(obstacles::add);
             if (obstacles.isEmpty()) {
-              keys.obstacleIn(name[0], name[1], bytes).ifPresent(obstacles::add);
+              trial.obstacleIn(name[0], name[1], bytes).ifPresent(obstacles::add);
             }
           });
     }
@@ -192,7 +207,7 @@ final class Deploys {
 
   /** Switches whatever the review says, like a version of Baton whose review missed something. */
   void force(String source, String... dropped) {
-    AcceptedLosses consent = new AcceptedLosses(Set.of(dropped), Set.of(), false);
+    AcceptedLosses consent = new AcceptedLosses(Set.of(dropped), false);
     jar = Compatibility.review(jar, OneWorker.jarOf(source), storedKinds, consent).code();
     present = Programs.load(jar);
   }

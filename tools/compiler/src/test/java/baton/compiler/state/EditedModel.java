@@ -79,7 +79,7 @@ final class EditedModel {
         }
         $MEMBERS
       }
-      enum Tier { $TIERS }
+      @Migration($TIER_VERSION) enum Tier { $TIERS }
       $LINE_ANNOTATION record $LINE($CENTS_ANNOTATION $CENTS_TYPE $CENTS, Tier tier) {}
       class Money { final long cents; Money(long cents) { this.cents = cents; } }
       interface Rule { long of(long cents); }
@@ -94,6 +94,7 @@ final class EditedModel {
       class Item extends Base<$COUNT> {
         $FIELDS
         Item(String key, int n) { super(key); count = $COUNT.valueOf(n); $ASSIGNMENTS }
+        $MIGRATION
         String show() { $COUNT number = count; return "count=" + number $SHOWN; }
       }
       """;
@@ -114,6 +115,10 @@ final class EditedModel {
   private boolean areDiscountsSwapped;
   private boolean isCommissionSwapped;
   private boolean wasLastEditHarmless;
+
+  /** Each new field comes with a migration, which leaves it null. */
+  private int itemVersion = 1;
+
   private int nameCount;
   private Random random;
 
@@ -138,7 +143,10 @@ final class EditedModel {
     switch (choice) {
       case 0 -> members.append("@Workflow public static void %s() {}\n".formatted(newName()));
       case 1 -> members.append("record %s(int n) {}\n".formatted(newName()));
-      case 2 -> addField();
+      case 2 -> {
+        addField();
+        itemVersion++;
+      }
       case 3 -> tiers.add(random.nextInt(tiers.size() + 1), new Named(newName()));
       case 4 -> rule = rule.equals("Half") ? "Full" : "Half";
       default -> {
@@ -227,9 +235,9 @@ final class EditedModel {
     for (Named field : fields) {
       String type = field.place.type.formatted(field.content.type);
       declared.append("%s%s %s;\n".formatted(field.annotation(""), type, field.name));
-      // The condition keeps the assignment from counting as an initialiser.
+
       String value = field.place.value.formatted(field.content.value);
-      assigned.append("if (n >= 0) %s = %s;\n".formatted(field.name, value));
+      assigned.append("%s = %s;\n".formatted(field.name, value));
       shown.append(" + \";%s=\" + Main.text(%s)".formatted(field.id, field.name));
     }
     String tierTexts =
@@ -241,6 +249,13 @@ final class EditedModel {
         .replace("$ASSIGNMENTS", assigned)
         .replace("$SHOWN", shown)
         .replace("$MEMBERS", members)
+        .replace("$TIER_VERSION", "" + (edits.size() + 1))
+        .replace(
+            "$MIGRATION",
+            itemVersion == 1
+                ? ""
+                : "@Migration(%d) private Item(String key, Migration marker) { super(key); }"
+                    .formatted(itemVersion))
         .replace("$HIDDEN", hidden)
         .replace("$TIER_TEXTS", tierTexts)
         .replace(

@@ -58,7 +58,7 @@ class InheritedFieldsTest {
     String renamed = CENTS.replace("cents", "left");
 
     assertThat(deploys.deploy(subclass.source(renamed, "voucher.left")))
-        .singleElement()
+        .first()
         .asString()
         .contains("--drop " + subclass.centsField);
     assertThat(deploys.deploy(subclass.source("@Renamed(\"cents\") " + renamed, "voucher.left")))
@@ -84,7 +84,9 @@ class InheritedFieldsTest {
         .isEmpty();
     assertThat(deploys.lastReview().warnings()).contains("  " + subclass.centsField);
     assertThat(deploys.holdsDroppedValues("Customer", "ann")).isTrue();
-    assertThat(deploys.deploy(subclass.source(CENTS, "voucher.cents"))).isEmpty();
+    assertThat(
+            deploys.deploy(subclass.source("long cents; Voucher(long amount) {}", "voucher.cents")))
+        .isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo("0");
   }
 }

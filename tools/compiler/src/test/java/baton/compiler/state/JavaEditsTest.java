@@ -63,6 +63,7 @@ class JavaEditsTest {
   private static final String PLACES =
       """
       interface Thing { String text(); void bump(); }
+      static final Comparator<Thing> BY_TEXT = Comparator.comparing(thing -> thing.text().charAt(0));
       static class State {
         Thing one = make(1);
         Object again = one;
@@ -71,7 +72,7 @@ class JavaEditsTest {
         Optional<Thing> optional = Optional.of(make(4));
         Map<Thing, String> keys = new HashMap<>(Map.of(make(5), "v"));
         Set<Thing> fixed = Set.of(make(6));
-        Set<Thing> sorted = new TreeSet<>(Comparator.comparing(thing -> thing.text().charAt(0)));
+        Set<Thing> sorted = new TreeSet<>(BY_TEXT);
         State() { sorted.add(make(8)); sorted.add(make(7)); }
         String show() {
           String text = one.text() + ((Thing) again).text() + array[0].text() + optional.get().text();

@@ -146,7 +146,7 @@ class KeyChangesTest {
         deploys,
         edited(
             source,
-            "/**/ => String note; && Other(int o) => Other(int o, int p) && Other(1) => Other(1, 0)"));
+            "/**/ => String note; && Other(int o) {} => Other(int o, int p) { @Migration(2) Other(int o) { this(o, 0); } }"));
   }
 
   @ParameterizedTest(name = "{0}")
@@ -237,7 +237,9 @@ class KeyChangesTest {
 
     assertAccepted(
         deploys,
-        edited(source, "S s) => S s, int m) && S.A) => S.Z, 0) && { A } => { @Renamed(\"A\") Z }"));
+        edited(
+            source,
+            "S s) {} => S s, int m) { @Migration(2) K(int n, S s) { this(n, s, 0); } } && S.A) => S.Z) && { A } => { @Renamed(\"A\") Z }"));
   }
 
   @Test

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import baton.compiler.state.EditMatrix.Cell;
-import baton.review.upgrade.AcceptedLosses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("campaign")
 class KotlinEditsTest {
   private static final String FINE = "fine";
-  private static final String LEAVE_EMPTY = "--leave-empty ";
 
   private static final String APPLICATION =
       """
@@ -137,11 +134,6 @@ class KotlinEditsTest {
       return;
     }
     assertThat(obstacles).anyMatch(obstacle -> obstacle.contains(cell.verdict()));
-    if (obstacles.getFirst().contains(LEAVE_EMPTY)) {
-      String field = obstacles.getFirst().replaceFirst(".*" + LEAVE_EMPTY + "(.*)\\.$", "$1");
-      assertThat(deploys.deploy(() -> jar, new AcceptedLosses(Set.of(), Set.of(field), false)))
-          .isEmpty();
-    }
   }
 
   @Test

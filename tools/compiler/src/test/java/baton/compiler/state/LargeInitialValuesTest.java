@@ -27,7 +27,7 @@ class LargeInitialValuesTest {
     assertThat(deploys.deploy(SOURCE.formatted(small + "long[] sold = new long[365];")))
         .singleElement()
         .asString()
-        .contains("Shelf/s", "--leave-empty Product.sold");
+        .contains("Shelf/s", "Product.sold is new");
     assertThat(deploys.deploy(SOURCE.formatted(small + "long[] sold = new long[52];"))).isEmpty();
   }
 
@@ -36,7 +36,7 @@ class LargeInitialValuesTest {
     assertThat(obstaclesWhenNearlyFull("long[] sold = new long[52];"))
         .singleElement()
         .asString()
-        .contains("Shelf/s", "--leave-empty Product.sold");
+        .contains("Shelf/s", "Product.sold is new");
   }
 
   /** It should be refused likewise. */

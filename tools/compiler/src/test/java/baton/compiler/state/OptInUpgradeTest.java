@@ -49,7 +49,7 @@ class OptInUpgradeTest {
             first,
             OneWorker.jarOf(source(OPTED_IN, "cart.key()", MAIL)),
             old.storedKinds(),
-            new AcceptedLosses(Set.of(), Set.of(), false));
+            new AcceptedLosses(Set.of(), false));
 
     assertThat(review.obstacles()).isEmpty();
     assertThat(new OneWorker(Programs.load(review.code()), stored).run("total", "[]"))

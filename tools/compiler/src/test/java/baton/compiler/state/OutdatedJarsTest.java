@@ -48,7 +48,7 @@ class OutdatedJarsTest {
   }
 
   private static List<String> obstacles(byte[] present, byte[] next, boolean isEdited) {
-    AcceptedLosses consent = new AcceptedLosses(Set.of(), Set.of(), isEdited);
+    AcceptedLosses consent = new AcceptedLosses(Set.of(), isEdited);
     return Compatibility.review(present, next, new BitSet(), consent).obstacles();
   }
 

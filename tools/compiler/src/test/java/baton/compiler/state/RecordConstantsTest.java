@@ -151,8 +151,7 @@ class RecordConstantsTest {
     Deploys deploys =
         new Deploys(new JarLoader(jar).with(Map.of(CompilerVersion.RESOURCE, new byte[] {1})));
     byte[] recompiled = OneWorker.jarOf(source + "record Fee(long cents) {}");
-    assertThat(deploys.deploy(() -> recompiled, new AcceptedLosses(Set.of(), Set.of(), true)))
-        .isEmpty();
+    assertThat(deploys.deploy(() -> recompiled, new AcceptedLosses(Set.of(), true))).isEmpty();
     assertMayBeginToMakeFees(deploys);
   }
 

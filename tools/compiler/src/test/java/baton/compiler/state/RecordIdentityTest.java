@@ -254,7 +254,7 @@ class RecordIdentityTest {
   void norMayOneWhoseNewComponentIsEmptyInTheCopies() {
     Deploys deploys = stored(SOURCE);
     String record =
-        "record Line(String item, List<Integer> sizes, int rank) { Line(String item, List<Integer> sizes) { this(item, sizes, %d); } }";
+        "record Line(String item, List<Integer> sizes, int rank) { @Migration(2) Line(String item, List<Integer> sizes) { this(item, sizes, %d); } }";
     String body = "return \"\" + (none == Main.NONE);";
 
     assertThat(deploys.deploy(SOURCE.formatted(body, record.formatted(1))))

@@ -45,7 +45,7 @@ class ReversibilityTest {
             jar,
             OneWorker.jarOf(SHOP.replace(from, to)),
             program.storedKinds(),
-            new AcceptedLosses(Set.of(dropped), Set.of(), false));
+            new AcceptedLosses(Set.of(dropped), false));
     assertThat(review.obstacles()).isEmpty();
     return String.join("\n", review.warnings());
   }

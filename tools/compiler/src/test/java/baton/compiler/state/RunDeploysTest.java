@@ -181,7 +181,7 @@ class RunDeploysTest {
           new Sum(3, 1) ~ record Sum(«int net, int tax¦int tax, int net») {}              ~ new Job.Sum(int, int) is gone
           new Sum()     ~ «record Sum() {}¦»                                              ~ the class Job.Sum is gone
           count         ~ «int¦long» count;                                               ~ the field Job.count is gone
-          Size.S.ordinal() ~ enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
+          Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(
       String use, String members, String problem) {

@@ -12,6 +12,7 @@ import baton.steps.program.Program;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -60,13 +61,23 @@ class StoredValuesTest {
     return SHOP.formatted(declarations, "String", "null", shown, fields);
   }
 
+  private static final Pattern ENUM = Pattern.compile("enum \\w+ \\{[^;}]*[;}]");
+
   private static Deploys opened(String source) {
     Deploys deploys = new Deploys(source);
     assertThat(deploys.write("open", "[]")).isEqualTo("null");
     return deploys;
   }
 
+  /**
+   * An enum whose constants are edited gets its migration, since these tests are about the rest.
+   */
   static String edited(String source, String edits) {
+    return ENUM.matcher(replaced(source, edits))
+        .replaceAll(declared -> (source.contains(declared.group()) ? "" : "@Migration(2) ") + "$0");
+  }
+
+  private static String replaced(String source, String edits) {
     for (String edit : edits.split(" && ")) {
       String[] sides = edit.split(" => ", -1);
       assertThat(source).contains(sides[0]);
@@ -214,7 +225,11 @@ class StoredValuesTest {
                 "Id(long n) => Id(long n, long m) && Id(1) => Id(1, 0) && { DRAFT => { @Renamed(\"DRAFT\") NEW && S.DRAFT => S.NEW")),
         "Id has changed its hash code",
         "S has changed its hash code");
-    assertAccepted(deploys, edited(source, "V(long v) => V(long v, long w) && V(1) => V(1, 0)"));
+    assertAccepted(
+        deploys,
+        edited(
+            source,
+            "V(long v) {} => V(long v, long w) { @Migration(2) V(long v) { this(v, 0); } }"));
   }
 
   @Test
@@ -238,7 +253,7 @@ class StoredValuesTest {
         deploys,
         edited(
             source,
-            "V(long v) => V(long v, long w) && V(1) => V(1, 0) && DRAFT } => DRAFT, OLD }"));
+            "V(long v) {} => V(long v, long w) { @Migration(2) V(long v) { this(v, 0); } } && DRAFT } => DRAFT, OLD }"));
   }
 
   @Test
@@ -340,7 +355,11 @@ class StoredValuesTest {
             "switch (key()) { case \"a\" -> held[0].n(); default -> Long.hashCode(2); }");
     Deploys deploys = opened(source);
 
-    assertThat(deploys.deploy(edited(source, "int n) => int n, int m) && Line(1) => Line(1, 0)")))
+    assertThat(
+            deploys.deploy(
+                edited(
+                    source,
+                    "int n) {} => int n, int m) { @Migration(2) Line(int n) { this(n, 0); } }")))
         .isEmpty();
     assertThat(deploys.read("show", "[]")).isEqualTo("1");
   }
@@ -508,7 +527,7 @@ class StoredValuesTest {
       delimiter = '|',
       textBlock =
           """
-          enum T { GOLD }  | T.values()[0] | enum T { @Renamed("GOLD") SILVER }   | enum T { SILVER, GOLD }
+          enum T { GOLD }  | T.values()[0] | @Migration(2) enum T { @Renamed("GOLD") SILVER } | enum T { SILVER, GOLD }
           record T() {}    | new T()       | @Renamed("shop.Main$T") record U() {} | record U() {} record T() {}
           """)
   void anOldNameGoesToNothingElse(String first, String value, String second, String third) {
@@ -538,7 +557,7 @@ class StoredValuesTest {
           """
           record Note(int n) {} | Set<Note> old = Set.of(new Note(1), new Note(2)); | ``
           record Note(int n) {} | Note old = new Note(1); | record Note(int n) {}
-          enum C { FAX, MAIL } | Map<C, C> old = new EnumMap<>(Map.of(C.FAX, C.FAX)); | enum C { MAIL }
+          enum C { FAX, MAIL } | Map<C, C> old = new EnumMap<>(Map.of(C.FAX, C.FAX)); | @Migration(2) enum C { MAIL }
           interface S {} record Dot() implements S {} | S[] old = {new Dot()}; | interface S {}
           `` | Set<Long> old = new TreeSet<>((a, b) -> b.compareTo(a)); { old.add(1L); } | ``
           """)
@@ -633,7 +652,7 @@ class StoredValuesTest {
           record N() {} | N old = new N(); | List.of(new N()) | record N() {} | N is gone, changed or no longer made
           static class N { int n; } | List<N> a = new ArrayList<>(List.of(new N())); | a | `` | N is gone
           static class N extends RuntimeException {} | N old = new N(); | List.of(new N()) | `` | N is gone
-          enum C { FAX, MAIL } | C old = C.FAX; | List.of(C.FAX) | enum C { MAIL } | C.FAX is gone
+          enum C { FAX, MAIL } | C old = C.FAX; | List.of(C.FAX) | @Migration(2) enum C { MAIL } | C.FAX is gone
           """)
   void anUncheckedCastHidesNoDroppedValue(
       String before, String old, String hidden, String after, String reason) {
@@ -684,7 +703,12 @@ class StoredValuesTest {
     assertThat(deploys.purged("Order", "a")).as("a body never changes").contains("a@x");
     assertThat(deploys.sendsDroppedValues("Order", "a")).isTrue();
 
-    assertThat(deploys.deploy(source)).isEmpty();
+    assertThat(
+            deploys.deploy(
+                edited(
+                    source,
+                    "public void onAnswer => @Migration(2) Mail(String note) { this(null, note); } public void onAnswer")))
+        .isEmpty();
     assertThat(deploys.sendsDroppedValues("Order", "a")).as("after a rollback").isTrue();
 
     deploys.answerEffects("Order", "a", "\"sent\"");

@@ -9,7 +9,6 @@ import baton.steps.run.Programs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +40,7 @@ class UpgradeTest {
       public class Main {
         @Workflow public static String show() { return Entity.get(Cart.class, "c").show(); }
       }
-      enum Size { @Renamed("LARGE") BIG, MEDIUM, SMALL }
+      @Migration(2) enum Size { @Renamed("LARGE") BIG, MEDIUM, SMALL }
       @Renamed("shop.Line")
       record Item(@Renamed("sku") String code, long count, Size size, String colour) {}
       class Cart extends Entity {
@@ -212,6 +211,7 @@ class UpgradeTest {
         SORTED
             .replace("x.length() - y.length()", "y.length() - x.length()")
             .replace("x - y", "y - x")
+            .replace("enum ", "@Migration(2) enum ")
             .replace("SMALL, LARGE", "TINY, SMALL, MEDIUM, LARGE")
             .replace("BUY, SELL", "HOLD, BUY, SELL")
             .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
@@ -336,6 +336,7 @@ class UpgradeTest {
   void aFieldThatComesBackIsEmptyInEveryOlderObject(String removal) {
     byte[] with = OneWorker.jarOf(TOTALS);
     byte[] without = OneWorker.jarOf(TOTALS.replace("int total", removal));
+    byte[] bare = OneWorker.jarOf(TOTALS.replaceAll("int total = [0-9]+", "int total"));
     byte[] jar = with;
     Map<String, byte[]> stored = Map.of();
     for (String key : List.of("[\"first\"]", "[\"second\"]")) {
@@ -345,11 +346,10 @@ class UpgradeTest {
       assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
           .isEqualTo("\"789true\"");
 
-      AcceptedLosses leftEmpty =
-          new AcceptedLosses(Set.of(), Set.of("Cart.total", "Note.total"), false);
-      jar = successor(successor(jar, without, AcceptedLosses.NONE), with, leftEmpty);
+      jar = successor(successor(jar, without, AcceptedLosses.NONE), bare, AcceptedLosses.NONE);
       assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
           .isEqualTo("\"009true\"");
+      jar = successor(jar, with, AcceptedLosses.NONE);
     }
   }
 

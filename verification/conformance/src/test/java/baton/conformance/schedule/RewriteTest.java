@@ -131,7 +131,7 @@ class RewriteTest {
 
   private static Program withoutEmail() {
     byte[] next = jarOf(SOURCE.replaceFirst("private String email.*", ""));
-    AcceptedLosses consent = new AcceptedLosses(Set.of("Till.email"), Set.of(), false);
+    AcceptedLosses consent = new AcceptedLosses(Set.of("Till.email"), false);
     BitSet everything = new BitSet();
     everything.set(0, 1_000);
     return Programs.load(Compatibility.review(FIRST_JAR, next, everything, consent).code());

@@ -101,7 +101,10 @@ class SplitRunsTest {
   private int requestCount;
 
   @ParameterizedTest
-  @CsvSource({"/* more */, int added;", "{ PLAIN }, { @Renamed(\"PLAIN\") USUAL }"})
+  @CsvSource({
+    "/* more */, int added;",
+    "enum Kind { PLAIN }, @baton.Migration(2) enum Kind { @Renamed(\"PLAIN\") USUAL }"
+  })
   void whatIsOnlyReadAfterADeployKeepsItsBytes(String before, String after) {
     Program next = stockAndDeploy(SHOP.replace(before, after));
     Map<StateKey, byte[]> old = new HashMap<>(stored);

@@ -312,9 +312,7 @@ class BehaviourTest extends ClusterFixture {
   void aDeployThatNobodyAwaitsDoesNotSwitchOrKeepAnotherOut() {
     form(3);
 
-    assertThat(
-            resultOf(1, new AcceptedLosses(Set.of(), Set.of(), true), Optional.empty(), false)
-                .refusal())
+    assertThat(resultOf(1, new AcceptedLosses(Set.of(), true), Optional.empty(), false).refusal())
         .isPresent();
 
     assertThat(oracle.roster().orElseThrow().code().ancestors()).isEmpty();
@@ -325,7 +323,7 @@ class BehaviourTest extends ClusterFixture {
   void unchangedCodeIsReviewedIfItDropsAWaitUnlessThatIsARetry() {
     form(3);
     Optional<String> first = oracle.roster().map(roster -> roster.code().hash());
-    AcceptedLosses consent = new AcceptedLosses(Set.of(), Set.of(), false, Set.of("Job.go"));
+    AcceptedLosses consent = new AcceptedLosses(Set.of(), false, Set.of("Job.go"));
 
     assertThat(resultOf(1, consent, first, true).wasRunning()).isFalse();
     assertThat(resultOf(1, consent, first, true).wasRunning()).isTrue();

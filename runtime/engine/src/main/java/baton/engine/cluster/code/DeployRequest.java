@@ -12,9 +12,7 @@ public record DeployRequest(
     byte[] code, AcceptedLosses consent, Mode mode, Optional<String> replacedHash) {
   /** How far it goes. */
   public enum Mode {
-    /**
-     * Only says what would change. It waits for nothing and reads no state, so it is no verdict.
-     */
+    /** Only says what would change. It reads no state, so it is no verdict. */
     PREVIEW,
     /** Also says whether the deploy would be accepted. */
     DRY_RUN,

@@ -35,7 +35,8 @@ import java.util.function.Supplier;
  * many. The review is also repeated if the switch was put off by its {@link StateSearch}.
  *
  * <p>A review takes as long as it needs. The deploy is given up only once it has waited a minute,
- * for the log or for the switch, without getting any further.
+ * for the log or for the switch, without getting any further. It waits far longer for the sweep
+ * that ends the present code's migrations.
  *
  * <p>It asks for no switch while nobody waits for it, since its sender may have deployed other code
  * through another worker by then. Its review goes on, for a retry to join.
@@ -49,6 +50,7 @@ final class Deployment {
 
   private static final int MAX_CALLERS = 16;
   private static final long TIMEOUT_MILLIS = 60_000;
+  private static final long SWEEP_TIMEOUT_MILLIS = 3_600_000;
   private static final long RETRY_MILLIS = 50;
 
   /** More is written during a longer review than the {@link TrailingSearch} may have time for. */
@@ -94,6 +96,10 @@ final class Deployment {
   /** Never while a job is at work. */
   private long giveUpAt;
 
+  /** How many kinds were stored at the last review. The end of a sweep is one more. */
+  private int reviewedKindCount;
+
+  private boolean awaitsSweep;
   private int missedSwitchCount;
   private int trimmedSearchCount;
   private boolean done;
@@ -164,8 +170,10 @@ final class Deployment {
   void giveUpIfStuck() {
     if (clock.now() >= giveUpAt) {
       finish(
-          DeployResult.refused(
-              "The deploy has got no further within a minute. It may still take effect."));
+          awaitsSweep
+              ? Reviewer.Verdict.TOO_EARLY.result()
+              : DeployResult.refused(
+                  "The deploy has got no further within a minute. It may still take effect."));
     }
   }
 
@@ -188,6 +196,10 @@ final class Deployment {
           DeployResult.refused(
               "This release's compiler needs cluster version %d, and the cluster has %d. Finish the upgrade with `baton raise-version` first."
                   .formatted(CompilerVersion.CLUSTER_VERSION, roster.version())));
+    } else if (awaitsSweep) {
+      if (latest.storedKinds().size() > reviewedKindCount) {
+        startReview(present, presentBytes, latest);
+      }
     } else if (replaced == null) {
       if (request.mode() != DeployRequest.Mode.DRY_RUN || latest.position() >= askedAtPosition) {
         startReview(present, presentBytes, latest);
@@ -248,12 +260,14 @@ final class Deployment {
     } else {
       finish(
           DeployResult.refused(
-              "The state changes too fast to be searched, which this deploy needs since it removes stored classes or edits code that collections may call. Deploy at a quieter time."));
+              "The state changes too fast to be searched, which this deploy needs since it has a migration, removes stored classes or edits code that collections may call. Deploy at a quieter time."));
     }
   }
 
   private void startReview(DeployedCode present, byte[] presentBytes, Snapshot latest) {
     askedIn = null;
+    awaitsSweep = false;
+    reviewedKindCount = latest.storedKinds().size();
     replaced = present.blobRef();
     accepted = null;
     trailingSearch = null;
@@ -295,7 +309,11 @@ final class Deployment {
   }
 
   private void reviewed(Reviewer.Verdict verdict, long millis) {
-    if (verdict.code() == null) {
+    if (verdict.equals(Reviewer.Verdict.TOO_EARLY)) {
+      awaitsSweep = true;
+      giveUpAt = clock.now() + SWEEP_TIMEOUT_MILLIS;
+      return;
+    } else if (verdict.code() == null) {
       finish(verdict.result());
       return;
     }

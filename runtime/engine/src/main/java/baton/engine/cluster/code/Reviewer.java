@@ -30,6 +30,9 @@ final class Reviewer {
    * @param searchedThrough the number of the snapshot whose state has passed that search
    */
   record Verdict(DeployResult result, DeployedCode code, StateSearch search, long searchedThrough) {
+    /** Nothing can be said until the sweep for the present code's migrations has ended. */
+    static final Verdict TOO_EARLY = new Verdict(DeployResult.refused(Review.STILL_MIGRATING));
+
     Verdict(DeployResult result) {
       this(result, null, null, 0);
     }
@@ -106,6 +109,8 @@ final class Reviewer {
     } else if (hash.equals(present.givenHash()) && hasDroppedTheWaits(presentBytes)) {
       return new Verdict(
           new DeployResult(List.of(DROPPED_ALREADY), Optional.empty(), true, present.hash()));
+    } else if (programLoader.isMigrating(presentBytes, storedKinds)) {
+      return Verdict.TOO_EARLY;
     }
     Review review;
     try {

@@ -1,6 +1,5 @@
 package baton.engine.cluster.code;
 
-import baton.Abort;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -12,8 +11,8 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
-import baton.review.upgrade.LargeInitialValues;
 import baton.review.upgrade.SearchPlan;
+import baton.review.upgrade.StateTrial;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,14 +42,13 @@ public final class StateSearch {
   private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
-  private final SearchPlan plan;
+
   private final Program.StateCheck check;
 
   /** The next program is the one that the review gave. */
   public StateSearch(Log log, Program next, Supplier<Program.StateCheck> keyCheck) {
     this.log = log;
-    plan = SearchPlan.fromBytes(next.resource(SearchPlan.RESOURCE));
-    check = newCheck(next, keyCheck);
+    check = new StateTrial(next, keyCheck);
   }
 
   /** Over the whole state of that snapshot. */
@@ -142,43 +140,11 @@ public final class StateSearch {
         String entity = name.typeName() + "/" + name.key();
         obstacles.remove(entity);
         if (!change.isDeletion()) {
-          obstacleIn(name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+          check
+              .obstacleIn(name.typeName(), name.key(), change.value())
+              .ifPresent(why -> obstacles.put(entity, why));
         }
       }
-    }
-  }
-
-  /** Each half decodes the entity, so only those that the plan needs are run. */
-  private Program.StateCheck newCheck(Program next, Supplier<Program.StateCheck> keyCheck) {
-    List<Program.StateCheck> checks = new ArrayList<>();
-    if (!plan.droppedKinds().isEmpty()) {
-      Program.KindReader reader = next.newLiveKindReader();
-      checks.add(
-          (typeName, key, state) ->
-              plan.obstacleIn(typeName + "/" + key, reader.kindsIn(typeName, key, state)));
-    }
-    if (!plan.changedCallbacks().isEmpty()) {
-      // It begins with the size of new fields, which could fill the heap as the entity is decoded.
-      boolean mayGrow =
-          !LargeInitialValues.fromBytes(next.resource(LargeInitialValues.RESOURCE))
-              .fields()
-              .isEmpty();
-      checks.add(mayGrow ? 0 : checks.size(), keyCheck.get());
-    }
-    return (typeName, key, state) ->
-        checks.stream().flatMap(each -> each.obstacleIn(typeName, key, state).stream()).findFirst();
-  }
-
-  private Optional<String> obstacleIn(StateKey name, byte[] state) {
-    String entity = name.typeName() + "/" + name.key();
-    try {
-      return check.obstacleIn(name.typeName(), name.key(), state);
-    } catch (RuntimeException | Abort unreadable) { // Decoding runs the hash codes of keys.
-      return Optional.of(
-          plan.droppedKinds().isEmpty()
-              ? "The new code cannot read %s: %s".formatted(entity, unreadable)
-              : "The new code cannot read %s, which may hold one of %s. Keep those as they were."
-                  .formatted(entity, plan.droppedKinds().values()));
     }
   }
 }

@@ -17,6 +17,14 @@ public interface ProgramLoader {
   /** Whether it is such that {@link #review} refuses it, though it may go on running. */
   boolean isOfEarlierCompiler(byte[] code);
 
+  /**
+   * Whether objects may still await that code's migrations, which the next code could not run
+   * alike.
+   */
+  default boolean isMigrating(byte[] deployedCode, BitSet storedKinds) {
+    return false;
+  }
+
   /** The waits whose runs were cancelled by the deploy that logged that code. */
   Set<String> waitsDroppedFor(byte[] deployedCode);
 

@@ -42,7 +42,7 @@ public final class AdminRoutes {
   private static final String DRY_RUN = "dry-run";
   private static final String PREVIEW = "preview";
   private static final String DROP = "drop";
-  private static final String LEAVE_EMPTY = "leave-empty";
+
   private static final String DROP_WAIT = "drop-wait";
   private static final String EDITED = "edited";
   private static final String REPLACES = "replaces";
@@ -87,7 +87,6 @@ public final class AdminRoutes {
     AcceptedLosses consent =
         new AcceptedLosses(
             fieldsIn(query, DROP),
-            fieldsIn(query, LEAVE_EMPTY),
             query.containsKey(EDITED),
             Set.copyOf(query.getOrDefault(DROP_WAIT, List.of())));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
@@ -171,13 +170,12 @@ public final class AdminRoutes {
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    if (!Set.of(DRY_RUN, PREVIEW, DROP, LEAVE_EMPTY, DROP_WAIT, EDITED, REPLACES)
-            .containsAll(query.keySet())
+    if (!Set.of(DRY_RUN, PREVIEW, DROP, DROP_WAIT, EDITED, REPLACES).containsAll(query.keySet())
         || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(PREVIEW, List.of()))
         || !Set.of("", "true").containsAll(query.getOrDefault(EDITED, List.of()))) {
       throw Refusal.malformed(
-          "a deploy takes only dry-run, preview, edited, replaces=HASH, drop=FIELD, drop-wait=WAIT and leave-empty=FIELD");
+          "a deploy takes only dry-run, preview, edited, replaces=HASH, drop=FIELD and drop-wait=WAIT");
     }
     return query;
   }

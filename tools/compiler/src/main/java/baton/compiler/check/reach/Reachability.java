@@ -15,6 +15,7 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
+import baton.compiler.application.MigrationMarks;
 import baton.compiler.application.OptIns;
 import baton.compiler.application.Substitutes;
 import baton.compiler.application.ValueClasses;
@@ -104,7 +105,8 @@ public final class Reachability {
           !isTool && !method.is(ACC_SYNTHETIC | ACC_PRIVATE) && !method.isStaticInitialiser();
       boolean ofEntity = hierarchy.isEntity(method.owner().name) && !method.isStatic();
       if ((isCallable && workflows.isEmpty())
-          || (ofEntity && (isCallable || method.isConstructor()))) {
+          || (ofEntity && (isCallable || method.isConstructor()))
+          || MigrationMarks.isOn(method.node())) {
         root(method);
       }
     }
@@ -447,7 +449,7 @@ public final class Reachability {
 
   /**
    * These are the user's enums and effects, and those of the user's classes that fit a field of an
-   * entity, or the declared values of an index.
+   * entity, a migration's parameter, or the declared values of an index.
    */
   private void addStoredEarlier(List<ClassNode> own) {
     // An earlier version may have used an index, and its nodes must stay readable for a later one.
@@ -456,6 +458,9 @@ public final class Reachability {
     Deque<TypeUse> types = new ArrayDeque<>();
     types.add(new TypeUse(Hierarchy.ENTITY, List.of()));
     types.add(new TypeUse(OptIns.EFFECT, List.of()));
+    own.stream()
+        .flatMap(type -> MigrationMarks.constructorsOf(type).stream())
+        .forEach(migration -> types.addAll(TypeUse.parametersOf(migration)));
     own.stream()
         .flatMap(type -> type.fields.stream().map(node -> new Field(type, node)))
         .filter(field -> field.node().desc.equals(Type.getDescriptor(Index.class)))

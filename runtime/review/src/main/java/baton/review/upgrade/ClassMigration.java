@@ -1,0 +1,156 @@
+package baton.review.upgrade;
+
+import baton.abi.codec.CompiledMigration;
+import baton.abi.codec.StoredClasses;
+import baton.steps.calls.HiddenMembers;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One stored class and its successor, and the migration that leads from one to the other, if any.
+ */
+final class ClassMigration {
+  final Class<?> type;
+  final Class<?> successor;
+  final Map<String, Field> oldFields;
+
+  /** For each old field that has a successor whose type fits, the name of that. */
+  final SortedMap<String, String> keptAs = new TreeMap<>();
+
+  private final ClassMapping mapping;
+  private final int oldVersion;
+  private final int newVersion;
+
+  /** Null unless the successor has a migration for the objects of the old class. */
+  private final CompiledMigration migration;
+
+  ClassMigration(Class<?> type, KotlinChanges kotlin) {
+    this.type = type;
+    mapping = kotlin.mapping();
+    successor = mapping.successor(type);
+    oldFields = StoredClasses.fieldsOf(type);
+    oldVersion = StoredClasses.versionOf(type);
+    newVersion = StoredClasses.versionOf(successor);
+    boolean follows =
+        newVersion == oldVersion + 1
+            && ClassMapping.familyOf(type).equals(ClassMapping.familyOf(successor));
+    migration = follows ? successor.getDeclaredAnnotation(CompiledMigration.class) : null;
+    Map<String, Field> byAnyName = StoredClasses.fieldsByAnyName(successor);
+    Map<Field, String> newNames = new HashMap<>();
+    StoredClasses.fieldsOf(successor).forEach((name, field) -> newNames.put(field, name));
+    oldFields.forEach(
+        (name, was) -> {
+          if (byAnyName.get(name) instanceof Field now
+              && mapping.fits(DeclaredType.of(was, type), DeclaredType.of(now, successor))
+              && kotlin.fits(was, now)) {
+            keptAs.put(name, newNames.get(now));
+          }
+        });
+  }
+
+  boolean exists() {
+    return migration != null;
+  }
+
+  int nextNumber() {
+    return oldVersion + 1;
+  }
+
+  /** Whether the migration has that old field as a parameter. */
+  boolean takes(String name) {
+    return exists() && List.of(migration.parameters()).contains(name);
+  }
+
+  /** The type of the parameter that takes that old field. */
+  DeclaredType typeTaking(String name) {
+    Method method = StoredClasses.migrationOf(successor);
+    int index = List.of(migration.parameters()).indexOf(name);
+    // The signature of an inner class's constructor leaves out the enclosing object.
+    Type[] declared = method.getGenericParameterTypes();
+    int implicit = method.getParameterCount() - declared.length;
+    return index < implicit
+        ? DeclaredType.of(method.getParameterTypes()[index])
+        : DeclaredType.ofMember(declared[index - implicit], successor);
+  }
+
+  List<String> obstacles() {
+    List<String> obstacles = new ArrayList<>();
+    String name = DeployChanges.nameFor(type);
+    if (newVersion < oldVersion) {
+      obstacles.add(
+          "%s is stored at version %d, and this code has version %d. To go back, give it a constructor with @Migration(%d) that undoes the last. If you have only deleted that one, put @Migration(%2$d) on the class."
+              .formatted(name, oldVersion, newVersion, nextNumber()));
+    } else if (newVersion > oldVersion && !exists()) {
+      obstacles.add(
+          "%s is stored at version %d, and this code has version %d. Deploy one migration at a time, beginning with a constructor that has @Migration(%d)."
+              .formatted(name, oldVersion, newVersion, nextNumber()));
+    } else if (exists()) {
+      checkParameters(name, obstacles);
+      checkSharedPart(name, obstacles);
+    }
+    for (Class<?> parent = type.getSuperclass();
+        StoredClasses.isOwn(parent) && newVersion == oldVersion;
+        parent = parent.getSuperclass()) {
+      if (mapping.successor(parent) instanceof Class<?> heir
+          && StoredClasses.versionOf(heir) != StoredClasses.versionOf(parent)) {
+        obstacles.add(
+            "%s has another version, so its stored subclass %s needs a migration too. Give it a constructor with @Migration(%d)."
+                .formatted(DeployChanges.nameFor(parent), name, nextNumber()));
+      }
+    }
+    return obstacles;
+  }
+
+  private void checkParameters(String className, List<String> obstacles) {
+    for (String name : migration.parameters()) {
+      if (oldFields.get(name) instanceof Field field) {
+        DeclaredType was = DeclaredType.of(field, type);
+        if (!mapping.fits(was, typeTaking(name))) {
+          obstacles.add(
+              "The migration of %s takes %s as %s, but it is stored as %s."
+                  .formatted(className, name, typeTaking(name), was));
+        }
+      } else if (!name.isEmpty() && !FieldUses.isOuter(name)) {
+        obstacles.add(
+            "The migration of %s has the parameter %s, but the stored objects have no such field. They have %s."
+                .formatted(
+                    className,
+                    name,
+                    oldFields.keySet().stream()
+                        .filter(each -> !HiddenMembers.isField(each))
+                        .toList()));
+      }
+    }
+  }
+
+  /** These would run, and silently give other values than their author means. */
+  private void checkSharedPart(String className, List<String> obstacles) {
+    if (migration.mayChangeContents()) {
+      obstacles.add(
+          "The migration of %s would run the code for new objects on the stored elements. Have it call super(), and not another of the class's constructors."
+              .formatted(className));
+    }
+    for (String name : migration.readInBody()) {
+      if (keptAs.containsValue(name)) {
+        obstacles.add(
+            "The migration of %s uses both the parameter %s and this.%2$s, which is the same stored object and not an empty one. Use only one of them, and change it in place."
+                .formatted(className, name));
+      }
+    }
+    for (String pair : migration.derived()) {
+      String[] names = pair.split(" ");
+      if (!keptAs.containsValue(names[0]) && keptAs.containsValue(names[1])) {
+        obstacles.add(
+            "%s.%s is new, and its initialiser reads %s, which has its stored value only after the initialisers. Assign %2$s in the body of the migration instead, and call no constructor that does."
+                .formatted(className, names[0], names[1]));
+      }
+    }
+  }
+}

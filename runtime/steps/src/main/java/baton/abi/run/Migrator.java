@@ -1,0 +1,165 @@
+package baton.abi.run;
+
+import baton.Abort;
+import baton.Entity;
+import baton.abi.Cell;
+import baton.abi.JdkNames;
+import baton.abi.codec.KindCensus;
+import baton.abi.codec.ObjectVisitor;
+import baton.abi.codec.OldObject;
+import baton.abi.codec.OldObjects;
+import baton.abi.codec.Unencodable;
+import baton.abi.codec.ValueReader;
+import baton.abi.codec.ValueWriter;
+import baton.abi.journal.Tracked;
+import baton.abi.values.Context;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.PendingSummary;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenState;
+import java.lang.reflect.InvocationTargetException;
+
+/**
+ * Turns a stored form that awaits migrations into the one that the present code would store.
+ *
+ * <p>The result depends on the bytes and the program alone. The work has its own meter, with fixed
+ * limits, and no host or request. So it does not matter who decodes an entity first, or how often:
+ * a request, a replay, an export and the deploy's trial all get the same. For one thread.
+ */
+final class Migrator {
+  /** A migration may run beneath a request's own calls, or on a thread with an ordinary stack. */
+  private static final int DEPTH = 200;
+
+  /** No visit ends here to empty an execution's lists, so it is replaced from time to time. */
+  private static final int ENTITIES_FOR_AN_EXECUTION = 1_000;
+
+  private static final int ALLOCATION_IN_STATES = 4;
+
+  private final CompiledProgram program;
+
+  /** Null until it is needed, and after a failure, which may have left it in any state. */
+  private Execution execution;
+
+  private long entityCount;
+
+  Migrator(CompiledProgram program) {
+    this.program = program;
+  }
+
+  /**
+   * @param census counts what the old form holds; may be null
+   * @throws MigrationFailed if one of the migrations does
+   */
+  byte[] migrate(Cell cell, byte[] state, KindCensus census) {
+    if (execution == null || ++entityCount % ENTITIES_FOR_AN_EXECUTION == 0) {
+      execution = new Execution(program, null);
+      execution.values.open(program.codecs());
+    }
+    Context outer = Context.install(execution);
+    byte[] migrated = null;
+    try {
+      migrated = run(cell, state, census);
+      execution.journal.additions().clear();
+      execution.journal.clear();
+      return migrated;
+    } finally {
+      execution = migrated == null ? null : execution;
+      Context.install(outer);
+    }
+  }
+
+  private byte[] run(Cell cell, byte[] state, KindCensus census) {
+    Facts facts = new Facts(0, 0, 0, 0, Limits.DEFAULT);
+    execution.values.beginVisit(facts);
+    execution.transaction.begin(facts, cell + "@" + program.codecs().dictionary().size());
+    execution.meter.begin(Limits.DEFAULT);
+    cell.entity = execution.stubs.stub(cell.type, cell.key);
+    ValueReader reader = new ValueReader(program.codecs(), execution.stubs);
+    reader.countIn(census);
+    // Every object counts as new, so that no write needs a journal entry.
+    OldObjects found = reader.readOldState(cell.entity, state, execution.journal.epoch());
+    Limits limits = limitsFor(found.sizeBytes());
+    execution.meter.begin(limits);
+    execution.meter.limitDepth(program.depthLimit());
+    for (OldObject old : found.partsFirst()) {
+      // Other entities may hold copies of a part, which must all come out alike.
+      execution.cell = old.object() == cell.entity ? cell : null;
+      migrate(old);
+    }
+    ByteWriter out = new ByteWriter(state.length);
+    try {
+      new ValueWriter(program.codecs())
+          .begin(out, ObjectVisitor.PLAIN, limits.valueBytes())
+          .forStorage()
+          .writeState(cell.entity);
+    } catch (Unencodable problem) {
+      throw new MigrationFailed("the result cannot be stored: " + problem.getMessage(), problem);
+    }
+    return out.toByteArray();
+  }
+
+  /** An entity that is past the default size already shows that the limits have been raised. */
+  private static Limits limitsFor(long sizeBytes) {
+    Limits usual = Limits.DEFAULT;
+    long most = usual.valueBytes() + (sizeBytes > usual.valueBytes() ? sizeBytes : 0);
+    return new Limits(
+        usual.calls(),
+        DEPTH,
+        usual.loopTurns(),
+        Math.max(usual.allocatedBytes(), ALLOCATION_IN_STATES * most),
+        (int) Math.min(most, Integer.MAX_VALUE));
+  }
+
+  private void migrate(OldObject old) {
+    Object object = old.object();
+    long mark = setMark(object, execution.journal.epoch());
+    execution.migrating = old;
+    execution.depth = 0;
+    Throwable thrown = null;
+    try {
+      old.migrate(HiddenMembers::isField);
+      if (object instanceof Entity entity
+          && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
+        execution.refuseIfMigrating("a timer");
+      }
+      old.finish(execution.values::freezeNew);
+    } catch (InvocationTargetException failure) {
+      thrown = failure.getCause();
+    } catch (Abort | IllegalArgumentException failure) {
+      thrown = failure;
+    }
+    if (thrown instanceof VirtualMachineError ofThisWorker) {
+      throw ofThisWorker;
+    }
+    // The application may have caught what was thrown at a limit.
+    Throwable failure = execution.meter.pending() != null ? execution.meter.pending() : thrown;
+    if (failure != null) {
+      throw new MigrationFailed(
+          "the migration of %s fails with %s"
+              .formatted(JdkNames.nameForPeople(object.getClass()), describe(failure)),
+          failure);
+    }
+    setMark(object, mark);
+  }
+
+  /** Returns the mark that it had. */
+  private static long setMark(Object object, long mark) {
+    long before = 0;
+    if (object instanceof Tracked tracked) {
+      before = tracked.batonMark();
+      tracked.batonMark(mark);
+    }
+    return before;
+  }
+
+  /** Its message may be the application's code too. */
+  private static String describe(Throwable failure) {
+    try {
+      return failure.toString();
+    } catch (RuntimeException | Abort unprintable) {
+      return failure.getClass().getName();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package baton.testkit;
+
+import baton.abi.jar.JarLoader;
+import baton.review.Compatibility;
+import baton.review.upgrade.AcceptedLosses;
+import baton.review.upgrade.Review;
+import baton.review.upgrade.StateTrial;
+import baton.review.upgrade.StoredFormCheck;
+import baton.steps.program.Program;
+import baton.steps.run.Programs;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The code that a testkit has run, and the reviews of its deploys, which are a cluster's. */
+final class Versions {
+  /** The program is null if there are obstacles. */
+  record Deployed(Program program, List<String> changes, List<String> obstacles) {}
+
+  private final BitSet storedKinds = new BitSet();
+  private final List<Program> earlier = new ArrayList<>();
+  private byte[] jar;
+
+  Versions(byte[] jar) {
+    this.jar = jar;
+  }
+
+  boolean isMigrating(Program present) {
+    storedKinds.or(present.storedKinds());
+    return Compatibility.isMigrating(new JarLoader(jar), storedKinds);
+  }
+
+  Deployed deploy(
+      Program present, byte[] compiled, Set<String> dropped, Map<EntityName, byte[]> state) {
+    storedKinds.or(present.storedKinds());
+    Review review =
+        Compatibility.review(
+            jar,
+            compiled,
+            storedKinds,
+            () -> kindsIn(state, present),
+            new AcceptedLosses(dropped, false));
+    List<String> obstacles = new ArrayList<>(review.obstacles());
+    if (obstacles.isEmpty()) {
+      Program tried = Programs.load(review.code());
+      earlier.forEach(each -> obstacles.addAll(Compatibility.checkEarlier(each, tried)));
+      if (obstacles.isEmpty() && !review.search().isEmpty()) {
+        obstacleIn(state, present, tried).ifPresent(obstacles::add);
+      }
+    }
+    if (!obstacles.isEmpty()) {
+      return new Deployed(null, review.changes(), obstacles);
+    }
+    earlier.add(present);
+    jar = review.code();
+    return new Deployed(Programs.load(jar), review.changes(), List.of());
+  }
+
+  private static BitSet kindsIn(Map<EntityName, byte[]> state, Program present) {
+    BitSet kinds = new BitSet();
+    Program.KindReader reader = present.newLiveKindReader();
+    state.forEach((name, form) -> kinds.or(reader.kindsIn(name.type().name(), name.key(), form)));
+    return kinds;
+  }
+
+  private static Optional<String> obstacleIn(
+      Map<EntityName, byte[]> state, Program present, Program next) {
+    Program.StateCheck trial = new StateTrial(next, () -> new StoredFormCheck(present, next));
+    return state.keySet().stream()
+        .sorted(Comparator.comparing(EntityName::toString))
+        .flatMap(name -> trial.obstacleIn(name.type().name(), name.key(), state.get(name)).stream())
+        .findFirst();
+  }
+}

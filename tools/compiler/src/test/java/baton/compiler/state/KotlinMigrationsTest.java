@@ -1,0 +1,85 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A refusal prints a migration in Kotlin, which needs only its values to carry the old ones. */
+class KotlinMigrationsTest {
+  private static final String SOURCE =
+      """
+      @JvmInline value class Cents(val value: Long)
+      data class Line(val sku: String, val cents: Long«¦, val quantity: Int») {
+        LINE
+      }
+      class Account(key: String, val owner: String, opening: Long) : Entity(key) {
+        val opened = Request.time()
+        var balance = «opening¦Cents(opening)»
+        var note: String«?¦» = «null¦""»
+        val lines = mutableListOf<Line>()
+        «¦val tags = mutableListOf<String>().apply { for (each in 1..2) add("t$each") }»
+        init { lines.add(Line("tea", 400«¦, 1»)) }
+        ACCOUNT
+        fun buy() { lines.add(Line("jam", 5«¦, 1»)) }
+        fun show() = "$owner $balance $note $lines"«¦ + tags»
+      }
+      object Main {
+        @JvmStatic @Workflow fun open() { Account("a", "ann", 5000).buy() }
+        @JvmStatic @Workflow fun show() = Entity.get(Account::class.java, "a").show()
+      }
+      """;
+
+  @TempDir Path folder;
+
+  private byte[] jarOf(String side, String line, String account) throws IOException {
+    String source =
+        SOURCE.replaceAll(EditMatrix.EDIT, side).replace("LINE", line).replace("ACCOUNT", account);
+    return new KotlinBuild(
+            folder.resolve(Integer.toHexString(source.hashCode())), Map.of("shop", source))
+        .jarOf("shop");
+  }
+
+  private static String printedFor(String className, List<String> refusal) {
+    String advice =
+        refusal.stream()
+            .filter(each -> each.contains("constructors of " + className))
+            .findAny()
+            .orElseThrow();
+    return advice.substring(advice.indexOf("@Migration"));
+  }
+
+  @Test
+  void thePrintedMigrationsCarryTheValuesOver() throws IOException {
+    Deploys deploys = new Deploys(jarOf("$1", "", ""));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    byte[] without = jarOf("$2", "", "");
+    List<String> refusal = deploys.deploy(() -> without);
+    String line = printedFor("Line", refusal);
+    String account = printedFor("Account", refusal);
+
+    byte[] unfinished = jarOf("$2", line, account);
+    assertThat(deploys.deploy(() -> unfinished))
+        .singleElement()
+        .asString()
+        .contains("cannot be migrated", "NotImplementedError");
+
+    byte[] completed =
+        jarOf(
+            "$2",
+            line.replace("TODO()", "1"),
+            account
+                .replace("owner, TODO()", "owner, 0")
+                .replace("TODO() // Fill", "// Fill")
+                .replace("balance = TODO()", "balance = Cents(balance)")
+                .replace("note = TODO()", "note = note ?: \"none\""));
+    assertThat(deploys.deploy(() -> completed)).isEmpty();
+    assertThat(deploys.read("show", "[]"))
+        .isEqualTo(
+            "ann Cents(value=5000) none [Line(sku=tea, cents=400, quantity=1), Line(sku=jam, cents=5, quantity=1)][t1, t2]");
+  }
+}

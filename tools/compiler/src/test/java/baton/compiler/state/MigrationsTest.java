@@ -1,0 +1,482 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.review.upgrade.Review;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stored objects go on through the migrations that their author wrote. */
+class MigrationsTest {
+  private static final String MAIN =
+      """
+      public class Main {
+        @Workflow public static void open(String key) { new Account(key); }
+        @Workflow public static String show(String key) { return Entity.get(Account.class, key).show(); }
+      }
+      """;
+
+  private Deploys deploys;
+
+  private static String version(String source, int number) {
+    return MAIN + source.replaceAll(EditMatrix.EDIT, "$" + number);
+  }
+
+  private void begin(String source) {
+    deploys = new Deploys(version(source, 1));
+    assertThat(deploys.write("open", "[\"a\"]")).isEqualTo("null");
+  }
+
+  private String refusalOf(String source, String... dropped) {
+    begin(source);
+    return String.join("\n", deploys.deploy(version(source, 2), dropped));
+  }
+
+  private String show() {
+    return deploys.read("show", "[\"a\"]");
+  }
+
+  /** It must read alike at first use, after the sweep, and once the migration's code is gone. */
+  private void assertMigrates(String source, String expected) {
+    assertThat(refusalOf(source)).isEmpty();
+    assertThat(show()).isEqualTo(expected);
+    assertThat(deploys.holdsDroppedValues("Account", "a")).isTrue();
+    deploys.sweep();
+    assertThat(deploys.holdsDroppedValues("Account", "a")).isFalse();
+    assertThat(show()).isEqualTo(expected);
+    assertThat(deploys.deploy(version(source, 2) + " class Later {}")).isEmpty();
+    assertThat(show()).isEqualTo(expected);
+  }
+
+  private static final String RETYPED =
+      """
+      record Money(long euros, int cents) {}
+      class Account extends Entity {
+        «long balance;¦Money balance;»
+        String owner = "nobody";
+        final java.time.Instant opened = Request.time();
+        Account(String key) { super(key); owner = "ann"; balance = «5012¦new Money(0, 0)»; }
+        «¦@Migration(2) private Account(String key, long balance) { super(key); this.balance = new Money(balance / 100, (int) (balance % 100)); }»
+        String show() { return balance + owner + opened; }
+      }
+      """;
+
+  @Test
+  void aFieldIsRetypedAndTheOthersKeepTheirValues() {
+    assertMigrates(RETYPED, "Money[euros=50, cents=12]ann1970-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aFieldIsSplitAndTheBodySeesTheFieldsThatStay() {
+    assertMigrates(
+        """
+        class Account extends Entity {
+          «String name;¦String first; String last; long total; int bonus = 7;»
+          final List<Long> paid = new ArrayList<>();
+          Account(String key) { super(key); «name = "Ann Lee";¦» paid.add(3L); paid.add(4L); }
+          «¦@Migration(2) private Account(String key, String name) {
+            super(key);
+            first = name.split(" ")[0];
+            last = name.split(" ")[1];
+            paid.forEach(each -> total += each);
+          }»
+          String show() { return «name¦last + first + total + bonus + paid»; }
+        }
+        """,
+        "LeeAnn77[3, 4]");
+  }
+
+  @Test
+  void aConstructorThatItCallsCannotChangeWhatStays() {
+    assertMigrates(
+        """
+        class Account extends Entity {
+          «¦long limit;»
+          long count;
+          final int[] seats = new int[2];
+          Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare(this);» }
+          «¦static void prepare(Account account) { account.limit = 500; }
+          @Migration(2) private Account(String key, long count) { this(key); limit += count; }»
+          String show() { return Arrays.toString(seats) + count«¦ + " " + limit»; }
+        }
+        """,
+        "[9, 9]5 505");
+  }
+
+  @Test
+  void recordsAreMigratedWhereverTheyLieAndStayKeys() {
+    assertMigrates(
+        """
+        record Line(String sku, long cents«¦, int quantity») {
+          «¦@Migration(2) Line(String sku, long cents) { this(sku, cents * 2, 1); }»
+        }
+        class Account extends Entity {
+          final List<Line> lines = List.of(new Line("tea", 4));
+          final Map<Line, Optional<Line>> byLine = new HashMap<>(Map.of(new Line("jam", 1), Optional.of(new Line("egg", 3))));
+          Account(String key) { super(key); }
+          String show() { return lines + " " + byLine.get(new Line("jam", 1)); }
+        }
+        """,
+        "[Line[sku=tea, cents=8, quantity=1]] Optional[Line[sku=egg, cents=6, quantity=1]]");
+  }
+
+  @Test
+  void partsComeFirstHoweverDeepAndSharingAndCyclesSurvive() {
+    assertMigrates(
+        """
+        class Link {
+          Link next;
+          Link head;
+          «¦int length; Link self;»
+          Link(Link next) { this.next = next; }
+          «¦@Migration(2) private Link(Migration marker) { length = next == null ? 1 : next.length + 1; self = this; }»
+        }
+        class Account extends Entity {
+          Link first;
+          Link same;
+          «¦int count;»
+          Account(String key) { super(key); for (int i = 0; i < 500; i++) first = new Link(first); same = first; first.head = first; }
+          «¦@Migration(2) private Account(String key, Migration marker) { super(key); count = first.length; }»
+          String show() { return «""¦count + " " + (first == same && first.head == first && first.self == first)»; }
+        }
+        """,
+        "500 true");
+  }
+
+  @Test
+  void anObjectThatEntitiesShareStaysOneAndFrozen() {
+    String source =
+        """
+        class Terms {
+          int days = 30;
+          «¦final List<Integer> notices = new ArrayList<>();»
+          Terms() { «¦notices.add(1);» }
+          «¦@Migration(2) private Terms(Migration marker) { notices.add(days); }»
+        }
+        class Copy extends Entity {
+          Terms terms;
+          Copy(String key, Terms terms) { super(key); this.terms = terms; }
+          Terms terms() { return terms; }
+        }
+        class Account extends Entity {
+          Terms terms = new Terms();
+          Account(String key) { super(key); new Copy(key, terms); }
+          String show() {
+            Terms other = Entity.get(Copy.class, key()).terms();
+            return «""¦(other == terms) + " " + (other.notices == terms.notices) + terms.notices»;
+          }
+        }
+        """;
+    assertMigrates(source, "true true[30]");
+  }
+
+  @Test
+  void theValuesOfAnIndexAndTheVariablesOfARunAreMigrated() {
+    String source =
+        """
+        record Line(long cents«¦, int quantity») {
+          «¦@Migration(2) Line(long cents) { this(cents, 1); }»
+        }
+        class Hold extends Run<String> {
+          Hold(String key) { super(key); }
+          protected String run() { Line held = Account.lineOf(5); sleep("nap", java.time.Duration.ZERO); return "" + held; }
+        }
+        class Account extends Entity {
+          static final Index<Line> LINES = Index.named("lines");
+          final Line last = lineOf(4);
+          static Line lineOf(long cents) { return new Line(cents); }
+          Account(String key) { super(key); LINES.put(List.of("k"), last); new Hold(key).start(); }
+          String show() { return "" + LINES.find(List.of("k")); }
+        }
+        """;
+    assertMigrates(source, "Optional[Line[cents=4, quantity=1]]");
+    deploys.wake("Hold", "a");
+    assertThat(deploys.status("Hold", "a")).contains("Line[cents=5, quantity=1]");
+  }
+
+  @Test
+  void aPendingEffectKeepsItsBody() {
+    String source =
+        """
+        record Mail(String to«¦, int tries») implements Effect<Void> {
+          «¦@Migration(2) Mail(String to) { this(to, 3); }»
+        }
+        class Account extends Entity implements Sender {
+          «¦long copies;»
+          Account(String key) { super(key); send(new Mail("ann")); }
+          «¦@Migration(2) private Account(String key, Migration marker) { super(key); copies = 2; }»
+          String show() { return ""«¦ + copies»; }
+        }
+        """;
+    assertMigrates(source, "2");
+    assertThat(deploys.pendingEffects("Account", "a"))
+        .singleElement()
+        .satisfies(effect -> assertThat(effect.json()).isEqualTo("{\"to\":\"ann\"}"));
+  }
+
+  @Test
+  void itTakesFieldsAsTheLastVersionKnewThem() {
+    String source =
+        """
+        class Account extends Entity {
+          FIELDS
+          Account(String key) { super(key); }
+          String show() { return "" + SHOWN; }
+        }
+        """;
+    deploys =
+        new Deploys(
+            MAIN + source.replace("FIELDS", "int n = 4; int gone = 1;").replace("SHOWN", "n"));
+    deploys.write("open", "[\"a\"]");
+    String second = "@Renamed(\"n\") long count; String tag = \"x\"; int none;";
+    assertThat(
+            deploys.deploy(
+                MAIN + source.replace("FIELDS", second).replace("SHOWN", "count"), "Account.gone"))
+        .isEmpty();
+    String third =
+        "String all; @Migration(2) Account(String key, long count, String tag, int none) { super(key); all = count + tag + none; }";
+
+    assertThat(deploys.deploy(MAIN + source.replace("FIELDS", third).replace("SHOWN", "all")))
+        .isEmpty();
+
+    assertThat(show()).isEqualTo("4x0");
+  }
+
+  private static final String RIGHTS =
+      """
+      «¦ANNOTATION» enum Right { «¦ADMIN,» READ, WRITE }
+      class Account extends Entity {
+        int rights;
+        Account(String key) { super(key); rights = 1 << Right.READ.ordinal(); }
+        «¦@Migration(2) private Account(String key, int rights) { super(key); this.rights = rights << 1; }»
+        String show() { return "" + Right.values()[Integer.numberOfTrailingZeros(rights)]; }
+      }
+      """;
+
+  @Test
+  void anEnumChangesOnlyWithAMigration() {
+    assertThat(refusalOf(RIGHTS.replace("ANNOTATION", "")))
+        .contains(
+            "were [READ, WRITE] and are now [ADMIN, READ, WRITE]", "@Migration(2) on the enum");
+    assertMigrates(RIGHTS.replace("ANNOTATION", "@Migration(2)"), "READ");
+  }
+
+  @Test
+  void aConstantGoesOnlyOnceNothingHoldsIt() {
+    String source =
+        """
+        enum Tier { BASIC, GOLD }
+        class Account extends Entity {
+          Tier tier = Tier.values()[Tier.values().length - 1];
+          Account(String key) { super(key); }
+          String show() { return "" + tier; }
+        }
+        """;
+    begin(source);
+    String without = "@Migration(2) enum Tier { BASIC }";
+    assertThat(deploys.deploy(MAIN + source.replace("enum Tier { BASIC, GOLD }", without)))
+        .singleElement()
+        .asString()
+        .contains("Tier.GOLD", "Account/a");
+
+    String moved =
+        source.replace(
+            "String show",
+            "@Migration(2) Account(String key, Tier tier) { super(key); this.tier = Tier.BASIC; } String show");
+    assertThat(deploys.deploy(MAIN + moved)).isEmpty();
+    assertThat(deploys.deploy(MAIN + moved.replace("enum Tier { BASIC, GOLD }", without)))
+        .isEmpty();
+    assertThat(show()).isEqualTo("BASIC");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "throw new IllegalStateException(\"no\"); | IllegalStateException: no",
+        "while (n >= 0) { count++; } | loop turns",
+        "n = Request.time().getNano(); | cannot use Request",
+        "try { Request.id(); } catch (Throwable e) {} | cannot use Request",
+        "Entity.find(Account.class, \"b\"); | cannot use another entity",
+        "new Account(\"b\"); | cannot use another entity",
+        "send(new Ping()); | cannot use an effect",
+        "wakeAt(java.time.Instant.EPOCH); | cannot use a timer",
+        "note = \"x\".repeat(20_000_000); | cannot be stored"
+      })
+  void theTrialRefusesOneThatFails(String body, String reason) {
+    String source =
+        """
+        record Ping() implements Effect<Void> {}
+        class Account extends Entity implements Sender, Timed {
+          int count; String note;
+          Account(String key) { super(key); }
+          «¦@Migration(2) private Account(String key, int count) { super(key); int n = count; BODY }»
+          public void wake() {}
+          String show() { return "" + count; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("BODY", body)))
+        .contains("Account/a cannot be migrated", reason);
+    assertThat(show()).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "@Migration(2) Account(String key, long euros) { super(key); } | no such field",
+        "@Migration(2) Account(String key, int cents) { super(key); } | takes cents as int, but it is stored as long",
+        "@Migration(2) Account(String key, Migration marker) { super(key); } | Account.cents is gone",
+        "@Migration(3) Account(String key, long cents) { super(key); } | one migration at a time",
+        "@Migration(1) Account(String key, long cents) { super(key); } | B024",
+        "@Migration(2) Account(String key, long cents, List<Long> paid) { super(key); this.paid.addAll(paid); } | the same stored object",
+        "int size = paid.size(); @Migration(2) Account(String key, long cents) { super(key); } | its initialiser reads paid"
+      })
+  void aMigrationThatDoesNotFitIsRefused(String migration, String reason) {
+    String source =
+        """
+        class Account extends Entity {
+          «long cents = 5;¦»
+          final List<Long> paid = new ArrayList<>();
+          Account(String key) { super(key); }
+          «¦MIGRATION»
+          String show() { return ""; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("MIGRATION", migration))).contains(reason);
+  }
+
+  @Test
+  void aCollectionOfItsOwnKeepsItsElements() {
+    String source =
+        """
+        class Basket extends ArrayList<String> {
+          «¦int count;»
+          Basket() { add("gift"); «¦count = 1;» }
+          «¦@Migration(2) Basket(Migration marker) { CALL; count = size(); }»
+        }
+        class Account extends Entity {
+          final Basket basket = new Basket();
+          Account(String key) { super(key); basket.add("tea"); }
+          String show() { return "" + basket«¦ + basket.count»; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("CALL", "this()"))).contains("on the stored elements");
+    assertMigrates(source.replace("CALL", "super()"), "[gift, tea]2");
+  }
+
+  @Test
+  void aSubclassNeedsItsOwnMigration() {
+    String source =
+        """
+        abstract class Customer extends Entity {
+          long cents = 5;
+          Customer(String key) { super(key); }
+          «¦@Migration(2) Customer(String key, long cents) { super(key); this.cents = cents * 10; }»
+        }
+        class Account extends Customer {
+          Account(String key) { super(key); }
+          «¦MIGRATION»
+          String show() { return "" + cents; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("MIGRATION", "")))
+        .contains("subclass Account needs a migration too");
+    assertMigrates(
+        source.replace(
+            "MIGRATION", "@Migration(2) Account(String key, long cents) { super(key, cents); }"),
+        "50");
+  }
+
+  @Test
+  void aMigrationThatBreaksAStoredOrderIsRefused() {
+    String source =
+        """
+        record Rank(int n) implements Comparable<Rank> {
+          «¦@Migration(2) Rank(int n, Migration marker) { this(-n); }»
+          public int compareTo(Rank other) { return n - other.n; }
+        }
+        class Account extends Entity {
+          final Set<Rank> ranks = new TreeSet<>(List.of(new Rank(1), new Rank(2)));
+          Account(String key) { super(key); }
+          String show() { return "" + ranks; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("no longer in order");
+  }
+
+  @Test
+  void thePrintedMigrationNeedsOnlyItsValues() {
+    String source =
+        """
+        class Account extends Entity {
+          «long cents = 5000;¦java.math.BigDecimal euros;»
+          final String owner;
+          final java.time.Instant opened = Request.time();
+          Account(String key) { super(key); owner = key + "!"; }
+          MIGRATION
+          String show() { return owner + «cents¦euros»; }
+        }
+        """;
+    String refusal = refusalOf(source.replace("MIGRATION", ""));
+    String printed = refusal.substring(refusal.indexOf("@Migration(2)"));
+    assertThat(deploys.deploy(version(source.replace("MIGRATION", printed), 2)))
+        .singleElement()
+        .asString()
+        .contains("TODO");
+
+    String completed = printed.replace("TODO", "java.math.BigDecimal.valueOf(cents, 2)");
+
+    assertThat(deploys.deploy(version(source.replace("MIGRATION", completed), 2))).isEmpty();
+    assertThat(show()).isEqualTo("a!50.00");
+  }
+
+  @Test
+  void noDeployPassesWhileObjectsAwaitAMigration() {
+    assertThat(refusalOf(RETYPED)).isEmpty();
+
+    assertThat(deploys.obstaclesWithoutSweep(version(RETYPED, 2).replace("/ 100", "/ 10")))
+        .isEqualTo(List.of(Review.STILL_MIGRATING));
+  }
+
+  @Test
+  void goingBackTakesAMigrationOfItsOwn() {
+    String source = RIGHTS.replace("ANNOTATION", "@Migration(2)");
+    assertThat(refusalOf(source)).isEmpty();
+    assertThat(deploys.lastReview().warnings()).anyMatch(line -> line.contains("cannot be undone"));
+    String first = version(source, 1);
+    assertThat(deploys.deploy(first)).anyMatch(each -> each.contains("is stored at version 2"));
+
+    String back =
+        first
+            .replace("enum Right", "@Migration(3) enum Right")
+            .replace(
+                "String show() {",
+                "@Migration(3) Account(String key, int rights) { super(key); this.rights = rights >> 1; } String show() {");
+
+    assertThat(deploys.deploy(back)).isEmpty();
+    assertThat(show()).isEqualTo("READ");
+  }
+
+  @Test
+  void aFinishedMigrationAndTheClassesThatOnlyItTookMayGo() {
+    String source =
+        """
+        record Old(long cents) {}
+        class Account extends Entity {
+          «Old price = new Old(7);¦long price;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) Account(String key, Old price) { super(key); this.price = price.cents(); }»
+          String show() { return "" + price; }
+        }
+        """;
+    assertThat(refusalOf(source)).isEmpty();
+    String tidied =
+        "@Migration(2) class Account extends Entity { long price; Account(String key) { super(key); } String show() { return \"\" + price; } }";
+
+    assertThat(deploys.deploy(MAIN + tidied)).isEmpty();
+    assertThat(show()).isEqualTo("7");
+  }
+}

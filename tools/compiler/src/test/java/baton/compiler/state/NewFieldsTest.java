@@ -1,0 +1,83 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which new fields a deploy adds by itself, and which need a migration. */
+class NewFieldsTest {
+  private static final String SOURCE =
+      """
+      public class Main {
+        @Workflow public static void open() { new Box("a"); }
+        @Workflow public static String show() { return Entity.get(Box.class, "a").show(); }
+      }
+      class Box extends Entity {
+        Quota quota = new Quota("7");
+        Box(String key) { super(key); }
+        String show() { return "" + quota«¦.f»; }
+      }
+      class Quota {
+        int n;
+        «¦FIELD; void reset() { f = null; } static void prepare(Quota made) { made.f = null; }»
+        Quota(String s) { «¦BODY» }
+        Quota() {}
+        public String toString() { return "quota"; }
+      }
+      """;
+
+  private final Deploys deploys =
+      new Deploys(OneWorker.jarOf(SOURCE.replaceAll(EditMatrix.EDIT, "$1")));
+
+  private List<String> deploy(String field, String body) {
+    deploys.write("open", "[]");
+    return deploys.deploy(
+        SOURCE.replaceAll(EditMatrix.EDIT, "$2").replace("FIELD", field).replace("BODY", body));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Object f | n = 1; | null",
+        "Object f = 2 | n = 1; | 2",
+        "Object f = new ArrayList<>(List.of(1)) | n = 1; | [1]",
+        "Object f = Arrays.toString(new int[] {-1, -1}) | n = 1; | [-1, -1]",
+        "String f = \"ab\" | n = f.length(); | ab"
+      })
+  void noInitialiserOrASimpleOneNeedsNoMigration(String field, String body, String value) {
+    assertThat(deploy(field, body)).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Object f | f = s;",
+        "Object f | f = 2;",
+        "Object f | if (s.isEmpty()) f = 2;",
+        "Object f | try { f = 2; } catch (RuntimeException e) {}",
+        "Object f | reset();",
+        "Object f | prepare(this);",
+        "Object f | List.of(1).forEach(each -> f = each);",
+        "Object f = 2 | f = 3;",
+        "Object f = n | ",
+        "Object f = \"\".isEmpty() ? 1 : 2 | ",
+        "Object f = Request.time() | ",
+        "Object f = Entity.find(Box.class, \"a\").isPresent() | ",
+        "Object f = List.of().getFirst() | ",
+        "List<Integer> f = new ArrayList<>() | f.add(1);",
+        "Object f = new int[3] | Arrays.fill((int[]) f, -1);"
+      })
+  void anyOtherIsRefusedAndAMigrationIsPrinted(String edit) {
+    String[] parts = edit.split(" \\| ", 2);
+
+    assertThat(deploy(parts[0], parts[1]))
+        .satisfiesExactly(
+            reason -> assertThat(reason).contains("Quota.f is new", "need a migration"),
+            advice -> assertThat(advice).contains("@Migration(2)", "this.f = TODO;"));
+  }
+}
