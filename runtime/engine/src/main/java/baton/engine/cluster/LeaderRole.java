@@ -18,6 +18,7 @@ import baton.engine.cluster.serving.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.SnapshotCoordinator;
 import baton.engine.cluster.storage.LossWatch;
+import baton.engine.cluster.storage.ReferenceCheck;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
@@ -75,7 +76,8 @@ final class LeaderRole {
     this.channel = channel;
     controlLog = initialState.controlLog();
     firstPosition = initialState.snapshot().position();
-    lossWatch = new LossWatch(clock, jobs, services.ports().log(), initialState.logState());
+    ReferenceCheck references = new ReferenceCheck(services.ports().log(), initialState.logState());
+    lossWatch = new LossWatch(clock, jobs, services.ports().log(), references);
     StreamOffsets streamOffsets = new StreamOffsets(initialState.snapshot());
     ordering = scheduler.lead(controlLog, streamOffsets, initialState.logState(), clusterClock);
     quarantine =
@@ -94,6 +96,7 @@ final class LeaderRole {
             channel,
             controlLog,
             streamOffsets,
+            references,
             ordering,
             quarantine::latest,
             initialState.snapshot(),

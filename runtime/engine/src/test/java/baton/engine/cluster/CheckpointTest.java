@@ -41,6 +41,7 @@ class CheckpointTest {
         last.spare(),
         0,
         last.storedKinds(),
-        checkpoints);
+        checkpoints,
+        0);
   }
 }

@@ -98,7 +98,8 @@ class ControlLogTest {
             first.spare(),
             0,
             first.storedKinds(),
-            List.of());
+            List.of(),
+            0);
     long committed = link(mark, Samples.roster(generation, 2), next);
     link(committed, manifest(5, 9));
 
@@ -147,7 +148,8 @@ class ControlLogTest {
         first.spare(),
         0,
         first.storedKinds(),
-        List.of());
+        List.of(),
+        0);
   }
 
   @Test

@@ -107,7 +107,7 @@ class DecoderFuzzTest {
     Stream<SchedulerControl> messages =
         Stream.of(
             new SchedulerControl.Serve(
-                Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true, 9_000),
+                Samples.batch(5, 9).batch(), 5, 1, 1_000, List.of(0, 2), true, 9_000, 3),
             new SchedulerControl.ReplayBatches(
                 List.of(Samples.batch(5, 9)), true, 1_000, List.of(0, 2)),
             new SchedulerControl.Replayed(9, 1_000, 5, 7, true, false),

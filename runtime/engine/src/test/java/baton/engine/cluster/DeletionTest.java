@@ -140,7 +140,8 @@ class DeletionTest {
               base == null ? last.spare() : last.base(),
               0,
               last.storedKinds(),
-              List.of()));
+              List.of(),
+              0));
       List<byte[]> bytes = chunks.stream().map(Chunk::bytes).toList();
       Chunk.writeAll(bytes, allPartitions(), disk);
       overlay.dropOldestCut();

@@ -199,7 +199,8 @@ class OutOfOrderCommitTest {
         first.spare(),
         0,
         first.storedKinds(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private void append(List<ControlEntry> entries) {

@@ -275,7 +275,8 @@ class RestoreTest {
         none,
         0,
         KindSet.EMPTY,
-        List.of());
+        List.of(),
+        0);
   }
 
   private Platform platform() {

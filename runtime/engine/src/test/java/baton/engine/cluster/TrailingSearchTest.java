@@ -125,6 +125,7 @@ class TrailingSearchTest {
             latest.spare(),
             0,
             latest.storedKinds(),
-            List.of());
+            List.of(),
+            0);
   }
 }

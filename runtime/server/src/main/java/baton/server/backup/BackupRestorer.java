@@ -274,7 +274,8 @@ public final class BackupRestorer {
         base,
         bytesSinceBase,
         old.storedKinds(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private List<LoggedBatch> writeInput() throws IOException {

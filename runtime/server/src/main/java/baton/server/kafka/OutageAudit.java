@@ -99,12 +99,14 @@ final class OutageAudit {
 
   /** Blocks. Throws {@link FatalException} if another record has taken that one's place. */
   void requireUnchanged(int stream, Sample sample) {
-    source.recordAt(stream, sample.offset()).ifPresent(found -> requireSame(stream, sample, found));
+    source
+        .recordAt(stream, sample.offset())
+        .ifPresent(found -> requireSame(stream, sample, List.of(found)));
   }
 
-  /** Likewise, for the record that was found at the sample's offset. */
-  void requireSame(int stream, Sample sample, byte[] found) {
-    if (Blobs.checksum(found, 0) != sample.checksum()) {
+  /** Likewise, for the records that were found at the sample's offsets. */
+  void requireSame(int stream, Sample sample, List<byte[]> found) {
+    if (!sample.isOf(found)) {
       throw knownEnds.lost(new LostRecords(stream, sample.offset() + 1));
     }
   }

@@ -2,6 +2,7 @@ package baton.server.kafka;
 
 import baton.engine.cluster.port.Log.Entry;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
 import baton.server.kafka.BaseOffsets.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.IsolationLevel;
@@ -70,6 +72,11 @@ final class ReplicaClient implements AutoCloseable {
   private final KafkaSettings settings;
   private final ReentrantLock turn = new ReentrantLock(true);
   private final Map<Integer, Node> brokers = new HashMap<>();
+
+  /** The brokers that have answered over their present connection. */
+  private final Set<Integer> connected = new HashSet<>();
+
+  private long connectionCount;
   private Metrics metrics;
   private NetworkClient client;
   private Uuid topicId;
@@ -173,8 +180,34 @@ final class ReplicaClient implements AutoCloseable {
     return entries.stream().map(entry -> ByteBuffer.wrap(entry.bytes())).toList();
   }
 
+  /**
+   * Kafka's leader epoch of each stream. No record of a later one had been acknowledged when this
+   * was called.
+   */
+  List<Integer> leaderEpochs(int timeoutMillis) {
+    return inTurn(
+        timeoutMillis,
+        () ->
+            latestViews(IntStream.range(0, Streams.COUNT).boxed().toList()).stream()
+                .map(
+                    view ->
+                        view.leaderEpoch.orElseThrow(
+                            () -> new LogUnavailable("a broker names no epoch")))
+                .toList());
+  }
+
+  /** How often a broker has answered over a new connection, as it does after each restart. */
+  long connectionCount() {
+    return connectionCount;
+  }
+
   private PartitionMetadata latestView(int stream) {
-    Map<Integer, PartitionMetadata> views = new HashMap<>();
+    return latestViews(List.of(stream)).getFirst();
+  }
+
+  private List<PartitionMetadata> latestViews(List<Integer> streams) {
+    Map<Integer, Map<Integer, PartitionMetadata>> viewsByStream = new HashMap<>();
+    streams.forEach(stream -> viewsByStream.put(stream, new HashMap<>()));
     Map<Node, Answer> answers = new HashMap<>();
     Map<Integer, Answer> configs = new HashMap<>();
     Set<Node> nodes = new HashSet<>(brokers.values());
@@ -199,14 +232,24 @@ final class ReplicaClient implements AutoCloseable {
           (node, answer) -> {
             if (answer.response instanceof MetadataResponse metadata) {
               nodes.addAll(metadata.brokers());
-              learn(metadata, stream).ifPresent(view -> views.put(node.id(), view));
+              for (PartitionMetadata view : learn(metadata)) {
+                if (viewsByStream.containsKey(view.partition())) {
+                  viewsByStream.get(view.partition()).put(node.id(), view);
+                }
+              }
             }
           });
-      Optional<PartitionMetadata> latest =
-          ReplicaQuorum.latest(views)
-              .or(() -> ReplicaQuorum.latest(views, minCopies(views, configs)));
-      if (latest.isPresent()) {
-        return latest.get();
+      List<PartitionMetadata> latest =
+          streams.stream()
+              .map(viewsByStream::get)
+              .flatMap(
+                  views ->
+                      ReplicaQuorum.latest(views)
+                          .or(() -> ReplicaQuorum.latest(views, minCopies(views, configs)))
+                          .stream())
+              .toList();
+      if (latest.size() == streams.size()) {
+        return latest;
       }
     }
   }
@@ -251,20 +294,18 @@ final class ReplicaClient implements AutoCloseable {
         .map(refusal -> new LogUnavailable(refusal.getMessage(), refusal));
   }
 
-  private Optional<PartitionMetadata> learn(MetadataResponse metadata, int stream) {
+  private List<PartitionMetadata> learn(MetadataResponse metadata) {
     brokers.putAll(metadata.brokersById());
     for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
-      for (PartitionMetadata view : topic.partitionMetadata()) {
-        if (view.partition() == stream) {
-          topicId = topic.topicId();
-          return Optional.of(view);
-        }
+      if (!topic.partitionMetadata().isEmpty()) {
+        topicId = topic.topicId();
+        return topic.partitionMetadata();
       }
       if (topic.error() == Errors.TOPIC_AUTHORIZATION_FAILED) {
         throw new LogUnavailable(topic.error().message());
       }
     }
-    return Optional.empty();
+    return List.of();
   }
 
   /** A broker refuses this unless it leads in that very epoch, and has all earlier records. */
@@ -357,6 +398,9 @@ final class ReplicaClient implements AutoCloseable {
   /** Empty while there is no free connection to that broker. */
   private Optional<Answer> send(Node node, AbstractRequest.Builder<?> request) {
     long now = MonotonicTime.INSTANCE.milliseconds();
+    if (client.connectionFailed(node)) {
+      connected.remove(node.id());
+    }
     if (!client.ready(node, now)) {
       return Optional.empty();
     }
@@ -371,6 +415,9 @@ final class ReplicaClient implements AutoCloseable {
             response -> {
               answer.isOver = true;
               answer.response = response.responseBody();
+              if (answer.response != null && connected.add(node.id())) {
+                connectionCount++;
+              }
             });
     client.send(addressed, now);
     return Optional.of(answer);
@@ -384,6 +431,10 @@ final class ReplicaClient implements AutoCloseable {
   }
 
   private <T> T inTurn(Supplier<T> work) {
+    return inTurn(TIMEOUT_MILLIS, work);
+  }
+
+  private <T> T inTurn(int timeoutMillis, Supplier<T> work) {
     try {
       if (!turn.tryLock(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
         throw new LogUnavailable("the log nodes are slow to answer");
@@ -400,7 +451,7 @@ final class ReplicaClient implements AutoCloseable {
         metrics = metrics == null ? new Metrics() : metrics;
         client = BrokerConnections.newClient(settings, "replica-client", metrics);
       }
-      deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
+      deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + timeoutMillis;
       return work.get();
     } catch (KafkaException failure) {
       throw new LogUnavailable("Cannot read: " + failure.getMessage(), failure);

@@ -48,6 +48,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public List<Long> epochs() {
+    return log.epochs();
+  }
+
+  @Override
   public void requireEnd(int stream, long endOffset) {
     log.requireEnd(stream, endOffset);
   }

@@ -151,7 +151,8 @@ final class MadeHistory {
             spare,
             0,
             KindSet.EMPTY,
-            List.of());
+            List.of(),
+            0);
     return commit(latest);
   }
 

@@ -107,7 +107,8 @@ class UntouchedEntitiesTest {
               Snapshot.Base.EMPTY,
               0,
               KindSet.EMPTY,
-              List.of());
+              List.of(),
+              0);
     }
     return latest;
   }

@@ -75,8 +75,10 @@ class PurgeScheduleTest {
             none.spare(),
             0,
             none.storedKinds(),
-            List.of());
-    Timeline timeline = new Timeline(List.of(new Timeline.Epoch(firstPosition, 0, 1)), List.of());
+            List.of(),
+            0);
+    Timeline timeline =
+        new Timeline(List.of(new Timeline.Epoch(firstPosition, 0, 1, 0)), List.of());
     return new LogHead(latest, null, List.of(), List.of(), timeline, ClusterVersion.FIRST);
   }
 }

@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import baton.engine.cluster.control.LastBlobs;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
@@ -244,7 +245,7 @@ final class LogOracle {
       }
       case UnfinishedBase base when !base.finished().isEmpty() ->
           slicedNumber = base.start().number();
-      case AgreedSettings _, LargestWorker _, Restored _, UnfinishedBase _ -> {}
+      case AgreedSettings _, LargestWorker _, LastBlobs _, Restored _, UnfinishedBase _ -> {}
       case Timeline next -> {
         timeline = next;
         require(

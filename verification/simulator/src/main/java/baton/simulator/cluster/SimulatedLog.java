@@ -3,7 +3,6 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.LostRecords;
@@ -19,8 +18,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A log that never loses an acknowledged record, and does everything else that the port allows: it
- * fails, lands failed appends late, writes twice, reads stale, and hands back damaged bytes.
+ * A log that loses an acknowledged record only if a test says so, and does everything else that the
+ * port allows: it fails, lands failed appends late, writes twice, reads stale, and hands back
+ * damaged bytes.
  */
 final class SimulatedLog {
   private final EventLoop eventLoop;
@@ -28,6 +28,7 @@ final class SimulatedLog {
       Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
   private final long[] starts = new long[Streams.COUNT];
   private final long[] downUntil = new long[Streams.COUNT];
+  private final long[] epochs = new long[Streams.COUNT];
   private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
   private long appendCount;
 
@@ -49,8 +50,8 @@ final class SimulatedLog {
   /** Asked at each comparison of a record, with its stream. */
   IntPredicate failsComparison = _ -> false;
 
-  /** False for a log whose stream of objections can be read, and takes no append. */
-  boolean takesObjections = true;
+  /** The streams that can be read, and take no append. */
+  IntPredicate refusesAppends = _ -> false;
 
   /** A larger append times out, as on a slow link. */
   long maxAppendBytes = Long.MAX_VALUE;
@@ -83,6 +84,10 @@ final class SimulatedLog {
     return appendCount;
   }
 
+  int recordCount(int stream) {
+    return streams.get(stream).size();
+  }
+
   /** Of the records that have not been trimmed. */
   long keptBytes() {
     long bytes = 0;
@@ -96,6 +101,7 @@ final class SimulatedLog {
   }
 
   void takeDown(int stream, long micros) {
+    epochs[stream]++;
     downUntil[stream] = Math.max(downUntil[stream], eventLoop.now() + micros);
   }
 
@@ -116,6 +122,7 @@ final class SimulatedLog {
         streams.get(stream).clear();
         streams.get(stream).addAll(copies.get(stream));
         starts[stream] = copiedStarts[stream];
+        epochs[stream]++;
       }
     };
   }
@@ -123,6 +130,19 @@ final class SimulatedLog {
   /** As when every disk that has the stream's last record is lost. */
   void loseLastRecord(int stream) {
     streams.get(stream).removeLast();
+    epochs[stream]++;
+  }
+
+  /**
+   * Old disks take the stream back by up to so many records, and before anybody looks, late appends
+   * fill it again. Returns the offset of the first that was replaced.
+   */
+  long replaceLastRecords(int stream, int count) {
+    List<byte[]> records = streams.get(stream);
+    int first = (int) Math.max(starts[stream], records.size() - count);
+    records.subList(first, records.size()).replaceAll(_ -> new byte[] {1});
+    epochs[stream]++;
+    return first;
   }
 
   /** As a blackout may, if the append of that record was never acknowledged. */
@@ -180,7 +200,7 @@ final class SimulatedLog {
         throw new AssertionError("a record is too large for the log");
       }
       if (records.stream().mapToLong(record -> record.length).sum() > maxAppendBytes
-          || (stream == Streams.OBJECTIONS && !takesObjections)) {
+          || refusesAppends.test(stream)) {
         throw timeout();
       }
       if (fails(stream)) {
@@ -243,6 +263,14 @@ final class SimulatedLog {
     }
 
     @Override
+    public List<Long> epochs() {
+      if (isCutOff.getAsBoolean() || eventLoop.chance(flakiness)) {
+        Arrays.setAll(epochs, stream -> epochs[stream] + 1);
+      }
+      return Arrays.stream(epochs).boxed().toList();
+    }
+
+    @Override
     public void requireEnd(int stream, long endOffset) {
       if (fails(stream)) {
         throw timeout();
@@ -256,8 +284,9 @@ final class SimulatedLog {
         throw timeout();
       }
       requireNoLoss(stream, sample.offset() + 1);
-      if (sample.offset() >= starts[stream]
-          && Blobs.checksum(archived(stream, sample.offset()), 0) != sample.checksum()) {
+      long[] offsets = sample.offsets();
+      if (offsets[0] >= starts[stream]
+          && !sample.isOf(Arrays.stream(offsets).mapToObj(at -> archived(stream, at)).toList())) {
         reportLoss(stream, sample.offset() + 1);
       }
     }

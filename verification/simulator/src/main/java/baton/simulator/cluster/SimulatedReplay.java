@@ -191,7 +191,8 @@ public final class SimulatedReplay implements ReplayCoordinator.Listener {
         first.spare(),
         0,
         first.storedKinds(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private final class Ports implements ReplayMember.Ports {

@@ -72,7 +72,8 @@ final class SnapshotHistory {
             (hasNewBase ? 0 : latest.bytesSinceBase())
                 + chunks.stream().mapToLong(Chunk::plainBytes).sum(),
             latest.storedKinds(),
-            latest.checkpoints());
+            latest.checkpoints(),
+            0);
     states.add(state);
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);

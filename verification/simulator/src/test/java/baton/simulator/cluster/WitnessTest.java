@@ -598,11 +598,11 @@ class WitnessTest {
   void itServesTheRightLogAfterALossOfStateToWhichItCouldNotObject() {
     Runnable mendTheLog = cluster.log.copy();
     cluster.log.lateLandingChance = 0;
-    cluster.log.takesObjections = false;
+    cluster.log.refusesAppends = each -> each == Streams.OBJECTIONS;
     cluster.log.loseLastRecord(streamOfTheLastDelta());
     assertStops("has gone back");
 
-    cluster.log.takesObjections = true;
+    cluster.log.refusesAppends = _ -> false;
     mendTheLog.run();
     serve(witness, 1);
   }
@@ -616,11 +616,11 @@ class WitnessTest {
     Log log = cluster.log.connect(() -> false, () -> {});
     witnessOn(log).readLog("worker");
     cluster.log.lateLandingChance = 0;
-    cluster.log.takesObjections = false;
+    cluster.log.refusesAppends = each -> each == Streams.OBJECTIONS;
     cluster.log.loseLastRecord(stream);
     assertThatThrownBy(() -> log.requireEnd(stream, end)).isInstanceOf(FatalException.class);
 
-    cluster.log.takesObjections = true;
+    cluster.log.refusesAppends = _ -> false;
     mendTheLog.run();
 
     assertThatThrownBy(() -> serve(witness, 1))
@@ -633,20 +633,108 @@ class WitnessTest {
         .witness();
   }
 
-  /** In docs/known-issues.md. No leader was new while the snapshot that needs it was the last. */
   @Test
-  void knownIssueAHoleBehindLaterRecordsIsFoundOnlyByARestore() {
-    int stream = streamOfTheLastDelta();
-    int offset = recordCounts().get(stream) - 1;
-    serve(witness, 2);
-    cluster.log.archived(stream, offset)[0] ^= 1;
-
+  void noSnapshotIsCommittedOverAHoleThatOtherRecordsHaveFilled() {
     witness.start();
-    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    commit(witness, 1);
+    Snapshot last = latest();
+    int stream = streamOfTheLastDelta();
+    cluster.log.replaceLastRecords(stream, 1);
+
+    assertThatThrownBy(() -> commit(witness, 2)).hasMessageContaining("stream %d had", stream);
+    assertThat(latest()).isEqualTo(last);
+  }
+
+  @Test
+  void norOneWhoseOwnDeltaWasReplacedWhileItsIndexWasWritten() {
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    commit(witness, 1);
+    Snapshot last = latest();
+    List<Integer> before = recordCounts();
+    cluster.log.takeDown(Streams.CATALOG, 3 * SECOND);
+    commit(witness, 1);
+    int stream =
+        IntStream.range(Streams.state(0), Streams.COUNT)
+            .filter(each -> cluster.log.recordCount(each) > before.get(each))
+            .findFirst()
+            .orElseThrow();
+    cluster.log.replaceLastRecords(stream, 1);
+
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("stream %d had", stream);
+    assertThat(latest()).isEqualTo(last);
+  }
+
+  @Test
+  void aNewLeaderSeesAHoleInAStreamThatTheLastDeltaDidNotUse() {
+    int stream = streamOfTheLastDelta();
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    cluster.log.refusesAppends = other -> other == stream;
+    commit(witness, 3);
     witness.stop();
-    cluster.addMachine().start();
-    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).as("restored").isFalse();
-    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(streamOfTheLastDelta()).isNotEqualTo(stream);
+    cluster.log.refusesAppends = _ -> false;
+    cluster.log.replaceLastRecords(stream, 1);
+
+    assertStops("stream %d had reached".formatted(stream));
+  }
+
+  @Test
+  void noManifestIsCommittedWhoseInputWasReplacedDuringAnOutage() {
+    cluster.settings = cluster.settings.with("maxManifestInputBytes", 0);
+    cluster.log.lateLandingChance = 0;
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    commit(witness, 1);
+    List<Integer> before = recordCounts();
+    long settled = logState().settledPosition();
+    cluster.log.takeDown(Streams.CONTROL, 3 * SECOND);
+    List<SubmissionReply> replies = send(witness);
+    eventLoop.runFor(SECOND);
+    int stream =
+        IntStream.range(0, Streams.COUNT)
+            .map(Streams::input)
+            .filter(each -> cluster.log.recordCount(each) > before.get(each))
+            .findFirst()
+            .orElseThrow();
+    cluster.log.replaceLastRecords(stream, 1);
+
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("stream %d had", stream);
+    assertThat(replies).isEmpty();
+    cluster.log.beforeAnyOutage(() -> assertThat(logState().settledPosition()).isEqualTo(settled));
+  }
+
+  /** The other history's epoch then begins no later than anything that the witness knows of. */
+  @Test
+  void itTellsAnotherHistoryFromItsOwnThoughTheClocksWereSetBack() {
+    Snapshot held = latest();
+    putTheLogBack.run();
+    cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
+    SimulatedMachine other = cluster.addMachine();
+    other.wallSkewMillis = -3_600_000;
+    cluster.log.wallSkewMillis = -3_600_000;
+    while (latest().spare().number() <= held.number() || latest().position() <= held.position()) {
+      serve(other, 10);
+    }
+
+    assertStops("gone back, and has moved on");
+  }
+
+  @Test
+  void soItDoesIfOnlyRequestsSinceItsLastSnapshotAreLost() {
+    Runnable loseTheRequest = commitWithoutASnapshot();
+    witness.stop();
+    loseTheRequest.run();
+    SimulatedMachine other = cluster.addMachine();
+    other.wallSkewMillis = -3_600_000;
+    cluster.log.wallSkewMillis = -3_600_000;
+    serve(other, 3);
+
+    assertStops("lacks requests that were acknowledged");
   }
 
   private int streamOfTheLastDelta() {
@@ -981,11 +1069,7 @@ class WitnessTest {
   }
 
   private List<Integer> recordCounts() {
-    Log log = cluster.log.connect(() -> false, () -> {});
-    return IntStream.range(0, Streams.COUNT)
-        .mapToObj(stream -> log.readFrom(stream, 0))
-        .map(entries -> entries.isEmpty() ? 0 : (int) entries.getLast().offset() + 1)
-        .toList();
+    return IntStream.range(0, Streams.COUNT).mapToObj(cluster.log::recordCount).toList();
   }
 
   /** Gives the cluster a new ID and no leader, as a restore does. */
@@ -1009,7 +1093,8 @@ class WitnessTest {
             last.spare(),
             last.bytesSinceBase(),
             last.storedKinds(),
-            List.of());
+            List.of(),
+            0);
     long end = last.position();
     Timeline timeline = old.timeline().restoredAt(end, end, end, RESTORE_MICROS);
     Log log = cluster.log.connect(() -> false, () -> {});

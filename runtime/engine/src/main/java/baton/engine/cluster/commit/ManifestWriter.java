@@ -11,12 +11,15 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.control.UnsettledBatches;
+import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -43,6 +46,9 @@ public final class ManifestWriter {
   private final List<LoggedBatch> unsnapshotted;
 
   private final TailBudget tailBudget = new TailBudget();
+
+  /** By first position, for the unlisted batches whose input lies outside their manifest. */
+  private final Map<Long, Long> reportedMillis = new HashMap<>();
 
   /** Null until the replay has ended. */
   private CommitQueue queue;
@@ -150,6 +156,9 @@ public final class ManifestWriter {
       inlineBytes += input.length;
     }
     parts.forEach(streamOffsets::note);
+    if (hasBlob(parts)) {
+      reportedMillis.put(firstPosition, context.clock().realMillis());
+    }
     queue.reported(firstPosition, sources, parts, digest, memoryBytes, runner);
     queue.nextManifest().ifPresent(this::recordInTime);
   }
@@ -217,7 +226,19 @@ public final class ManifestWriter {
     }
     entries.add(manifest);
     long startNanos = context.clock().monotonicNanos();
-    controlLog.record(entries, () -> finish(manifest, startNanos));
+    List<BlobRef> input = new ArrayList<>();
+    long sinceMillis = Long.MAX_VALUE;
+    for (Manifest.Listed listed : manifest.batches()) {
+      if (hasBlob(listed.parts())) {
+        input.addAll(BlobRef.among(listed.parts().stream()));
+        sinceMillis = Math.min(sinceMillis, reportedMillis.remove(listed.firstPosition()));
+      }
+    }
+    controlLog.record(entries, input, sinceMillis, () -> finish(manifest, startNanos));
+  }
+
+  private static boolean hasBlob(List<Payload> parts) {
+    return parts.stream().anyMatch(BlobRef.class::isInstance);
   }
 
   private void finish(Manifest manifest, long startNanos) {

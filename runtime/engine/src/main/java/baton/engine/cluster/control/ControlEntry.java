@@ -6,6 +6,7 @@ package baton.engine.cluster.control;
 public sealed interface ControlEntry
     permits AgreedSettings,
         LargestWorker,
+        LastBlobs,
         LoggedBatch,
         Manifest,
         Quarantine,

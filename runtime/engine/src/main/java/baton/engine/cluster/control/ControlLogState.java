@@ -60,6 +60,7 @@ public final class ControlLogState {
   private Quarantine quarantine = Quarantine.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
   private UnfinishedBase unfinishedBase;
+  private LastBlobs lastBlobs = LastBlobs.NONE;
   private LargestWorker largestWorker = LargestWorker.NONE;
 
   private ControlLogState() {}
@@ -264,6 +265,10 @@ public final class ControlLogState {
     return largestWorker;
   }
 
+  public LastBlobs lastBlobs() {
+    return lastBlobs;
+  }
+
   public Timeline timeline() {
     return timeline;
   }
@@ -308,7 +313,11 @@ public final class ControlLogState {
     }
     Batch gap = closing.batchOf(closing.batches().getFirst());
     Timeline.Epoch epoch =
-        new Timeline.Epoch(gap.firstPosition(), gap.timeMillis(), secretRandom.getAsLong());
+        new Timeline.Epoch(
+            gap.firstPosition(),
+            gap.timeMillis(),
+            secretRandom.getAsLong(),
+            version >= ClusterVersion.V0_4_0 ? unsettledCount() : 0);
     List<ControlEntry> entries = List.of(timeline.with(epoch), closing);
     entries.forEach(this::take);
     return entries;
@@ -384,6 +393,7 @@ public final class ControlLogState {
       case AgreedSettings next -> agreedSettings = next;
       case Quarantine next -> quarantine = next;
       case LargestWorker next -> largestWorker = next;
+      case LastBlobs next -> lastBlobs = next;
       case Timeline next -> timeline = next;
       case UnfinishedBase next -> unfinishedBase = next;
       case Roster next -> {

@@ -1,6 +1,7 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Streams;
 import baton.steps.bytes.Tag;
 import java.util.Collections;
@@ -22,6 +23,8 @@ import java.util.List;
  * @param storedKinds every class and constant that this or any earlier state may hold, as the
  *     application numbers them. A deploy may remove the others.
  * @param checkpoints oldest first, and empty unless {@code keepFeedSeconds} is set
+ * @param epochId that of the {@link Timeline}'s epoch before its position. It is zero before
+ *     cluster version 17, and in the snapshot that a founding or a restore writes.
  */
 @Tag(6)
 public record Snapshot(
@@ -39,7 +42,8 @@ public record Snapshot(
     @Tag(12) Base spare,
     @Tag(13) long bytesSinceBase,
     @Tag(14) KindSet storedKinds,
-    @Tag(15) List<Checkpoint> checkpoints)
+    @Tag(15) List<Checkpoint> checkpoints,
+    @Tag(value = 16, since = ClusterVersion.V0_4_0) long epochId)
     implements ControlEntry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
@@ -75,7 +79,8 @@ public record Snapshot(
         Base.EMPTY,
         0,
         KindSet.EMPTY,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Whether its cluster began with a restore from a backup. */

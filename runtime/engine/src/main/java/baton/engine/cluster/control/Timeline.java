@@ -1,6 +1,7 @@
 package baton.engine.cluster.control;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.steps.bytes.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +30,19 @@ public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) imple
    * The batches of one generation, or those that it settled by closing the gaps of the last.
    *
    * @param id random, and secret
+   * @param inheritedCount how many batches the last generation had committed between those gaps
    */
-  public record Epoch(@Tag(1) long firstPosition, @Tag(2) long firstTimeMillis, @Tag(3) long id) {}
+  public record Epoch(
+      @Tag(1) long firstPosition,
+      @Tag(2) long firstTimeMillis,
+      @Tag(3) long id,
+      @Tag(value = 4, since = ClusterVersion.V0_4_0) int inheritedCount) {
+    /** That of the generation whose first batch this is. */
+    public static Epoch of(Batch first) {
+      return new Epoch(
+          first.firstPosition(), first.timeMillis(), first.seedHigh() ^ first.seedLow(), 0);
+    }
+  }
 
   /**
    * Positions that a restore has skipped, since the history that it gave up may have used them.
@@ -42,8 +54,7 @@ public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) imple
 
   /** Adds the epoch that begins with this batch. */
   public Timeline with(Batch first) {
-    return with(
-        new Epoch(first.firstPosition(), first.timeMillis(), first.seedHigh() ^ first.seedLow()));
+    return with(Epoch.of(first));
   }
 
   Timeline with(Epoch epoch) {
@@ -91,6 +102,31 @@ public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) imple
     return epochs.reversed().stream()
         .filter(epoch -> epoch.firstPosition < endPosition)
         .findFirst();
+  }
+
+  /** Zero if there is none. */
+  public long lastEpochId() {
+    return epochs.isEmpty() ? 0 : epochs.getLast().id;
+  }
+
+  /**
+   * Whether this history has that epoch, and did not leave it before it had settled that position
+   * and committed so many batches above.
+   */
+  boolean hasFollowed(long epochId, long settledPosition, int unsettledCount) {
+    int at = epochs.stream().map(Epoch::id).toList().indexOf(epochId);
+    if (at < 0 && epochs.size() < MAX_EPOCHS) {
+      return false;
+    }
+    // If it has been forgotten, the oldest that is left must have followed it.
+    return epochs.stream()
+        .skip(at + 1)
+        .limit(1)
+        .allMatch(
+            next ->
+                next.firstPosition == settledPosition
+                    ? at < 0 || next.inheritedCount >= unsettledCount
+                    : next.firstPosition > settledPosition);
   }
 
   public boolean hasForgotten(long endPosition) {

@@ -1,8 +1,10 @@
 package baton.engine.cluster.format;
 
+import baton.engine.cluster.port.LostRecords.Sample;
 import baton.engine.cluster.port.Streams;
 import baton.steps.bytes.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A pointer to some bytes in the log: their stream, the offset of each fragment, and their length
@@ -19,5 +21,26 @@ public record BlobRef(
     if (stream < 0 || stream >= Streams.COUNT || length < 0) {
       throw new IllegalArgumentException("no such place in the log");
     }
+  }
+
+  /** Zero if it has no bytes. */
+  public long endOffset() {
+    return offsets.isEmpty() ? 0 : offsets.getLast() + 1;
+  }
+
+  /** It must have bytes. */
+  public Sample toSample() {
+    return new Sample(offsets.getLast(), checksum, offsets.subList(0, offsets.size() - 1));
+  }
+
+  /** Those of the payloads that have records of their own. */
+  public static List<BlobRef> among(Stream<? extends Payload> payloads) {
+    return payloads
+        .flatMap(
+            payload ->
+                payload instanceof BlobRef blob && blob.endOffset() > 0
+                    ? Stream.of(blob)
+                    : Stream.empty())
+        .toList();
   }
 }

@@ -1,10 +1,12 @@
 package baton.engine.cluster.format;
 
+import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,8 @@ import java.util.zip.CRC32C;
 
 /** Keeps byte strings of any size in the log. Everything here blocks, so it belongs in a job. */
 public final class Blobs {
+  private static final int FULL_READ_BYTES = 2 * Log.MAX_RECORD_BYTES;
+
   private Blobs() {}
 
   public static BlobRef write(Log log, int stream, byte[] blob) {
@@ -65,6 +69,36 @@ public final class Blobs {
     }
     blobs.addAll(read(log, blobRefs));
     return blobs;
+  }
+
+  /** Does not block. Groups the blobs, so that each group is one short read of one stream. */
+  public static List<List<BlobRef>> inReads(List<BlobRef> blobRefs) {
+    List<BlobRef> inOrder = new ArrayList<>(BlobRef.among(blobRefs.stream()));
+    inOrder.sort(Comparator.comparingInt(BlobRef::stream).thenComparingLong(BlobRef::endOffset));
+    List<List<BlobRef>> groups = new ArrayList<>();
+    long bytes = FULL_READ_BYTES;
+    for (BlobRef next : inOrder) {
+      if (bytes >= FULL_READ_BYTES || groups.getLast().getFirst().stream() != next.stream()) {
+        groups.add(new ArrayList<>());
+        bytes = 0;
+      }
+      groups.getLast().add(next);
+      bytes += next.length();
+    }
+    return groups;
+  }
+
+  /** Reads one such group back, and throws {@link FatalException} if the log has lost any of it. */
+  public static void requireKept(Log log, List<BlobRef> group) {
+    int stream = group.getFirst().stream();
+    log.expect(stream, group.getLast().toSample());
+    log.requireEnd(stream, group.getLast().endOffset());
+    try {
+      read(log, group);
+    } catch (LogUnavailable _) {
+      // Only the log can tell a loss from a trim, or from damage on the way.
+      group.forEach(blobRef -> log.requireUnchanged(stream, blobRef.toSample()));
+    }
   }
 
   /** The checksum of everything from that index on. */

@@ -1,5 +1,6 @@
 package baton.engine.cluster.port;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -60,6 +61,15 @@ public interface Log {
   default void secureEnd(int stream, byte[] filler) {}
 
   /**
+   * For each stream, a number from zero up that changes whenever the stream may have gone back. If
+   * two calls give the same, it has kept all that it had or acknowledged between them. This never
+   * fails: a log that cannot find out gives new numbers. One that has only one copy has one epoch.
+   */
+  default List<Long> epochs() {
+    return Collections.nCopies(Streams.COUNT, 0L);
+  }
+
+  /**
    * Throws {@link FatalException} if the stream ends before that offset, which it is known to have
    * reached. A log that has only one copy need do nothing, since no stream of it can go back alone.
    */
@@ -71,7 +81,7 @@ public interface Log {
     lost.samples().forEach(sample -> requireUnchanged(lost.stream(), sample));
   }
 
-  /** Likewise, only if another record has taken that one's place. It may have been trimmed. */
+  /** Likewise, only if other records have taken the sample's place. It may have been trimmed. */
   default void requireUnchanged(int stream, LostRecords.Sample sample) {}
 
   /** Does not block. That record was acknowledged, so a loss that covers it is to name it. */

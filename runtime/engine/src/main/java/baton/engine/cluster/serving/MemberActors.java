@@ -1,6 +1,8 @@
 package baton.engine.cluster.serving;
 
 import baton.engine.cluster.control.Acknowledgment;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Platform;
@@ -47,7 +49,12 @@ final class MemberActors implements HostDriver.Results {
   private final HostDriver slowHost;
   private final Queue<Envelope> shardInbox = new ArrayDeque<>();
   private final List<Envelope> urgent = new ArrayList<>();
-  private Acknowledgment told = new Acknowledgment(0, 0, 0, 0, 0);
+  private final long lastEpochId;
+
+  /** That of this generation, which the log has only from its first manifest on. */
+  private final Timeline.Epoch epoch;
+
+  private Acknowledgment told = new Acknowledgment(0, 0, 0, 0, 0, 0);
   private long shardNanos = ActorContext.NEVER;
   private long hostsNanos = ActorContext.NEVER;
   private long hurriedUntilNanos = Long.MIN_VALUE;
@@ -56,6 +63,7 @@ final class MemberActors implements HostDriver.Results {
   MemberActors(
       SchedulerContext context,
       ActorContext actors,
+      long lastEpochId,
       ActorPackets packets,
       Overlay overlay,
       PendingIndex pending,
@@ -65,6 +73,8 @@ final class MemberActors implements HostDriver.Results {
     this.unlessEnded = unlessEnded;
     this.context = context;
     this.packets = packets;
+    this.lastEpochId = lastEpochId;
+    epoch = Timeline.Epoch.of(actors.first());
     this.cut = cut;
     this.failed = failed;
     platform = context.ports().platform();
@@ -197,9 +207,16 @@ final class MemberActors implements HostDriver.Results {
               settled,
               unsettledCount,
               shard.positionAfterCommitted(),
-              shard.timeMillis());
+              shard.timeMillis(),
+              epochId(settled > epoch.firstPosition() || unsettledCount > 0));
       context.ready().accept(new Ready.Acknowledged(told));
     }
+  }
+
+  private long epochId(boolean hasHeardOfAManifest) {
+    return hasHeardOfAManifest && context.channel().roster().version() >= ClusterVersion.V0_4_0
+        ? epoch.id()
+        : lastEpochId;
   }
 
   private void deliverToShard() {

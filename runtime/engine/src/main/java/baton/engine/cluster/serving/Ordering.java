@@ -383,7 +383,10 @@ public final class Ordering {
             budgets.get(largestWorker).bytes(),
             choice.foreignWorkers(),
             lacksLargestWorker(),
-            smallestHeapBytes);
+            smallestHeapBytes,
+            context.channel().roster().version() >= ClusterVersion.V0_4_0
+                ? manifests.timeline().lastEpochId()
+                : 0);
     ActorContext actors = contextFrom.apply(serve);
     sequencer = new PositionSequencer(actors);
     sequencerAddress = actors.topology().sequencer();

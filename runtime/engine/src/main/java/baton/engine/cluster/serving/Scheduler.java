@@ -351,7 +351,15 @@ public final class Scheduler {
     own = own.withPeers(peersIn(serve, own.topology())).withSuspectTypes(suspectTypes);
     actors =
         new MemberActors(
-            context, own, packets, overlay, pending, this::cut, this::fail, this::runUnlessEnded);
+            context,
+            own,
+            serve.lastEpochId(),
+            packets,
+            overlay,
+            pending,
+            this::cut,
+            this::fail,
+            this::runUnlessEnded);
     context.ready().accept(new Ready.Serving(serve.first().firstPosition(), pending));
     receiveEarly();
   }

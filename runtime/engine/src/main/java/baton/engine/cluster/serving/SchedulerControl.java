@@ -4,6 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.format.ProtoCodec;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.scheduler.common.BatchReport;
 import baton.steps.bytes.Tag;
@@ -19,6 +20,7 @@ public sealed interface SchedulerControl {
    * @param foreignWorkers those that lack the batch's environment
    * @param lacksLargestWorker whether the cluster has had one that is clearly larger than any now
    * @param smallestHeapBytes zero from a leader of 0.3.0
+   * @param lastEpochId that of the timeline's epoch before this generation's
    */
   @Tag(1)
   record Serve(
@@ -28,7 +30,8 @@ public sealed interface SchedulerControl {
       @Tag(4) long largestBudgetBytes,
       @Tag(5) List<Integer> foreignWorkers,
       @Tag(6) boolean lacksLargestWorker,
-      @Tag(7) long smallestHeapBytes)
+      @Tag(7) long smallestHeapBytes,
+      @Tag(value = 8, since = ClusterVersion.V0_4_0) long lastEpochId)
       implements SchedulerControl {}
 
   /** The replay has paused for a snapshot. */

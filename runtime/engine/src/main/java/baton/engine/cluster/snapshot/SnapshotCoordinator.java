@@ -6,20 +6,24 @@ import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.LargestWorker;
+import baton.engine.cluster.control.LastBlobs;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
 import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.control.UnfinishedBase;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.BroadcastTree;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.scheduling.CutPoint;
 import baton.engine.cluster.serving.Ordering;
 import baton.engine.cluster.settings.SnapshotSettings;
+import baton.engine.cluster.storage.ReferenceCheck;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.support.ClusterClock;
@@ -65,6 +69,9 @@ public final class SnapshotCoordinator {
 
     List<Long> marks;
 
+    /** The streams' epochs from before the cut. */
+    List<Long> epochs;
+
     /** Null except between the last report and the writing of the index. */
     List<SnapshotPart> parts;
 
@@ -84,6 +91,7 @@ public final class SnapshotCoordinator {
   private final MemberChannel channel;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
+  private final ReferenceCheck references;
   private final Ordering ordering;
   private final Supplier<Quarantine> quarantine;
   private final LogTrimmer trimmer;
@@ -95,6 +103,12 @@ public final class SnapshotCoordinator {
 
   /** The first snapshot that is cut after {@link #hurry}, or zero before that call. */
   private long firstHurriedNumber;
+
+  /** Those of the latest snapshot's draft. All input since was written later. */
+  private List<Long> inputEpochs = ReferenceCheck.UNKNOWN_EPOCHS;
+
+  /** The streams' epochs from before the slice under way was ordered. */
+  private List<Long> sliceEpochs;
 
   /** Null unless a base is under way. */
   private UnfinishedBase base;
@@ -128,6 +142,7 @@ public final class SnapshotCoordinator {
       MemberChannel channel,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
+      ReferenceCheck references,
       Ordering ordering,
       Supplier<Quarantine> quarantine,
       Snapshot latest,
@@ -143,6 +158,7 @@ public final class SnapshotCoordinator {
     this.channel = channel;
     this.controlLog = controlLog;
     this.streamOffsets = streamOffsets;
+    this.references = references;
     this.ordering = ordering;
     this.latest = latest;
     base = interrupted.orElse(null);
@@ -263,6 +279,7 @@ public final class SnapshotCoordinator {
       return;
     }
     draft = new Draft();
+    draft.epochs = references.knownEpochs();
     // The manifests and the input that are still to be replayed lie before the streams' ends.
     draft.marks =
         ordering.progress().isReplaying() ? latest.streamOffsets() : streamOffsets.take(controlLog);
@@ -292,6 +309,7 @@ public final class SnapshotCoordinator {
     if (!base.isAtLastSlice()) {
       write(
           new SnapshotIndex(start.number(), start, parts),
+          sliceEpochs,
           blobRef -> writeSlice(base.afterSlice(blobRef)));
       return;
     }
@@ -305,16 +323,35 @@ public final class SnapshotCoordinator {
           BlobRef index = append(new SnapshotIndex(start.number(), start, all));
           return new Base(start.number(), index, bytesOf(all), start.streamOffsets());
         },
-        whole -> {
-          uncommittedBase = whole;
-          cutNow(); // Only a snapshot commits it, and the generation may not last until the next.
-        });
+        whole ->
+            check(
+                parts,
+                List.of(whole.index()),
+                sliceEpochs,
+                () -> {
+                  uncommittedBase = whole;
+                  cutNow(); // Only a snapshot commits it, and the generation may not last until the
+                  // next.
+                }));
   }
 
   private void writeSlice(UnfinishedBase next) {
     base = next;
-    controlLog.record(List.of(next), () -> {});
+    sliceEpochs = references.knownEpochs();
+    List<ControlEntry> entries = new ArrayList<>(List.of(next));
+    lastBlobs().ifPresent(entries::add);
+    controlLog.record(entries, () -> {});
     channel.send(BroadcastTree.LEADER, new WriteBase(next.start().number(), next.slice()));
+  }
+
+  /** Empty until a check has passed, so that the last leader's stay in force. */
+  private Optional<LastBlobs> lastBlobs() {
+    return Optional.of(references.lastBlobs())
+        .filter(last -> isAtLeast040() && !last.equals(LastBlobs.NONE));
+  }
+
+  private boolean isAtLeast040() {
+    return channel.roster().version() >= ClusterVersion.V0_4_0;
   }
 
   /** Call it whenever a batch becomes durable. */
@@ -341,6 +378,7 @@ public final class SnapshotCoordinator {
         entries.add(ordering.largestKnownWorker());
       }
       Optional.ofNullable(base).ifPresent(entries::add);
+      lastBlobs().ifPresent(entries::add);
       controlLog.record(entries, () -> committed(next));
     }
   }
@@ -352,6 +390,7 @@ public final class SnapshotCoordinator {
         batches ->
             write(
                 new SnapshotIndex(previous.number() + 1, previous, parts, batches),
+                draft.epochs,
                 blobRef -> {
                   streamOffsets.note(blobRef);
                   draft.index = blobRef;
@@ -361,8 +400,16 @@ public final class SnapshotCoordinator {
       next.accept(BlobRef.NONE);
     } else {
       var kept = new SnapshotIndex.Batches(ordering.batchesUpTo(draft.progress.position()));
-      jobs.insist(
-          _ -> Blobs.write(log, Streams.CATALOG, SnapshotIndex.Batches.CODEC.encode(kept)), next);
+      List<BlobRef> input =
+          BlobRef.among(kept.all().stream().flatMap(batch -> batch.parts().stream()));
+      check(
+          List.of(),
+          input,
+          inputEpochs,
+          () ->
+              jobs.insist(
+                  _ -> Blobs.write(log, Streams.CATALOG, SnapshotIndex.Batches.CODEC.encode(kept)),
+                  next));
     }
   }
 
@@ -389,7 +436,13 @@ public final class SnapshotCoordinator {
         rebased ? latest.base() : latest.spare(),
         done.bytes + latest.bytesSinceBase() - (rebased ? base.start().bytesSinceBase() : 0),
         done.storedKinds,
-        nextCheckpoints().stream().filter(kept -> kept.number() >= purgeNumber).toList());
+        nextCheckpoints().stream().filter(kept -> kept.number() >= purgeNumber).toList(),
+        ordering
+            .timeline()
+            .epochBefore(done.progress.position())
+            .filter(_ -> isAtLeast040())
+            .map(Timeline.Epoch::id)
+            .orElse(0L));
   }
 
   private List<Checkpoint> nextCheckpoints() {
@@ -414,6 +467,7 @@ public final class SnapshotCoordinator {
     }
     trimmer.committed(latest, next);
     latest = next;
+    inputEpochs = draft.epochs;
     draft = null;
     telemetry.count("snapshots_committed", 1);
     telemetry.count("snapshot_millis", clock.realMillis() - lastCutMillis);
@@ -437,8 +491,30 @@ public final class SnapshotCoordinator {
             >= MAX_READ_FOR_A_RESTORED_BYTE * stateBytes;
   }
 
-  private void write(SnapshotIndex index, Consumer<BlobRef> written) {
-    jobs.insist(_ -> append(index), written);
+  /** Appends the index, and calls back once it and all that it names have passed the check. */
+  private void write(SnapshotIndex index, List<Long> epochs, Consumer<BlobRef> written) {
+    jobs.insist(
+        _ -> append(index),
+        blobRef ->
+            check(
+                index.parts(),
+                List.of(index.batches(), blobRef),
+                epochs,
+                () -> written.accept(blobRef)));
+  }
+
+  private void check(
+      List<SnapshotPart> parts, List<BlobRef> others, List<Long> epochs, Runnable passed) {
+    Runnable check =
+        references.checkOf(
+            Stream.concat(parts.stream().map(SnapshotPart::blobRef), others.stream()).toList(),
+            epochs);
+    jobs.insist(
+        _ -> {
+          check.run();
+          return passed;
+        },
+        Runnable::run);
   }
 
   /** Runs in a job. */

@@ -1,6 +1,5 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -12,8 +11,8 @@ import java.util.List;
 import java.util.SortedSet;
 
 /**
- * Stops a leader whose log has lost records, whereupon no other can lead. It makes the {@link
- * StreamEndsCheck}, for which a failover does not wait, and keeps reading the objections, since an
+ * Stops a leader whose log has lost records, whereupon no other can lead. It repeats the {@link
+ * ReferenceCheck}, for which a failover does not wait, and keeps reading the objections, since an
  * outsider's would end no generation.
  */
 public final class LossWatch {
@@ -22,15 +21,15 @@ public final class LossWatch {
   private final Log log;
   private final Jobs jobs;
   private final Periodic turn;
-  private final StreamEndsCheck ends;
+  private final ReferenceCheck references;
   private boolean isReading;
   private long readOffset;
 
-  public LossWatch(WorkerClock clock, Jobs jobs, Log log, ControlLogState logState) {
+  public LossWatch(WorkerClock clock, Jobs jobs, Log log, ReferenceCheck references) {
     this.log = log;
     this.jobs = jobs;
     turn = new Periodic(clock);
-    ends = new StreamEndsCheck(log, logState);
+    this.references = references;
   }
 
   public void tick(Snapshot latest) {
@@ -40,7 +39,7 @@ public final class LossWatch {
       jobs.attempt(
           () -> {
             long end = readObjections(latest, from);
-            ends.run();
+            references.checkAll();
             return end;
           },
           end -> {

@@ -3,6 +3,7 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Format14;
 import baton.engine.cluster.format.StoredCodec;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.steps.bytes.Tag;
 
 /**
@@ -20,7 +21,8 @@ public record SnapshotStamp(
     @Tag(4) long position,
     @Tag(5) long timeMillis,
     @Tag(6) long digest,
-    @Tag(7) int indexChecksum) {
+    @Tag(7) int indexChecksum,
+    @Tag(value = 8, since = ClusterVersion.V0_4_0) long epochId) {
   static final StoredCodec<SnapshotStamp> CODEC =
       StoredCodec.of(SnapshotStamp.class, Format14.SNAPSHOT_STAMP);
 
@@ -32,6 +34,7 @@ public record SnapshotStamp(
         snapshot.position(),
         snapshot.timeMillis(),
         snapshot.digest(),
-        snapshot.recentIndexes().isEmpty() ? 0 : snapshot.recentIndexes().getFirst().checksum());
+        snapshot.recentIndexes().isEmpty() ? 0 : snapshot.recentIndexes().getFirst().checksum(),
+        snapshot.epochId());
   }
 }

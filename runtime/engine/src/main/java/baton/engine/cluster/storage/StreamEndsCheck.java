@@ -9,11 +9,12 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
-import baton.engine.cluster.port.LostRecords.Sample;
 import baton.engine.cluster.port.Streams;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -29,20 +30,23 @@ public final class StreamEndsCheck {
   private final Snapshot latest;
   private final StreamOffsets needed;
   private final long[] checked = new long[Streams.COUNT];
-  private final Map<Integer, Sample> uncompared = new LinkedHashMap<>();
+  private final Map<Integer, BlobRef> lastByStream = new TreeMap<>();
+  private final Deque<BlobRef> uncompared = new ArrayDeque<>();
+  private final List<BlobRef> recorded;
   private boolean knowsLastDelta;
 
   public StreamEndsCheck(Log log, ControlLogState logState) {
     this.log = log;
     latest = logState.snapshot().orElseThrow();
-    knowsLastDelta = latest.recentIndexes().isEmpty();
     needed = new StreamOffsets(latest);
-    needed.note(logState.code().orElseThrow().blobRef()); // A copy may stand in for the code.
+    note(logState.code().orElseThrow().blobRef());
     note(latest.base().index());
     latest.recentIndexes().forEach(this::note);
     Stream.concat(logState.batches().stream(), logState.unsettledBatches().stream())
         .flatMap(batch -> batch.parts().stream())
         .forEach(this::note);
+    recorded = logState.lastBlobs().blobs();
+    recorded.forEach(this::note);
     checked[Streams.CONTROL] = logState.nextOffset();
   }
 
@@ -74,41 +78,57 @@ public final class StreamEndsCheck {
     requireNeededEnds();
     if (!knowsLastDelta) {
       // A snapshot's own offsets are from before its delta.
-      SnapshotIndex.CODEC
-          .decode(Blobs.read(log, latest.recentIndexes().getFirst()))
-          .parts()
-          .forEach(part -> note(part.blobRef()));
+      for (BlobRef index : latest.recentIndexes().stream().limit(1).toList()) {
+        SnapshotIndex.CODEC.decode(read(index)).parts().forEach(part -> note(part.blobRef()));
+      }
       knowsLastDelta = true;
+      uncompared.addAll(lastBlobs());
       requireNeededEnds();
     }
   }
 
-  /** A blob's checksum is that of a record only if it is one record. */
+  private byte[] read(BlobRef blob) {
+    try {
+      return Blobs.read(log, blob);
+    } catch (LogUnavailable failure) {
+      log.requireUnchanged(blob.stream(), blob.toSample());
+      throw failure;
+    }
+  }
+
+  /**
+   * Once it has run, these stand for all that the control stream needs. A later batch's input does
+   * not stand for a recorded blob, since it may have been written after that was lost.
+   */
+  List<BlobRef> lastBlobs() {
+    return Stream.concat(recorded.stream(), lastByStream.values().stream()).distinct().toList();
+  }
+
   private void note(Payload payload) {
     needed.note(payload);
-    if (payload instanceof BlobRef blob && blob.offsets().size() == 1) {
-      uncompared.merge(
-          blob.stream(),
-          new Sample(blob.offsets().getFirst(), blob.checksum()),
-          (one, other) -> one.offset() > other.offset() ? one : other);
+    if (payload instanceof BlobRef blob) {
+      BlobRef last = lastByStream.getOrDefault(blob.stream(), BlobRef.NONE);
+      if (blob.endOffset() > last.endOffset()) {
+        lastByStream.put(blob.stream(), blob);
+      }
     }
   }
 
   /** A stream that cannot be read goes last, so that it does not hide a loss in another. */
   private void compareLastRecords() {
-    for (int stream : List.copyOf(uncompared.keySet())) {
-      Sample last = uncompared.remove(stream);
+    while (!uncompared.isEmpty()) {
+      BlobRef next = uncompared.remove();
       try {
-        log.requireUnchanged(stream, last);
+        log.requireUnchanged(next.stream(), next.toSample());
       } catch (LogUnavailable failure) {
-        uncompared.put(stream, last);
+        uncompared.add(next);
         throw failure;
       }
     }
   }
 
   private void requireNeededEnds() {
-    uncompared.forEach(log::expect);
+    lastByStream.forEach((stream, blob) -> log.expect(stream, blob.toSample()));
     List<Long> ends = needed.offsets();
     for (int stream = 0; stream < Streams.COUNT; stream++) {
       if (ends.get(stream) > checked[stream]) {

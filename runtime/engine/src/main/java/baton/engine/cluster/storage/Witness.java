@@ -419,11 +419,15 @@ public final class Witness {
     return Optional.empty();
   }
 
-  /** A log that was put back gives the lost positions out again, in an epoch that begins later. */
+  /** A log that was put back gives the lost positions out again, in another epoch. */
   private static boolean mayBeIn(SnapshotStamp stamp, Snapshot latest, Timeline timeline) {
     return stamp.position() <= latest.position()
         && timeline.epochBefore(stamp.position()).stream()
-            .allMatch(epoch -> epoch.firstTimeMillis() <= stamp.timeMillis());
+            .allMatch(
+                epoch ->
+                    stamp.epochId() == 0
+                        ? epoch.firstTimeMillis() <= stamp.timeMillis()
+                        : epoch.id() == stamp.epochId());
   }
 
   /** By a restore, the operator may have chosen to give up whatever came after the backup. */
