@@ -226,7 +226,6 @@ def answer_as_tls(port: int) -> None:
             callers[-1].sendall(bytes.fromhex("15030300020250"))
 
 
-@known_issue("old-port")
 @not_in_ci(NEEDS_KAFKA)
 def test_moved_log_nodes_start_although_a_tls_server_has_their_old_ports(control):
     up = ["cluster", "up", app(COUNTER), "--workers", 1]
@@ -239,5 +238,5 @@ def test_moved_log_nodes_start_although_a_tls_server_has_their_old_ports(control
     moved = attempt(*up, "--dir", "copy", "--port", 4_000)
     is_out_of_memory = any("OutOfMemoryError" in output.read_text() for output in Path("copy/output").glob("log-*"))
     attempt("cluster", "down", "--dir", "copy")
-    assert is_out_of_memory or moved.returncode == 0
+    assert is_out_of_memory or moved[0]
     promise(not is_out_of_memory, "the log nodes ran out of memory")

@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.server.kafka.ListenerCheck;
+import baton.server.kafka.ResponseLimit;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +27,7 @@ final class LeaderConnection implements BlockingSend {
           Thread.ofPlatform().name("fetch-progress").daemon().factory());
 
   private final Function<Metrics, BlockingSend> connect;
-  private final Metrics metrics = ListenerCheck.addTo(new Metrics());
+  private final Metrics metrics = ResponseLimit.applyTo(ListenerCheck.addTo(new Metrics()));
   private final Future<?> checks;
 
   /** Silence is counted in checks, so that a pause of this process is none. */

@@ -2,6 +2,7 @@ package baton.lognode;
 
 import baton.lognode.folder.Salvage;
 import baton.server.kafka.MonotonicTime;
+import baton.server.kafka.ResponseLimit;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
@@ -68,6 +69,7 @@ final class RunningKafka {
     server = new KafkaRaftServer(config, MonotonicTime.INSTANCE);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
+    ResponseLimit.applyTo(broker.sharedServer().metrics());
     Runnable stop =
         () -> {
           try {

@@ -54,7 +54,7 @@ final class BrokerConnections implements AutoCloseable {
 
   private final KafkaSettings settings;
   private final String topic;
-  private final Metrics metrics = new Metrics();
+  private final Metrics metrics = ResponseLimit.applyTo(new Metrics());
   private final NetworkClient client;
   private final Consumer<View> heard;
   private Collection<Node> nodes;

@@ -3,6 +3,8 @@ package baton.server.kafka;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Where the log is, and how Kafka's clients are set up for it.
@@ -95,14 +97,15 @@ public record KafkaSettings(
     settings.put("send.buffer.bytes", -1);
     settings.put("receive.buffer.bytes", -1);
     settings.put("enable.metrics.push", false);
-    settings.put("metric.reporters", "");
     overrides.forEach((name, value) -> settings.put(name.toString(), value));
-    if (checksListeners()) {
-      String operators = overrides.getProperty("metric.reporters", "");
-      settings.put(
-          "metric.reporters",
-          ListenerCheck.class.getName() + (operators.isBlank() ? "" : "," + operators));
-    }
+    settings.put(
+        "metric.reporters",
+        Stream.of(
+                ResponseLimit.class.getName(),
+                checksListeners() ? ListenerCheck.class.getName() : "",
+                overrides.getProperty("metric.reporters", ""))
+            .filter(name -> !name.isBlank())
+            .collect(Collectors.joining(",")));
     settings.put("bootstrap.servers", String.join(",", addresses.forNewClient()));
     return settings;
   }

@@ -6,11 +6,8 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.metrics.KafkaMetric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.metrics.MetricsReporter;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.PlaintextChannelBuilder;
 import org.apache.kafka.common.network.Selector;
@@ -18,11 +15,8 @@ import org.apache.kafka.common.network.Selector;
 /**
  * Keeps Kafka's clients, and those within a broker, from another user who has taken the loopback
  * port of a log node that is down. It cuts such a connection before its first byte.
- *
- * <p>Kafka has no hook for that, and its clients connect as soon as they are made. But each {@link
- * Selector} registers a gauge from its constructor, and reporters hear of that on the spot.
  */
-public record ListenerCheck() implements MetricsReporter {
+public record ListenerCheck() implements SelectorHook {
   /** Guards the clients that are made with these metrics from now on. */
   public static Metrics addTo(Metrics metrics) {
     if (!metrics.reporters().contains(new ListenerCheck())) {
@@ -32,19 +26,8 @@ public record ListenerCheck() implements MetricsReporter {
   }
 
   @Override
-  public void metricChange(KafkaMetric metric) {
-    if (!metric.metricName().name().equals("connection-count")) {
-      return;
-    }
-    try {
-      Object gauge = metric.measurable();
-      if (gauge.getClass().getNestHost() == Selector.class) {
-        Selector selector = (Selector) Insides.follow(gauge, "arg$1");
-        Insides.field(selector, "connected").set(selector, new NewConnections(selector));
-      }
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Kafka's selector has changed its insides", e);
-    }
+  public void made(Selector selector, MetricName gauge) throws ReflectiveOperationException {
+    Insides.field(selector, "connected").set(selector, new NewConnections(selector));
   }
 
   /** The selector adds each connection that it has made to this list, and only then uses it. */
@@ -81,16 +64,4 @@ public record ListenerCheck() implements MetricsReporter {
       }
     }
   }
-
-  @Override
-  public void init(List<KafkaMetric> metrics) {}
-
-  @Override
-  public void metricRemoval(KafkaMetric metric) {}
-
-  @Override
-  public void configure(Map<String, ?> settings) {}
-
-  @Override
-  public void close() {}
 }

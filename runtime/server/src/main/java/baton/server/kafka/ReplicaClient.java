@@ -448,7 +448,7 @@ final class ReplicaClient implements AutoCloseable {
         throw new LogUnavailable("The connections to the log were closed");
       }
       if (client == null) {
-        metrics = metrics == null ? new Metrics() : metrics;
+        metrics = metrics == null ? ResponseLimit.applyTo(new Metrics()) : metrics;
         client = BrokerConnections.newClient(settings, "replica-client", metrics);
       }
       deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + timeoutMillis;
