@@ -46,6 +46,8 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: XDG_STATE_HOME # The pin of the log's ID. On a volume of its own it outlasts the pod.
+              value: /tmp
           args:
             - log
             - --address=$(POD).baton-log:9092

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.slf4j.Logger;
@@ -144,7 +145,7 @@ final class Admission {
       case DiskCheck.StartAfresh reason -> startAfresh(reason);
       case DiskCheck.Format(String id, boolean isFounder) ->
           new StorageFormatter(settings, folder)
-              .format(id.isEmpty() ? ClusterIds.draw(System.currentTimeMillis()) : id, isFounder);
+              .format(id.isEmpty() ? Uuid.randomUuid().toString() : id, isFounder);
       case DiskCheck.NoteVote _ -> folder.markVoting();
       case DiskCheck.Abstain(int epoch) -> folder.abstainThrough(epoch);
       case DiskCheck.Confirm _ -> {}
@@ -174,13 +175,16 @@ final class Admission {
   }
 
   /** Every start waits for a moment, so only a wrong disk is reported at once. */
-  private static void explain(DiskCheck.Wait reason, List<NodeStatus> answers, boolean hasLasted) {
+  private void explain(DiskCheck.Wait reason, List<NodeStatus> answers, boolean hasLasted) {
     String text =
         switch (reason) {
           case OTHER_LOG ->
               "This folder holds another log than most log nodes do, so this node stays out. Start it on its own disk, or on an empty folder.";
           case LOGS_DIFFER ->
               "The log nodes hold data of different clusters, so none starts. Start the wrong ones on their own disks, or on empty folders.";
+          case NOT_AS_PINNED ->
+              "Some log nodes last served another log than their folders hold, so none starts. Start them on their own disks. To go on with these folders instead, delete the pin of each such node, and start it again. This node's is %s."
+                  .formatted(LogPin.of(settings).file());
           case FORKED ->
               "The log nodes' folders hold two histories of this log, so this node stays out. Some nodes have run on old copies, and another has a later folder. Keep one history, and start the nodes of the other on empty folders.";
           case FOR_PEERS -> "Waiting for the first node in --log to begin a new log.";
@@ -190,7 +194,9 @@ final class Admission {
               "This disk is behind, so it votes only once the other log nodes have caught up with each other. Leave them all running, each on its disk.";
           case LOST_MAJORITY -> LostMajority.ADVICE;
         };
-    if (reason == DiskCheck.Wait.OTHER_LOG || reason == DiskCheck.Wait.LOGS_DIFFER) {
+    if (reason == DiskCheck.Wait.OTHER_LOG
+        || reason == DiskCheck.Wait.LOGS_DIFFER
+        || reason == DiskCheck.Wait.NOT_AS_PINNED) {
       LOG.error(
           "{} In the order of --log, they hold {}",
           text,

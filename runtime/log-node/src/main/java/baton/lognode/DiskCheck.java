@@ -30,6 +30,8 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
     KNOWN_ELSEWHERE,
     OTHER_LOG,
     LOGS_DIFFER,
+    /** The disks agree, but some are missing, and a host remembers another log. */
+    NOT_AS_PINNED,
     /** Nodes have run on old copies of their disks, and a later copy has come back. */
     FORKED,
     BEHIND,
@@ -103,6 +105,9 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
     IdentityCheck.Verdict verdict = identities.verdictOn(self);
     if (verdict != IdentityCheck.Verdict.OTHER_LOG && identities.isUndecided()) {
       return then(Wait.LOGS_DIFFER);
+    }
+    if (verdict != IdentityCheck.Verdict.OTHER_LOG && identities.contradictsAPin()) {
+      return then(Wait.NOT_AS_PINNED);
     }
     if (verdict != IdentityCheck.Verdict.OTHER_LOG && haveForked(identities.believed())) {
       return then(Wait.FORKED);

@@ -3,7 +3,6 @@ package baton.lognode;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
-import baton.server.kafka.status.StreamId;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -90,6 +88,20 @@ record IdentityCheck(List<NodeStatus> nodes) {
     return believed.stream().anyMatch(one -> believed.stream().anyMatch(two -> differ(one, two)));
   }
 
+  /**
+   * Whether disks of an earlier log would start beside one that is lost. If every node has a disk
+   * of that log, the operator has moved it here, and the pins follow.
+   */
+  boolean contradictsAPin() {
+    List<NodeStatus> ofThisLog =
+        believed().stream()
+            .filter(node -> !node.clusterId().isEmpty() && !topics(node).isEmpty())
+            .toList();
+    return ofThisLog.size() < nodes.size()
+        && ofThisLog.stream().noneMatch(NodeStatus::running)
+        && ofThisLog.stream().anyMatch(IdentityCheck::isOffItsPin);
+  }
+
   /** For the operator, who must tell the disks apart even if their cluster IDs are the same. */
   List<String> descriptions() {
     return nodes.stream().map(IdentityCheck::describe).toList();
@@ -101,6 +113,9 @@ record IdentityCheck(List<NodeStatus> nodes) {
     }
     long writtenMillis = node.holdings().writtenMillis();
     String log = "cluster " + node.clusterId() + " with the topics " + new TreeSet<>(topics(node));
+    if (isOffItsPin(node)) {
+      log += " but a pin for " + new TreeSet<>(node.holdings().pinnedTopicIds());
+    }
     if (node.running()) {
       return log + " (running)";
     }
@@ -115,8 +130,9 @@ record IdentityCheck(List<NodeStatus> nodes) {
 
   /**
    * Then it is the majority that may be on the wrong disks, and would serve without this one. If
-   * one of them runs, they were the log before that disk came. Otherwise only dates can tell, and
-   * as clocks may have been set back, every date must be against the odd disk.
+   * one of them runs, they were the log before that disk came. Otherwise the odd node's {@link
+   * LogPin} must name their log, and no other pin may speak against it. Dates prove nothing, since
+   * clocks may have been set back.
    */
   private boolean mayHaveReplaced(NodeStatus odd, NodeStatus other) {
     List<NodeStatus> majority = nodes.stream().filter(each -> isSameLog(each, other)).toList();
@@ -125,11 +141,17 @@ record IdentityCheck(List<NodeStatus> nodes) {
         || majority.stream().anyMatch(NodeStatus::running)) {
       return false;
     }
-    long writtenMillis = odd.holdings().writtenMillis();
     return odd.running()
-        || ClusterIds.isLater(odd.clusterId(), other.clusterId())
-        || writtenMillis == 0
-        || majority.stream().allMatch(each -> each.holdings().writtenMillis() <= writtenMillis);
+        || !isOffItsPin(odd)
+        || Collections.disjoint(odd.holdings().pinnedTopicIds(), topics(other))
+        || majority.stream().anyMatch(IdentityCheck::isOffItsPin);
+  }
+
+  private static boolean isOffItsPin(NodeStatus node) {
+    Set<String> pinned = node.holdings().pinnedTopicIds();
+    return !pinned.isEmpty()
+        && !topics(node).isEmpty()
+        && Collections.disjoint(pinned, topics(node));
   }
 
   private static boolean isSameLog(NodeStatus one, NodeStatus other) {
@@ -151,9 +173,7 @@ record IdentityCheck(List<NodeStatus> nodes) {
   }
 
   private static Set<String> topics(NodeStatus node) {
-    return node.holdings().replicas().keySet().stream()
-        .map(StreamId::topicId)
-        .collect(Collectors.toSet());
+    return node.holdings().topicIds();
   }
 
   private static NodeStatus unformatted(NodeStatus node) {

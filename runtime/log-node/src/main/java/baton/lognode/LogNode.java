@@ -68,6 +68,7 @@ public final class LogNode {
   private final LogNodeSettings settings;
   private final KafkaConfig config;
   private final KafkaFolder folder;
+  private final LogPin pin;
   private final Peers peers;
   private final AddressChanges addressChanges;
   private final ControllerLogReader controllerLog;
@@ -87,6 +88,7 @@ public final class LogNode {
     config = KafkaConfig.fromProps(settings.forKafka(), false);
     ForeignFolders.refuseAnyIn(settings.folder());
     folder = new KafkaFolder(settings.folder());
+    pin = LogPin.of(settings);
     peers = new Peers(settings, tls, this::status);
     addressChanges = new AddressChanges(peers);
     controllerLog = new ControllerLogReader(folder);
@@ -240,6 +242,7 @@ public final class LogNode {
     Watches.repeated(
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
+    Watches.repeated("pin", FIRST_SYNC_POLL_MILLIS, () -> pin.moveTo(ownHoldings().topicIds()));
     Watches.repeated("metadata-age", FIRST_SYNC_POLL_MILLIS, kafka::hearsController);
     Watches.repeated("cuts", FIRST_SYNC_POLL_MILLIS, () -> admission.watchCuts(kafka));
     // Readers ask only a stream's leader, so they reach a good copy only once this node is gone.
@@ -394,7 +397,12 @@ public final class LogNode {
     started.ifPresent(kafka -> replicas.putAll(kafka.replicasByStream()));
     replicas.replaceAll((stream, replica) -> replica.with(found.of(stream).cut()));
     return new Holdings(
-        replicas, found.behind(), found.writtenMillis(), found.wasInSync(), isTrusted);
+        replicas,
+        found.behind(),
+        found.writtenMillis(),
+        found.wasInSync(),
+        isTrusted,
+        pin.topicIds());
   }
 
   private NodeStatus status() throws IOException {

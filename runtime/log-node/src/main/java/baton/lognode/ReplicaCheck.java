@@ -125,7 +125,8 @@ record ReplicaCheck(List<Holdings> nodes) {
         holdings.behind(),
         holdings.writtenMillis(),
         holdings.wasInSync(),
-        holdings.isTrusted());
+        holdings.isTrusted(),
+        holdings.pinnedTopicIds());
   }
 
   /**

@@ -385,25 +385,6 @@ class AdmissionTest {
     assertThat(isAdmitted).isEqualTo(isSameElection);
   }
 
-  /** Both dates speak for the earlier log, since the clocks were set back after it had ended. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void disksThatAreDatedInTheFutureOutvoteNobody(boolean isInTheFuture) throws Exception {
-    long endMillis = isInTheFuture ? System.currentTimeMillis() + 86_400_000 : 2_000;
-    var _ = electedAt(root, endMillis);
-    awaitVote().cancel(true);
-    NodeStatus twice = ofLog("earlier", 1_000, admission.holdings().writtenMillis());
-    NodeStatus once = ofLog("latest", 500, 600);
-    assertThat(new IdentityCheck(List.of(twice, twice, once)).isUndecided())
-        .isEqualTo(isInTheFuture);
-  }
-
-  private NodeStatus ofLog(String topicId, long foundedMillis, long writtenMillis) {
-    return starting(
-        ClusterIds.draw(foundedMillis),
-        new Holdings(Map.of(new StreamId(topicId, 0), Replica.NONE), Set.of(), writtenMillis));
-  }
-
   private static NodeStatus electedAt(Path path, long millis) throws IOException {
     KafkaFolder folder = new KafkaFolder(path);
     Path log = Files.createDirectory(folder.controllerLog());

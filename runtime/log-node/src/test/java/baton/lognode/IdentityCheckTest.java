@@ -5,7 +5,6 @@ import static baton.lognode.IdentityCheck.Verdict.OTHER_LOG;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_CLUSTER_ID;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -19,19 +18,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityCheckTest {
   private static final NodeStatus GOOD = node("cluster", "topic", 2);
   private static final NodeStatus EMPTY = node("", "", -1);
-  private static final String OF_VERSION_020 = "AAC6cEutGeEAAAAAAAAAAQ";
 
-  /** The log with the topic "topic" is the one that was written last. */
+  /** Its host last served the log with the topic "topic". */
   private static NodeStatus node(String clusterId, String topicId, int leader) {
-    return node(clusterId, topicId, leader, topicId.equals("topic") ? 2_000 : 1_000, false);
+    return node(clusterId, topicId, leader, 1_000, false, "topic");
   }
 
   private static NodeStatus node(
-      String clusterId, String topicId, int leader, long writtenMillis, boolean running) {
+      String clusterId,
+      String topicId,
+      int leader,
+      long writtenMillis,
+      boolean running,
+      String... pinned) {
     Map<StreamId, Replica> replicas =
         topicId.isEmpty() ? Map.of() : Map.of(new StreamId(topicId, 0), Replica.NONE);
     return new NodeStatus(
@@ -42,7 +47,7 @@ class IdentityCheckTest {
         !clusterId.isEmpty(),
         false,
         LogNodeHealth.ABSENT,
-        new Holdings(replicas, Set.of(), writtenMillis));
+        new Holdings(replicas, Set.of(), writtenMillis, true, false, Set.of(pinned)));
   }
 
   private static void assertOutvoted(NodeStatus odd, IdentityCheck.Verdict verdict) {
@@ -54,6 +59,7 @@ class IdentityCheckTest {
         assertThat(check.verdictOn(node)).isEqualTo(node == place ? verdict : AGREES);
       }
       assertThat(check.isUndecided()).isFalse();
+      assertThat(check.contradictsAPin()).isFalse();
     }
   }
 
@@ -67,60 +73,53 @@ class IdentityCheckTest {
         .isEqualTo(RaftPosition.NONE);
   }
 
-  @Test
-  void twoDisksOfAnEarlierLogDoNotOutvoteOneOfTheLatest() {
-    NodeStatus latest = node(ClusterIds.draw(1_800_000_000_001L), "topic", 2);
-    for (String id : List.of(ClusterIds.draw(1_800_000_000_000L), OF_VERSION_020)) {
-      NodeStatus earlier = node(id, "other", 1);
-      assertThat(new IdentityCheck(List.of(earlier, latest, earlier)).isUndecided()).isTrue();
-      IdentityCheck outvoted = new IdentityCheck(List.of(latest, earlier, latest));
-      assertThat(outvoted.verdictOn(1)).isEqualTo(OTHER_LOG);
-      assertThat(outvoted.isUndecided()).isFalse();
+  /** Logs that 0.2.0 began on the same addresses have one cluster ID. */
+  @ParameterizedTest
+  @ValueSource(strings = {"earlier", "cluster"})
+  void twoDisksOfAnEarlierLogDoNotOutvoteTheThirdWhateverTheDatesSay(String earlierId) {
+    for (long writtenMillis : List.of(0L, 600L, 2_000L, 3_000L)) {
+      for (String[] twicePinned : new String[][] {{"topic"}, {"other"}, {}}) {
+        for (String[] oncePinned : new String[][] {{"topic"}, {}}) {
+          assertNoneStarts(
+              node(earlierId, "other", 1, 2_000, false, twicePinned),
+              node("cluster", "topic", 2, writtenMillis, false, oncePinned));
+        }
+      }
     }
   }
 
   @Test
-  void twoDisksOfAnEarlierLogDoNotOutvoteTheThirdIfVersion020FoundedBoth() {
-    NodeStatus earlier = node(OF_VERSION_020, "other", 1);
-    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2));
-    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2, 1_000, false));
-    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2, 0, false));
+  void norDoTheyIfOnlyTheThirdsHostHasGoneBack() {
+    assertNoneStarts(node("earlier", "other", 1), node("cluster", "topic", 2, 600, false, "other"));
   }
 
   @Test
-  void oneDateInFavourOfTheThirdIsEnoughIfTheClockWentBack() {
-    NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
-    assertNoneStarts(earlier, node(ClusterIds.draw(500), "topic", 2, 2_001, false));
-    assertNoneStarts(earlier, node(ClusterIds.draw(1_001), "topic", 2, 1_500, false));
-  }
-
-  /**
-   * Not tolerated, by the guarantees. The clocks were set back between the two logs, and have since
-   * passed both dates.
-   */
-  @Test
-  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
-    NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
-    NodeStatus latest = node(ClusterIds.draw(500), "topic", 2, 600, false);
-    assertThatThrownBy(() -> assertNoneStarts(earlier, latest)).isInstanceOf(AssertionError.class);
+  void norDoTheyStartBesideAnEmptyDisk() {
+    NodeStatus earlier = node("earlier", "other", 1);
+    assertThat(new IdentityCheck(List.of(earlier, EMPTY, earlier)).contradictsAPin()).isTrue();
   }
 
   @Test
-  void aRunningNodeIsNotOutvotedWhateverTheDatesSay() {
+  void aLogThatIsMovedHereWholeStarts() {
+    NodeStatus moved = node("earlier", "other", 1);
+    assertThat(new IdentityCheck(List.of(moved, moved, moved)).contradictsAPin()).isFalse();
+  }
+
+  @Test
+  void aRunningNodeIsNotOutvotedWhateverThePinsSay() {
     assertNoneStarts(
-        node(ClusterIds.draw(1_000), "other", 1, 2_000, false),
-        node(ClusterIds.draw(500), "topic", 2, 600, true));
+        node("earlier", "other", 1, 2_000, false, "other"),
+        node("cluster", "topic", 2, 600, true, "other"));
   }
 
   @Test
   void noStrangerKeepsANodeFromRejoiningOneThatRuns() {
-    String id = ClusterIds.draw(500);
     IdentityCheck check =
         new IdentityCheck(
             List.of(
-                node(id, "topic", 2, 600, true),
-                node(id, "topic", 2, 700, false),
-                node(ClusterIds.draw(1_000), "other", 1, 2_000, false)));
+                node("cluster", "topic", 2, 600, true),
+                node("cluster", "topic", 2, 700, false),
+                node("later", "other", 1, 2_000, false, "other")));
     assertThat(check.verdictOn(2)).isEqualTo(OTHER_LOG);
     assertThat(check.isUndecided()).isFalse();
   }
@@ -132,7 +131,7 @@ class IdentityCheckTest {
             new IdentityCheck(List.of(running, node("cluster", "other", 1), EMPTY)).descriptions())
         .containsExactly(
             "cluster cluster with the topics [topic] (running)",
-            "cluster cluster with the topics [other] (written 1970-01-01T00:00:01Z)",
+            "cluster cluster with the topics [other] but a pin for [topic] (written 1970-01-01T00:00:01Z)",
             "nothing");
   }
 

@@ -385,6 +385,7 @@ final class LogNodes implements AutoCloseable {
         List.of("-cp", System.getProperty("java.class.path"), LogNodeMain.class.getName()));
     arguments.forEach(argument -> command.add(argument.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
     builder.environment().putAll(environment);
     return builder
         .redirectErrorStream(true)

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -23,7 +24,8 @@ class RunningKafkaTest {
   void aKafkaThatDoesNotRunKnowsOfNoController() throws Exception {
     List<Address> nodes = List.of(Address.loopback(9092));
     var settings = new LogNodeSettings(nodes, 0, folder, new Properties());
-    new StorageFormatter(settings, new KafkaFolder(folder)).format(ClusterIds.draw(1), true);
+    new StorageFormatter(settings, new KafkaFolder(folder))
+        .format(Uuid.randomUuid().toString(), true);
     var kafka = new RunningKafka(KafkaConfig.fromProps(settings.forKafka(), false), () -> {});
 
     assertThat(kafka.leadingController()).isEmpty();

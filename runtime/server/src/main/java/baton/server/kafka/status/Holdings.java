@@ -2,6 +2,7 @@ package baton.server.kafka.status;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Which records a log node has.
@@ -14,18 +15,22 @@ import java.util.Set;
  *     stand in for one that was lost
  * @param isTrusted whether the operator has said that the log may go on from this disk. That lasts
  *     until it is in sync, and it counts as having been so
+ * @param pinnedTopicIds those that its host says it last served, on whatever disk. Empty if the
+ *     host does not know
  */
 public record Holdings(
     Map<StreamId, Replica> replicas,
     Set<StreamId> behind,
     long writtenMillis,
     boolean wasInSync,
-    boolean isTrusted) {
+    boolean isTrusted,
+    Set<String> pinnedTopicIds) {
   public static final Holdings NONE = new Holdings(Map.of(), Set.of());
 
   public Holdings {
     replicas = Map.copyOf(replicas);
     behind = Set.copyOf(behind);
+    pinnedTopicIds = Set.copyOf(pinnedTopicIds);
     wasInSync |= isTrusted;
   }
 
@@ -75,7 +80,11 @@ public record Holdings(
       Set<StreamId> behind,
       long writtenMillis,
       boolean wasInSync) {
-    this(replicas, behind, writtenMillis, wasInSync, false);
+    this(replicas, behind, writtenMillis, wasInSync, false, Set.of());
+  }
+
+  public Set<String> topicIds() {
+    return replicas.keySet().stream().map(StreamId::topicId).collect(Collectors.toSet());
   }
 
   public boolean isMending() {

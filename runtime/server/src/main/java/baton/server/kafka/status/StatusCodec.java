@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** A {@link NodeStatus} as bytes. New fields go at the end, where older nodes ignore them. */
+/**
+ * A {@link NodeStatus} as bytes. It has no length and other bytes may follow it, so a new field
+ * must go where older nodes read it and ignore it.
+ */
 final class StatusCodec {
   private static final int MAGIC = 0x42_57_49_31;
   private static final int HOLDINGS_FOLLOW = 1;
@@ -29,6 +32,11 @@ final class StatusCodec {
 
   /** It implies {@link #WAS_IN_SYNC}, which is what 0.3.0 takes it for. */
   private static final int TRUSTED = 2;
+
+  /**
+   * A pinned topic is sent as this partition of it, among the streams in which a node is behind.
+   */
+  private static final int PINNED = -1;
 
   private static final int PLEDGE_FOLLOWS = 1;
 
@@ -195,9 +203,12 @@ final class StatusCodec {
       out.writeInt(replica.getValue().cut().heldEpoch());
       out.writeLong(replica.getValue().cut().heldOffset());
     }
-    out.writeInt(holdings.behind().size());
+    out.writeInt(holdings.behind().size() + holdings.pinnedTopicIds().size());
     for (StreamId stream : holdings.behind()) {
       write(stream, out);
+    }
+    for (String topicId : holdings.pinnedTopicIds()) {
+      write(new StreamId(topicId, PINNED), out);
     }
     out.writeLong(holdings.writtenMillis());
     out.writeByte(holdings.isTrusted() ? TRUSTED : holdings.wasInSync() ? WAS_IN_SYNC : 0);
@@ -219,12 +230,19 @@ final class StatusCodec {
               new Cut(in.readLong(), in.readInt(), in.readLong())));
     }
     Set<StreamId> behind = new HashSet<>();
+    Set<String> pinned = new HashSet<>();
     for (int left = readCount(in); left > 0; left--) {
-      behind.add(readStream(in));
+      StreamId stream = readStream(in);
+      if (stream.partition() == PINNED) {
+        pinned.add(stream.topicId());
+      } else {
+        behind.add(stream);
+      }
     }
     long writtenMillis = in.readLong();
     int standing = in.readByte();
-    return new Holdings(replicas, behind, writtenMillis, standing != 0, standing == TRUSTED);
+    return new Holdings(
+        replicas, behind, writtenMillis, standing != 0, standing == TRUSTED, pinned);
   }
 
   private static void write(StreamId stream, DataOutputStream out) throws IOException {

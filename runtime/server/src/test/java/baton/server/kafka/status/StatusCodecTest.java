@@ -32,10 +32,19 @@ class StatusCodecTest {
     }
   }
 
+  @Test
+  void aPinIsNotTakenForAStreamThatIsBehind() throws IOException {
+    Holdings holdings =
+        new Holdings(Map.of(), Set.of(new StreamId("own", 0)), 0, true, false, Set.of("pinned"));
+    NodeStatus pinned = status(PLEDGE, QUORUM, holdings);
+    assertThat(read(StatusCodec.encode(pinned))).isEqualTo(pinned);
+  }
+
   /** 0.3.0 reads that one byte as whether the disk was in sync. */
   @Test
   void theOperatorsWordTakesNoFurtherByte() throws IOException {
-    NodeStatus trusted = status(PLEDGE, QUORUM, new Holdings(Map.of(), Set.of(), 0, true, true));
+    NodeStatus trusted =
+        status(PLEDGE, QUORUM, new Holdings(Map.of(), Set.of(), 0, true, true, Set.of()));
     byte[] bytes = StatusCodec.encode(trusted);
     assertThat(read(bytes)).isEqualTo(trusted);
     assertThat(bytes).hasSameSizeAs(StatusCodec.encode(status(PLEDGE, QUORUM)));
