@@ -7,6 +7,7 @@ from datetime import datetime
 from pathlib import Path
 
 from harness.host import run
+from harness.node import kill_together
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
 from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait, write
 from stored import stored
@@ -245,11 +246,16 @@ def test_a_purge_names_the_log_node_that_has_set_files_aside(control):
     assert all(any(log.data.glob("damaged-*")) for log in keepers), "it may be the last copy"
 
 
-@known_issue("old-topic")
 @not_in_ci(NEEDS_KAFKA)
-def test_no_log_node_keeps_an_erased_value_from_before_a_restore(control):
+def test_no_log_node_keeps_an_erased_value_once_the_topic_from_before_a_restore_is_deleted(control):
     site, _ = purge_after_a_restore(control)
+    if not control:
+        assert left_on_log_nodes(site, CARD)
+        assert "stays" in attempt("delete-topic", "restored", "--log", site.log, "--discard")[1]
+        baton("delete-topic", "baton", "--log", site.log, "--topic", "restored")
     promise(not left_on_log_nodes(site, CARD), "the erased value is in the older topic")
+    kill_together(site.nodes)
+    site.up().call("Shop/enrol", "bob", "", 0, 0)
 
 
 @not_in_ci("the purge must end before the kernel gives up a closed connection")

@@ -5,6 +5,7 @@ import baton.cli.cluster.ClusterCommand;
 import baton.cli.compile.CompileCommand;
 import baton.cli.compile.ExplainCommand;
 import baton.cli.data.BackupCommand;
+import baton.cli.data.DeleteTopicCommand;
 import baton.cli.data.ExportCommand;
 import baton.cli.data.InitCommand;
 import baton.cli.data.RestoreCommand;
@@ -67,6 +68,7 @@ public final class Main {
     BackupCommand.class,
     RestoreCommand.class,
     PurgeCommand.class,
+    DeleteTopicCommand.class,
     DeployCommand.class,
     LeaveCommand.class,
     RaiseVersionCommand.class,

@@ -23,7 +23,9 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -57,8 +59,8 @@ public final class Topic {
   private static final Map<String, Integer> AT_LEAST =
       Map.of("min.insync.replicas", 2, "max.message.bytes", 1_000_000);
 
-  private interface Lookup {
-    TopicDescription find(Admin admin) throws ExecutionException, InterruptedException;
+  private interface Lookup<T> {
+    T find(Admin admin) throws ExecutionException, InterruptedException;
   }
 
   private Topic() {}
@@ -86,11 +88,44 @@ public final class Topic {
     }
   }
 
+  /** Throws {@link LogUnavailable} if Kafka does not answer, or has no such topic. */
+  public static String idOf(KafkaSettings settings) throws InterruptedException {
+    return once(settings, admin -> describe(admin, settings)).topicId().toString();
+  }
+
+  /** Throws {@link LogUnavailable} unless every replica of the topic is in sync. */
+  public static void requireInSync(KafkaSettings settings) throws InterruptedException {
+    if (once(settings, admin -> describe(admin, settings)).partitions().stream()
+        .anyMatch(part -> part.isr().size() < part.replicas().size())) {
+      throw new LogUnavailable("a log node is down, or has not caught up with " + settings.topic());
+    }
+  }
+
+  /** It goes by the ID, so a topic that has taken the name meanwhile stays. */
+  public static void delete(KafkaSettings settings, String id) throws InterruptedException {
+    TopicCollection topic = TopicCollection.ofTopicIds(List.of(Uuid.fromString(id)));
+    var _ = once(settings, admin -> admin.deleteTopics(topic).all().get());
+  }
+
+  private static <T> T once(KafkaSettings settings, Lookup<T> lookup) throws InterruptedException {
+    try (Admin admin = Admin.create(settings.forAdmin())) {
+      return lookup.find(admin);
+    } catch (ExecutionException | KafkaException failure) {
+      Throwable cause = failure instanceof ExecutionException ? failure.getCause() : failure;
+      throw new LogUnavailable(
+          cause instanceof UnknownTopicOrPartitionException
+              ? "the log nodes have no topic " + settings.topic()
+              : cause.getMessage(),
+          cause);
+    }
+  }
+
   /**
    * Kafka's client picks a broker at random, and gives up for good if that one fails the handshake.
    * One expired certificate must not keep a worker from the others, so new clients try again.
    */
-  private static String open(KafkaSettings settings, boolean creates, Lookup lookup)
+  private static String open(
+      KafkaSettings settings, boolean creates, Lookup<TopicDescription> lookup)
       throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
@@ -103,7 +138,8 @@ public final class Topic {
     }
   }
 
-  private static String openWithANewClient(KafkaSettings settings, boolean creates, Lookup lookup)
+  private static String openWithANewClient(
+      KafkaSettings settings, boolean creates, Lookup<TopicDescription> lookup)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     try (Admin admin = Admin.create(settings.forAdmin())) {

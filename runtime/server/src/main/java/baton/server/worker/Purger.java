@@ -245,7 +245,7 @@ final class Purger {
     return "The log is purged. It keeps %s.\n".formatted(aboutReplies)
         + otherTopics.stream()
             .map(
-                "The topic %s on the same log nodes is not purged. If it or this cluster was restored from the other, it still has what they shared.\n"
+                "The topic %s on the same log nodes is not purged. If it or this cluster was restored from the other, it still has what they shared. `baton delete-topic` deletes one that a restore has replaced.\n"
                     ::formatted)
             .collect(Collectors.joining());
   }

@@ -39,6 +39,7 @@ final class MadeHistory {
   private long lastCommitted;
   private long position;
   private long digest;
+  private long timeMillis;
   private boolean keepsInput = true;
 
   MadeHistory(Log log) {
@@ -66,9 +67,15 @@ final class MadeHistory {
     return commit(timeline);
   }
 
+  /** Later batches have that time. */
+  MadeHistory at(long millis) {
+    timeMillis = millis;
+    return this;
+  }
+
   /** Batches that differ in their contents have other digests. */
   MadeHistory batch(int positionCount, long contents) {
-    Batch batch = new Batch(position, 0, 0, 0, Settings.DEFAULT.limits());
+    Batch batch = new Batch(position, timeMillis, 0, 0, Settings.DEFAULT.limits());
     position += positionCount;
     digest += contents;
     unsnapshotted.add(new LoggedBatch(batch, position, List.of(), digest, 0));

@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import baton.engine.cluster.control.LastBlobs;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
@@ -9,6 +8,7 @@ import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.LargestWorker;
+import baton.engine.cluster.control.LastBlobs;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Quarantine;
