@@ -7,7 +7,6 @@ from datetime import datetime
 from pathlib import Path
 
 from harness.host import run
-from harness.node import kill_together
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
 from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait, write
 from stored import stored
@@ -66,10 +65,10 @@ def trickle(site):
 INDEX = """
   static final Index<Integer> BY_EMAIL = Index.named("byEmail");
   @Workflow public static void join(String email) { BY_EMAIL.add(email, 1); }
-  @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }"""
+  @Workflow public static void erase(String email) { BY_EMAIL.remove(email); }
+  @Workflow public static boolean has(String email) { return BY_EMAIL.find(email).isPresent(); }"""
 
 
-@known_issue("guards-13")
 @not_in_ci("a purge has deadlines")
 def test_a_purge_erases_a_key_that_left_an_index_under_0_3_0(control):
     """The backup is of 0.3.0's `baton dev`, after the calls of the next test. The control takes the remedy."""
@@ -80,8 +79,8 @@ def test_a_purge_erases_a_key_that_left_an_index_under_0_3_0(control):
     for number in range(20 if control else 0):
         site.call("Shop/erase", f"z{number:03}@example.com")
     purge(site)
-    purge(site)
-    promise(not stored(site.folder, erased), "the address is in the files after two purges")
+    promise(not stored(site.folder, erased), "the address is in the files after a purge")
+    promise(site.call("Shop/has", "a110@example.com") and site.call("Shop/has", "z000@example.com") != control, "the index lost its way")
 
 
 @not_in_ci("a purge has deadlines")
@@ -254,7 +253,8 @@ def test_no_log_node_keeps_an_erased_value_once_the_topic_from_before_a_restore_
         assert "stays" in attempt("delete-topic", "restored", "--log", site.log, "--discard")[1]
         baton("delete-topic", "baton", "--log", site.log, "--topic", "restored")
     promise(not left_on_log_nodes(site, CARD), "the erased value is in the older topic")
-    kill_together(site.nodes)
+    for node in site.nodes:
+        node.kill()
     site.up().call("Shop/enrol", "bob", "", 0, 0)
 
 

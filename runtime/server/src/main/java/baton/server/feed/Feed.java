@@ -315,6 +315,7 @@ public final class Feed {
       Kind kind =
           call == null ? Kind.REPLY : call instanceof InternalCall.Wake ? Kind.WAKE : Kind.ANSWER;
       if (call instanceof InternalCall.Rewrite
+          || call instanceof InternalCall.RenewFences
           || !kinds.contains(kind)
           || record.reply().position() <= after) {
         return;

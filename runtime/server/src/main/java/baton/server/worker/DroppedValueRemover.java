@@ -1,5 +1,7 @@
 package baton.server.worker;
 
+import baton.steps.UnreadableState;
+import baton.steps.release.CompilerRelease;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.format.BlobRef;
@@ -43,6 +45,7 @@ final class DroppedValueRemover {
   private BlobRef doneFor;
 
   private BlobRef noSenderFor;
+ private boolean hasRenewedFences;
 
   /** An entity that the last pass could not read, or null. */
   private String unreadable;
@@ -86,6 +89,41 @@ final class DroppedValueRemover {
         senderIn(head).flatMap(_ -> senderIn(reader.awaitSnapshot().orElse(head)));
     noSenderFor = sender.isEmpty() ? head.code().blobRef() : null;
     return sender;
+  }
+
+  /**
+   * Takes removed keys out of the fences of indexes, where the code of 0.3.0 left them. Later code
+   * leaves none. Returns false if there may be some, and the running code is too old for this.
+   */
+  synchronized boolean renewFences() {
+    LogHead head = reader.head();
+    Program program = reader.program(head.code());
+    boolean isAllOfLaterCode =
+        head.code().ancestors().isEmpty() && program.compiler().isAtLeast(CompilerRelease.V0_3_1);
+    boolean canRenew = program.catalogue().canRenewFences();
+    if (hasRenewedFences || isAllOfLaterCode || (!canRenew && program.compiler().isAtLeast(CompilerRelease.V0_4_0))) {
+      return true;
+    }
+    Program.StateTest isInnerNode = program.newInnerNodeTest();
+    Set<String> nodes = new LinkedHashSet<>();
+    forEachWrite(
+        head,
+        (name, change) -> {
+          try {
+            if (!change.isDeletion() && isInnerNode.test(name.typeName(), name.key(), change.value())) {
+              nodes.add(name.key());
+            }
+          } catch (UnreadableState _) {
+            // It is a leaf, since only those hold the application's classes.
+          }
+        });
+    if (!canRenew) {
+      return nodes.isEmpty();
+    }
+    // One at a time, since each reads all of its children.
+    nodes.forEach(key -> runAll(new ArrayList<>(List.of(new InternalCall.RenewFences(key)))));
+    hasRenewedFences = true;
+    return true;
   }
 
   private Optional<String> senderIn(LogHead head) {
@@ -181,7 +219,7 @@ final class DroppedValueRemover {
       unreadable = call.entity();
     } else if (reply.status() != SubmissionReply.Status.COMMITTED && !reply.isGap()) {
       throw new IllegalStateException(
-          "%s still holds the value of a dropped field, and could not be stored anew: %s %s"
+          "%s may still hold a value that was dropped or removed, and could not be stored anew: %s %s"
               .formatted(call.entity(), reply.status(), body));
     }
   }

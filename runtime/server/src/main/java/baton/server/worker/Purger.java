@@ -108,6 +108,7 @@ final class Purger {
     long[] newFiles = log.beginNewFiles();
     engine.post(worker -> worker.renewLog(newFiles, needsBase));
     droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
+    var _ = droppedValues.renewFences();
   }
 
   /**
@@ -159,6 +160,10 @@ final class Purger {
 
   private String purgeLog() throws InterruptedException {
     droppedValues.removeAll();
+    String aboutFences =
+        droppedValues.renewFences()
+            ? ""
+            : "An index may keep a key that was removed under 0.3.0. Deploy the code again, so that this release compiles it, and purge once more.\n";
     Snapshot start = awaitEarlierWrites();
     long[] newFiles = outlasting(log::beginNewFiles);
 
@@ -181,7 +186,7 @@ final class Purger {
               return log.otherTopics();
             });
     log.eraseTrimmed();
-    return report(start.horizonMillis(), otherTopics) + aboutSetAsideFiles();
+    return report(start.horizonMillis(), otherTopics) + aboutSetAsideFiles() + aboutFences;
   }
 
   /** Only the operator deletes those, since one may be a record's last copy. */

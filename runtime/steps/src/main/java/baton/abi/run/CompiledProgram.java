@@ -26,6 +26,7 @@ import baton.steps.Runner;
 import baton.steps.UnreadableState;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
@@ -215,6 +216,7 @@ public final class CompiledProgram implements Program {
           case InternalCall.Answer answer -> answer.effectName() + ".onAnswer";
           case InternalCall.Wake _ -> internal.typeName() + ".wake";
           case InternalCall.Rewrite _ -> internal.typeName() + ".rewrite";
+          case InternalCall.RenewFences _ -> "Index.renewFences";
         };
       }
       return nameOf(catalogue.open(call).endpoint().number());
@@ -259,6 +261,14 @@ public final class CompiledProgram implements Program {
         (typeName, key, state) ->
             unlessSuperseded(
                 () -> reader.holdsDroppedValues(types.get(typeName), key, state), false));
+  }
+
+  @Override
+  public StateTest newInnerNodeTest() {
+    StepRunner reader = new StepRunner(this, null);
+    EntityType nodes = typesByName().get(HiddenIndex.NODE_TYPE);
+    return (typeName, key, state) ->
+        HiddenIndex.isNode(typeName) && reader.isInnerNode(nodes, key, state);
   }
 
   @Override

@@ -21,6 +21,7 @@ import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.UnreadableState;
 import baton.steps.bytes.ByteSlice;
+import baton.steps.calls.HiddenIndex;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
@@ -462,6 +463,11 @@ final class StepRunner implements Runner {
             run ->
                 new Program.Place(
                     run.status().at(), run.keptVersion().orElse(Program.Place.CURRENT)));
+  }
+
+  boolean isInnerNode(EntityType nodes, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    return HiddenIndex.levelOf(decode(nodes, key, state, null)) > 0;
   }
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {

@@ -75,6 +75,11 @@ public final class Catalogue {
     for (EntityType type : types) {
       if (shapes.entityClass(type.name()) instanceof Shapes.EntityClass entity) {
         catalogue.add(entity.javaClass(), HiddenMembers.rewriteMethod(), shapes);
+        // An index's nodes are no class of the application's.
+        Arrays.stream(entity.javaClass().getDeclaredMethods())
+            .filter(method -> method.getName().equals(HiddenMembers.RENEW_FENCES))
+            .filter(method -> method.isAnnotationPresent(Workflow.class))
+            .forEach(method -> catalogue.add(entity.javaClass(), method, shapes));
       }
     }
     return catalogue;
@@ -126,6 +131,11 @@ public final class Catalogue {
   /** The workflows and the targets of wakes and answers, each at the index of its number. */
   public List<Endpoint> endpoints() {
     return List.copyOf(workflows);
+  }
+
+  /** False for code that uses no index, or that a release before 0.4.0 compiled. */
+  public boolean canRenewFences() {
+    return internal.containsKey(new Name(HiddenIndex.NODE_TYPE, HiddenMembers.RENEW_FENCES, false));
   }
 
   /** Whether entities of that class take answers to effects of that class. */
@@ -257,6 +267,8 @@ public final class Catalogue {
           case InternalCall.Answer answer -> endpointOfAnswer(type, answer.effectName());
           case InternalCall.Wake _ -> internal.get(new Name(type, HiddenMembers.WAKE, false));
           case InternalCall.Rewrite _ -> internal.get(new Name(type, HiddenMembers.REWRITE, false));
+          case InternalCall.RenewFences _ ->
+              internal.get(new Name(type, HiddenMembers.RENEW_FENCES, false));
         };
     if (endpoint == null) {
       throw BadCall.unknown(BadCall.quote(call.typeName()) + " has no such timer or effect");

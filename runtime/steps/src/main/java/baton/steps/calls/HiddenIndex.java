@@ -35,9 +35,13 @@ public record HiddenIndex(String path, int level, List<String> keys, List<Object
     Map<String, Field> fields = StoredClasses.fieldsOf(node.getClass());
     return new HiddenIndex(
         (String) StoredClasses.read(fields.get("path"), node),
-        (Integer) StoredClasses.read(fields.get("level"), node),
+        levelOf(node),
         List.copyOf((List<String>) StoredClasses.read(fields.get("keys"), node)),
         List.copyOf((List<Object>) StoredClasses.read(fields.get("values"), node)));
+  }
+
+  public static int levelOf(Entity node) {
+    return (Integer) StoredClasses.read(StoredClasses.fieldsOf(node.getClass()).get("level"), node);
   }
 
   /** The name that was given to {@code Index.named}. */

@@ -35,6 +35,9 @@ public final class HiddenMembers {
   /** A workflow of every entity class, which the runtime carries out by itself. */
   public static final String REWRITE = "$rewrite";
 
+  /** A workflow of an index's nodes, which returns whether any fence had kept a removed key. */
+  public static final String RENEW_FENCES = "$renewFences";
+
   /** Begins the name of each field that {@link HiddenRun} reads. */
   public static final String RUN_FIELD_PREFIX = "$run";
 
@@ -83,6 +86,7 @@ public final class HiddenMembers {
   public static boolean isWorkflow(String name) {
     return name.equals(WAKE)
         || name.equals(REWRITE)
+        || name.equals(RENEW_FENCES)
         || name.equals(TAKE_ANSWER)
         || name.equals(TAKE_EMPTY_ANSWER)
         || name.startsWith(ANSWER);

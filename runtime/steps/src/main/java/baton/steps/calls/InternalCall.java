@@ -32,6 +32,14 @@ public sealed interface InternalCall {
    */
   record Rewrite(String typeName, String key) implements InternalCall {}
 
+  /** Takes removed keys out of the fences of an index's node. */
+  record RenewFences(String key) implements InternalCall {
+    @Override
+    public String typeName() {
+      return HiddenIndex.NODE_TYPE;
+    }
+  }
+
   /** How many characters at the end of its request ID are the same for every try. */
   int STABLE_ID_CHARS = 12;
 
@@ -52,6 +60,8 @@ public sealed interface InternalCall {
       out.writeString(answer.effectName).writeString(answer.effectId).writeString(answer.json);
     } else if (this instanceof Rewrite) {
       out.writeString(""); // No effect has this name.
+    } else if (this instanceof RenewFences) {
+      out.writeString(HiddenMembers.RENEW_FENCES); // Nor this.
     }
     return out.toByteArray();
   }
@@ -76,9 +86,11 @@ public sealed interface InternalCall {
       return new Wake(typeName, key);
     }
     String effectName = in.readString();
-    return effectName.isEmpty()
-        ? new Rewrite(typeName, key)
-        : new Answer(typeName, key, effectName, in.readString(), in.readString());
+    return switch (effectName) {
+      case "" -> new Rewrite(typeName, key);
+      case HiddenMembers.RENEW_FENCES -> new RenewFences(key);
+      default -> new Answer(typeName, key, effectName, in.readString(), in.readString());
+    };
   }
 
   /**

@@ -113,6 +113,11 @@ public interface Program {
     return (_, _, _) -> false;
   }
 
+  /** Finds the nodes of indexes that have children, and so fences. */
+  default StateTest newInnerNodeTest() {
+    return (_, _, _) -> false;
+  }
+
   /**
    * Where a run waits.
    *

@@ -29,6 +29,7 @@ import baton.compiler.runs.RunCalls;
 import baton.steps.calls.HiddenMembers;
 import java.lang.classfile.ClassSignature;
 import java.lang.classfile.Signature;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.objectweb.asm.Type;
@@ -86,7 +87,22 @@ final class AddHiddenMembers {
     optIns
         .firstEntitiesImplementing(OptIns.RUN)
         .forEach(type -> new AddHiddenMembers(type, hierarchy).addRunMembers());
+    if (usesAnIndex(application)) {
+      new AddHiddenMembers(application.find(Substitutes.INDEX_NODE), hierarchy).addRenewal();
+    }
     hierarchy.forgetAnswers();
+  }
+
+  private static boolean usesAnIndex(Application application) {
+    return application.classes().stream()
+        .flatMap(type -> type.methods.stream())
+        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+        .anyMatch(each -> each instanceof MethodInsnNode call && call.owner.equals("baton/Index"));
+  }
+
+  private void addRenewal() {
+    Code renew = new Code().self().invoke(INVOKEVIRTUAL, entity, "renewAllFences", "()Z");
+    defineWorkflow(renew.op(IRETURN), HiddenMembers.RENEW_FENCES, "()Z");
   }
 
   private void addRunMembers() {

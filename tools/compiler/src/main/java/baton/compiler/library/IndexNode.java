@@ -137,14 +137,36 @@ public final class IndexNode extends Entity implements Deletable {
     }
     int at = childIndex(removedKey, false);
     if (at > 0) {
-      String lowest = childAt(at).lowestKey(height - 1);
-      if (!lowest.startsWith(keys.get(at))) {
-        keys.set(at, shortestAbove(keys.get(at), lowest));
-      }
+      renewFence(at, height);
     }
     if (height > 1) {
       childAt(at).renewFences(removedKey, height - 1);
     }
+  }
+
+  /**
+   * Does so for every fence of this node, and returns whether any changed. A purge calls it, since
+   * the code of 0.3.0 renewed none.
+   */
+  boolean renewAllFences() {
+    int height = level;
+    boolean hasChanged = height > 0 && !keys.get(0).isEmpty();
+    if (hasChanged) {
+      keys.set(0, "");
+    }
+    for (int at = 1; height > 0 && at < keys.size(); at++) {
+      hasChanged |= renewFence(at, height);
+    }
+    return hasChanged;
+  }
+
+  private boolean renewFence(int at, int height) {
+    String lowest = childAt(at).lowestKey(height - 1);
+    boolean isStale = !lowest.startsWith(keys.get(at));
+    if (isStale) {
+      keys.set(at, shortestAbove(keys.get(at), lowest));
+    }
+    return isStale;
   }
 
   String lowestKey(int atMost) {
