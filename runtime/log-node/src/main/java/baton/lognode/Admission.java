@@ -6,6 +6,7 @@ import baton.lognode.folder.InSyncHistory;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Mender;
 import baton.lognode.folder.MetadataFileChecks;
+import baton.lognode.folder.MissedPeers;
 import baton.lognode.folder.Scrubber;
 import baton.server.files.DurableFiles;
 import baton.server.kafka.status.Holdings;
@@ -49,6 +50,7 @@ final class Admission {
   private final Peers peers;
   private final Pledges pledges;
   private final Donors donors;
+  private final MissedPeers missedPeers;
 
   /** The replicas with records behind damage, which are neither mended nor cut off yet. */
   private final Set<Path> gapped = new HashSet<>();
@@ -74,6 +76,7 @@ final class Admission {
     this.folder = folder;
     this.peers = peers;
     donors = new Donors(peers, folder);
+    missedPeers = new MissedPeers(folder);
     diskCheck = DiskCheck.atStart(settings.self());
   }
 
@@ -96,11 +99,29 @@ final class Admission {
     // A date that is yet to come shows that a clock was set back, and so says nothing.
     long lastMillis = folder.writtenMillis();
     writtenMillis = lastMillis > System.currentTimeMillis() ? 0 : lastMillis;
+    missedPeers.read();
   }
 
   /** What the disk held before the broker started. */
   Holdings holdings() {
-    return new Holdings(replicas, behind, writtenMillis, folder.wasInSync());
+    return new Holdings(
+        replicas,
+        behind,
+        writtenMillis,
+        folder.wasInSync(),
+        false,
+        Set.of(),
+        missedPeers.writtenMillisByPeer());
+  }
+
+  /** While the broker serves. A peer that serves has had its chance to judge this disk. */
+  void watchMissedPeers() throws IOException {
+    for (int peer : missedPeers.writtenMillisByPeer().keySet()) {
+      if (!settings.others().contains(peer)
+          || peers.ask(peer, ASK_MILLIS).filter(NodeStatus::serving).isPresent()) {
+        missedPeers.heardServing(peer);
+      }
+    }
   }
 
   /** Returns once this node's controller can be started. It formats an empty folder. */
@@ -135,7 +156,7 @@ final class Admission {
       throws Exception {
     switch (action) {
       case DiskCheck.Wait reason -> {
-        if (reason == DiskCheck.Wait.OTHER_LOG) {
+        if (reason == DiskCheck.Wait.OTHER_LOG || reason == DiskCheck.Wait.FORGOTTEN) {
           giveUpEveryStream(answers);
         }
         if (polls % POLLS_BETWEEN_REMINDERS == 0) {
@@ -150,6 +171,11 @@ final class Admission {
       case DiskCheck.Abstain(int epoch) -> folder.abstainThrough(epoch);
       case DiskCheck.Confirm _ -> {}
       case DiskCheck.Start start -> {
+        for (int peer : settings.others()) {
+          if (!heardPeers().contains(peer)) {
+            missedPeers.startWithout(peer, writtenMillis);
+          }
+        }
         folder.vouchForBroker();
         folder.abstainThrough(start.epoch());
         if (start.vouchers().size() == 1) {
@@ -187,6 +213,8 @@ final class Admission {
                   .formatted(LogPin.of(settings).file());
           case FORKED ->
               "The log nodes' folders hold two histories of this log, so this node stays out. Some nodes have run on old copies, and another has a later folder. Keep one history, and start the nodes of the other on empty folders.";
+          case FORGOTTEN ->
+              "This folder is older than anything that the other log nodes remember, so it may hold another history, and this node stays out. Start it on an empty folder.";
           case FOR_PEERS -> "Waiting for the first node in --log to begin a new log.";
           case KNOWN_ELSEWHERE ->
               "Another log node looks for this one at another address. Stop the node that runs there, and check the order of --log.";

@@ -34,6 +34,8 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
     NOT_AS_PINNED,
     /** Nodes have run on old copies of their disks, and a later copy has come back. */
     FORKED,
+    /** The others' outlines begin after this disk's end, so they could not show a fork. */
+    FORGOTTEN,
     BEHIND,
     LOST_MAJORITY
   }
@@ -116,7 +118,10 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
       case OTHER_LOG -> then(Wait.OTHER_LOG);
       case WRONG_CLUSTER_ID -> then(StartAfresh.WRONG_CLUSTER_ID);
       case WRONG_LEADER -> then(StartAfresh.WRONG_LEADER);
-      case AGREES -> checkVote(identities.believed(), vouchersIn(round));
+      case AGREES ->
+          isForgotten(identities.believed())
+              ? then(Wait.FORGOTTEN)
+              : checkVote(identities.believed(), vouchersIn(round));
     };
   }
 
@@ -134,6 +139,17 @@ record DiskCheck(int self, boolean isNewDisk, Optional<RejoinCheck> rejoin, Acti
             .count();
     return 2 * unawareCount > nodes.size()
         || all.stream().anyMatch(one -> all.stream().anyMatch(one::contradicts));
+  }
+
+  private boolean isForgotten(List<NodeStatus> nodes) {
+    List<ControllerHistory> others =
+        IntStream.range(0, nodes.size())
+            .filter(node -> node != self)
+            .mapToObj(node -> nodes.get(node).quorum().history())
+            .filter(history -> !history.spans().isEmpty())
+            .toList();
+    return !others.isEmpty()
+        && others.stream().allMatch(nodes.get(self).quorum().history()::endsBefore);
   }
 
   private DiskCheck checkVote(List<NodeStatus> believed, List<Integer> vouchers) {

@@ -243,6 +243,7 @@ public final class LogNode {
         "controller-changes", TAKEOVER_POLL_MILLIS, () -> fenceSilentPredecessor(kafka, changes));
     Watches.repeated("first-sync", FIRST_SYNC_POLL_MILLIS, () -> noteFirstSync(kafka));
     Watches.repeated("pin", FIRST_SYNC_POLL_MILLIS, () -> pin.moveTo(ownHoldings().topicIds()));
+    Watches.repeated("missed-peers", NOTE_MILLIS, admission::watchMissedPeers);
     Watches.repeated("metadata-age", FIRST_SYNC_POLL_MILLIS, kafka::hearsController);
     Watches.repeated("cuts", FIRST_SYNC_POLL_MILLIS, () -> admission.watchCuts(kafka));
     // Readers ask only a stream's leader, so they reach a good copy only once this node is gone.
@@ -402,7 +403,8 @@ public final class LogNode {
         found.writtenMillis(),
         found.wasInSync(),
         isTrusted,
-        pin.topicIds());
+        pin.topicIds(),
+        found.writtenMillisByMissedPeer());
   }
 
   private NodeStatus status() throws IOException {

@@ -126,7 +126,8 @@ record ReplicaCheck(List<Holdings> nodes) {
         holdings.writtenMillis(),
         holdings.wasInSync(),
         holdings.isTrusted(),
-        holdings.pinnedTopicIds());
+        holdings.pinnedTopicIds(),
+        holdings.writtenMillisByMissedPeer());
   }
 
   /**

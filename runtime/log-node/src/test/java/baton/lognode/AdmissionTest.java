@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.lognode.folder.ControllerLogReader;
 import baton.lognode.folder.KafkaFolder;
+import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
@@ -383,6 +384,39 @@ class AdmissionTest {
     }
     boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 10);
     assertThat(isAdmitted).isEqualTo(isSameElection);
+  }
+
+  /** The others have had so many elections since that their outlines no longer reach back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderThatTheOthersHaveForgottenStaysOut(boolean isRemembered) throws Exception {
+    own = electedAt(root, 1_000);
+    ControllerHistory outline =
+        (isRemembered ? own.quorum().history() : ControllerHistory.NONE)
+            .followedBy(new ControllerHistory.Span(600, 2_000, isRemembered ? 1 : 80, 90));
+    NodeStatus other =
+        new NodeStatus(
+            "cluster",
+            new RaftPosition(600, 90),
+            new Election(600, 2),
+            true,
+            true,
+            true,
+            LogNodeHealth.ABSENT,
+            Holdings.NONE,
+            Optional.empty(),
+            new QuorumView("", Map.of(), RaftPosition.NONE, List.of(), outline));
+    AtomicInteger questions = new AtomicInteger();
+    for (int node : settings.others()) {
+      StatusServer.serve(
+          settings.statusServer(node),
+          Optional.empty(),
+          () -> {
+            questions.incrementAndGet();
+            return other;
+          });
+    }
+    assertThat(isAdmittedBefore(() -> questions.get() > 10)).isEqualTo(isRemembered);
   }
 
   private static NodeStatus electedAt(Path path, long millis) throws IOException {

@@ -47,7 +47,7 @@ class IdentityCheckTest {
         !clusterId.isEmpty(),
         false,
         LogNodeHealth.ABSENT,
-        new Holdings(replicas, Set.of(), writtenMillis, true, false, Set.of(pinned)));
+        new Holdings(replicas, Set.of(), writtenMillis, true, false, Set.of(pinned), Map.of()));
   }
 
   private static void assertOutvoted(NodeStatus odd, IdentityCheck.Verdict verdict) {

@@ -107,7 +107,7 @@ class LeadershipTest {
   void nobodyIsElectedBesideTwoLostCopiesUntilTheOperatorSaysSo(
       String laggard, String second, String third) {
     Leadership orphaned = new Leadership(NODES, NO_LEADER, List.of(), List.of(), List.of());
-    Holdings bystander = new Holdings(Map.of(), Set.of(), 0, true, true, Set.of());
+    Holdings bystander = new Holdings(Map.of(), Set.of(), 0, true, true, Set.of(), Map.of());
     List<Holdings> five =
         new ArrayList<>(
             List.of(
@@ -115,7 +115,8 @@ class LeadershipTest {
     Set<Integer> active = Set.of(0, 1, 2, 3, 4);
     assertThat(orphaned.corrected(STREAM, answered(five), active)).isEqualTo(orphaned);
 
-    five.set(0, new Holdings(five.getFirst().replicas(), Set.of(), 0, true, true, Set.of()));
+    five.set(
+        0, new Holdings(five.getFirst().replicas(), Set.of(), 0, true, true, Set.of(), Map.of()));
     assertThat(orphaned.corrected(STREAM, answered(five), active).leader())
         .isEqualTo(second.length() > laggard.length() ? 1 : 0);
   }

@@ -98,14 +98,18 @@ public final class InSyncHistory {
                 node ->
                     node < nodes.size()
                         && nodes.get(node).holdings().replicas().containsKey(stream)
-                        && hasGoneBack(nodes.get(node), history.memberships.get(node)));
+                        && hasGoneBack(self, nodes.get(node), history.memberships.get(node)));
   }
 
-  private boolean hasGoneBack(NodeStatus node, Membership membership) {
+  private boolean hasGoneBack(int self, NodeStatus node, Membership membership) {
     if (membership.lastTicks.size() <= graceTicks) {
       return false;
     }
     Tick alive = membership.lastTicks.getFirst();
+    if (node.holdings().writtenMillisByMissedPeer().get(self) instanceof Long first
+        && first < alive.millis()) {
+      return true; // It has run since, while this node was away.
+    }
     if (!node.running()) {
       return !node.position().reaches(alive.position());
     }

@@ -3,7 +3,6 @@ package baton.lognode.folder;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.ControllerHistory;
 import baton.server.kafka.status.Holdings;
@@ -116,16 +115,45 @@ class InSyncHistoryTest {
     assertThat(haveGoneBack(restarted, stoppedAt(1))).isFalse();
   }
 
-  /** In docs/known-issues.md. Its controller caught up while the damaged node was down. */
+  /** Its controller caught up while the damaged node was down. */
   @Test
-  void knownIssueAnOldDiskThatHasRunAndStoppedAgainPassesForACurrentOne() throws IOException {
+  void anOldDiskThatHasRunAndStoppedAgainStillShows(@TempDir Path disk) throws IOException {
     setInSync(0, 1);
+    long copied = end;
     tick(20);
-    NodeStatus old = running(1, end);
-    assertThat(haveGoneBack(old, stoppedAt(1))).isTrue();
+    KafkaFolder partner = new KafkaFolder(disk);
+    startWithout(0, partner, copied);
+    startWithout(0, partner, end);
+    assertThat(haveGoneBack(caughtUpIn(partner), stoppedAt(1))).isTrue();
 
-    boolean shows = haveGoneBack(stoppedAt(old.position().endOffset()), stoppedAt(1));
-    assertThatThrownBy(() -> assertThat(shows).isTrue()).isInstanceOf(AssertionError.class);
+    missedPeersIn(partner).heardServing(0);
+    startWithout(2, partner, copied);
+    startWithout(0, partner, end);
+    assertThat(haveGoneBack(caughtUpIn(partner), stoppedAt(1))).isFalse();
+  }
+
+  private static void startWithout(int peer, KafkaFolder disk, long writtenMillis)
+      throws IOException {
+    missedPeersIn(disk).startWithout(peer, writtenMillis);
+  }
+
+  private static MissedPeers missedPeersIn(KafkaFolder disk) throws IOException {
+    MissedPeers missed = new MissedPeers(disk);
+    missed.read();
+    return missed;
+  }
+
+  private NodeStatus caughtUpIn(KafkaFolder disk) throws IOException {
+    return stoppedAt(end)
+        .with(
+            new Holdings(
+                Map.of(STREAM, Replica.NONE),
+                Set.of(),
+                end,
+                true,
+                false,
+                Set.of(),
+                missedPeersIn(disk).writtenMillisByPeer()));
   }
 
   private boolean haveGoneBack(NodeStatus second, NodeStatus third) throws IOException {

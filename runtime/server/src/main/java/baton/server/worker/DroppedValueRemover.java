@@ -1,7 +1,5 @@
 package baton.server.worker;
 
-import baton.steps.UnreadableState;
-import baton.steps.release.CompilerRelease;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.format.BlobRef;
@@ -15,6 +13,7 @@ import baton.server.archive.RetainedSnapshots;
 import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
+import baton.steps.release.CompilerRelease;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +44,7 @@ final class DroppedValueRemover {
   private BlobRef doneFor;
 
   private BlobRef noSenderFor;
- private boolean hasRenewedFences;
+  private boolean hasRenewedFences;
 
   /** An entity that the last pass could not read, or null. */
   private String unreadable;
@@ -101,7 +100,9 @@ final class DroppedValueRemover {
     boolean isAllOfLaterCode =
         head.code().ancestors().isEmpty() && program.compiler().isAtLeast(CompilerRelease.V0_3_1);
     boolean canRenew = program.catalogue().canRenewFences();
-    if (hasRenewedFences || isAllOfLaterCode || (!canRenew && program.compiler().isAtLeast(CompilerRelease.V0_4_0))) {
+    if (hasRenewedFences
+        || isAllOfLaterCode
+        || (!canRenew && program.compiler().isAtLeast(CompilerRelease.V0_4_0))) {
       return true;
     }
     Program.StateTest isInnerNode = program.newInnerNodeTest();
@@ -110,7 +111,8 @@ final class DroppedValueRemover {
         head,
         (name, change) -> {
           try {
-            if (!change.isDeletion() && isInnerNode.test(name.typeName(), name.key(), change.value())) {
+            if (!change.isDeletion()
+                && isInnerNode.test(name.typeName(), name.key(), change.value())) {
               nodes.add(name.key());
             }
           } catch (UnreadableState _) {

@@ -97,6 +97,14 @@ public record ControllerHistory(List<Span> spans, RaftPosition committed) {
         || spans.stream().anyMatch(span -> other.spans.stream().anyMatch(span::isOtherElection));
   }
 
+  /** Whether the other outline begins only after all of this one, so that nothing can tell. */
+  public boolean endsBefore(ControllerHistory other) {
+    return !spans.isEmpty()
+        && !other.spans.isEmpty()
+        && spans.getLast().epoch < other.spans.getFirst().epoch
+        && spans.getLast().endOffset < other.spans.getFirst().startOffset;
+  }
+
   /** Whether this log has gone on to a later epoch without a record that the other committed. */
   private boolean wouldOverwrite(ControllerHistory other) {
     return other.holds(other.committed)

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
  *     until it is in sync, and it counts as having been so
  * @param pinnedTopicIds those that its host says it last served, on whatever disk. Empty if the
  *     host does not know
+ * @param writtenMillisByMissedPeer for each peer that has not served since a start of this node
+ *     without it, {@code writtenMillis} as of the first such start
  */
 public record Holdings(
     Map<StreamId, Replica> replicas,
@@ -24,13 +26,15 @@ public record Holdings(
     long writtenMillis,
     boolean wasInSync,
     boolean isTrusted,
-    Set<String> pinnedTopicIds) {
+    Set<String> pinnedTopicIds,
+    Map<Integer, Long> writtenMillisByMissedPeer) {
   public static final Holdings NONE = new Holdings(Map.of(), Set.of());
 
   public Holdings {
     replicas = Map.copyOf(replicas);
     behind = Set.copyOf(behind);
     pinnedTopicIds = Set.copyOf(pinnedTopicIds);
+    writtenMillisByMissedPeer = Map.copyOf(writtenMillisByMissedPeer);
     wasInSync |= isTrusted;
   }
 
@@ -80,7 +84,7 @@ public record Holdings(
       Set<StreamId> behind,
       long writtenMillis,
       boolean wasInSync) {
-    this(replicas, behind, writtenMillis, wasInSync, false, Set.of());
+    this(replicas, behind, writtenMillis, wasInSync, false, Set.of(), Map.of());
   }
 
   public Set<String> topicIds() {

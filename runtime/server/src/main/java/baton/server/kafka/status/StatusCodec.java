@@ -33,10 +33,11 @@ final class StatusCodec {
   /** It implies {@link #WAS_IN_SYNC}, which is what 0.3.0 takes it for. */
   private static final int TRUSTED = 2;
 
-  /**
-   * A pinned topic is sent as this partition of it, among the streams in which a node is behind.
-   */
-  private static final int PINNED = -1;
+  // Later notes go among the streams in which a node is behind, as partitions that no topic has.
+  private static final int PINNED_TOPIC = -1;
+
+  /** Less the peer's ID. The date takes the topic's place. */
+  private static final int MISSED_PEER = -2;
 
   private static final int PLEDGE_FOLLOWS = 1;
 
@@ -203,12 +204,14 @@ final class StatusCodec {
       out.writeInt(replica.getValue().cut().heldEpoch());
       out.writeLong(replica.getValue().cut().heldOffset());
     }
-    out.writeInt(holdings.behind().size() + holdings.pinnedTopicIds().size());
-    for (StreamId stream : holdings.behind()) {
-      write(stream, out);
-    }
-    for (String topicId : holdings.pinnedTopicIds()) {
-      write(new StreamId(topicId, PINNED), out);
+    List<StreamId> notes = new ArrayList<>(holdings.behind());
+    holdings.pinnedTopicIds().forEach(id -> notes.add(new StreamId(id, PINNED_TOPIC)));
+    holdings
+        .writtenMillisByMissedPeer()
+        .forEach((peer, millis) -> notes.add(new StreamId(millis.toString(), MISSED_PEER - peer)));
+    out.writeInt(notes.size());
+    for (StreamId note : notes) {
+      write(note, out);
     }
     out.writeLong(holdings.writtenMillis());
     out.writeByte(holdings.isTrusted() ? TRUSTED : holdings.wasInSync() ? WAS_IN_SYNC : 0);
@@ -231,10 +234,13 @@ final class StatusCodec {
     }
     Set<StreamId> behind = new HashSet<>();
     Set<String> pinned = new HashSet<>();
+    Map<Integer, Long> missed = new HashMap<>();
     for (int left = readCount(in); left > 0; left--) {
       StreamId stream = readStream(in);
-      if (stream.partition() == PINNED) {
+      if (stream.partition() == PINNED_TOPIC) {
         pinned.add(stream.topicId());
+      } else if (stream.partition() <= MISSED_PEER && stream.topicId().matches("\\d{1,18}")) {
+        missed.put(MISSED_PEER - stream.partition(), Long.parseLong(stream.topicId()));
       } else {
         behind.add(stream);
       }
@@ -242,7 +248,7 @@ final class StatusCodec {
     long writtenMillis = in.readLong();
     int standing = in.readByte();
     return new Holdings(
-        replicas, behind, writtenMillis, standing != 0, standing == TRUSTED, pinned);
+        replicas, behind, writtenMillis, standing != 0, standing == TRUSTED, pinned, missed);
   }
 
   private static void write(StreamId stream, DataOutputStream out) throws IOException {

@@ -33,9 +33,16 @@ class StatusCodecTest {
   }
 
   @Test
-  void aPinIsNotTakenForAStreamThatIsBehind() throws IOException {
+  void noLaterNoteIsTakenForAStreamThatIsBehind() throws IOException {
     Holdings holdings =
-        new Holdings(Map.of(), Set.of(new StreamId("own", 0)), 0, true, false, Set.of("pinned"));
+        new Holdings(
+            Map.of(),
+            Set.of(new StreamId("own", 0)),
+            0,
+            true,
+            false,
+            Set.of("pinned"),
+            Map.of(0, 7L, 4, 9L));
     NodeStatus pinned = status(PLEDGE, QUORUM, holdings);
     assertThat(read(StatusCodec.encode(pinned))).isEqualTo(pinned);
   }
@@ -44,7 +51,7 @@ class StatusCodecTest {
   @Test
   void theOperatorsWordTakesNoFurtherByte() throws IOException {
     NodeStatus trusted =
-        status(PLEDGE, QUORUM, new Holdings(Map.of(), Set.of(), 0, true, true, Set.of()));
+        status(PLEDGE, QUORUM, new Holdings(Map.of(), Set.of(), 0, true, true, Set.of(), Map.of()));
     byte[] bytes = StatusCodec.encode(trusted);
     assertThat(read(bytes)).isEqualTo(trusted);
     assertThat(bytes).hasSameSizeAs(StatusCodec.encode(status(PLEDGE, QUORUM)));
