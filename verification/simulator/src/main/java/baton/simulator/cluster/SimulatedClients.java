@@ -44,6 +44,7 @@ final class SimulatedClients {
   private final List<Submission.Call> calls;
   private final List<Submission.Call> reads;
   private final Map<String, SubmissionReply> firstReplies = new HashMap<>();
+  private final Map<String, Long> boundsOfFirstCalls = new HashMap<>();
   private final List<SentRequest> sent = new ArrayList<>();
   private long highestAnsweredPosition = -1;
   private int openCount;
@@ -129,10 +130,19 @@ final class SimulatedClients {
             sent.add(request);
             request.sentAt = eventLoop.now();
             request.wasAnswered = firstReplies.containsKey(request.requestId);
-            request.mustFollowPosition = request.wasAnswered ? -1 : highestAnsweredPosition;
+            request.mustFollowPosition = request.wasAnswered ? -1 : mustFollowPosition(request);
           }
           ask(requests);
         });
+  }
+
+  /** A repeat gets the first call's position, which may have been given long before any reply. */
+  private long mustFollowPosition(SentRequest request) {
+    return request.submission instanceof Submission.Call
+            && !request.submission.isRead()
+            && !request.isConflict
+        ? boundsOfFirstCalls.computeIfAbsent(request.requestId, _ -> highestAnsweredPosition)
+        : highestAnsweredPosition;
   }
 
   private void ask(List<SentRequest> requests) {
