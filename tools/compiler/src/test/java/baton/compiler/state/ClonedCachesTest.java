@@ -177,9 +177,12 @@ class ClonedCachesTest {
     assertThat(deploys.write("same", "[0, -1]")).contains(REMEDY);
   }
 
-  /** Java gives 1 for the clone and 5 for the other, but 0.2 stored the same bytes for both. */
+  /**
+   * A stated limit. Java gives 1 for the clone and 5 for the other, but 0.2 stored the same bytes
+   * for both.
+   */
   @Test
-  void knownIssueACloneThat021StoredCountsAsNew() throws IOException {
+  void aCloneThat021StoredCountsAsNew() throws IOException {
     byte[] jar;
     try (InputStream resource = ClonedCachesTest.class.getResourceAsStream("0.2.1/clones.jar")) {
       jar = resource.readAllBytes();
@@ -193,9 +196,7 @@ class ClonedCachesTest {
 
     AcceptedLosses edited = new AcceptedLosses(Set.of(), true);
     assertThat(cloned.deploy(() -> OneWorker.jarOf(STORED), edited)).isEmpty();
-    String reply = cloned.write("read", "[]");
-    assertThatThrownBy(() -> assertThat(reply).isEqualTo("1")).isInstanceOf(AssertionError.class);
-    assertThat(reply).isEqualTo("5");
+    assertThat(cloned.write("read", "[]")).isEqualTo("5");
   }
 
   @Test

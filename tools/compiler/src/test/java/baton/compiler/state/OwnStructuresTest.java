@@ -191,9 +191,12 @@ class OwnStructuresTest {
     assertAccepted(deploys, source);
   }
 
-  /** No code shows that the list is sorted, so the loop is like any other that stops early. */
+  /**
+   * A stated limit. No code shows that the list is sorted, so the loop is like any other that stops
+   * early.
+   */
   @Test
-  void knownIssueAScanOfAListThatCameSortedMayChangeItsOrder() {
+  void aScanOfAListThatCameSortedMayChangeItsOrder() {
     String scan =
         "static boolean has(List<Long> a, long x) { for (long n : a) if (rank(n) >= rank(x)) return n == x; return false; }";
     String source = holding(SHARED + scan, "List<Long>", "List.of(1L, 2L)", "has(held, 2)");

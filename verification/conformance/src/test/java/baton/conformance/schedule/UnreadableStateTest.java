@@ -2,7 +2,6 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
@@ -76,26 +75,20 @@ class UnreadableStateTest {
   }
 
   /**
-   * The failure shows only after the commit, as it would for a large, busy entity that no digest
-   * covers. No application is known to get here, so it is planted.
+   * A stated limit. The failure shows only after the commit, as it would for a large, busy entity
+   * that no digest covers. No application is known to get here, so it is planted.
    */
   @Test
-  void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
+  void anEntityThatCannotBeEncodedStopsItsWorkerRatherThanGetLost() {
     SchedulerSimulator cluster = start(1, failingToEncode(TILLS.program()));
     assertThat(run(cluster, Call.of("Till", "open", "good"))).containsExactly("null");
 
     assertThatThrownBy(
-            () ->
-                assertThatCode(
-                        () -> {
-                          run(cluster, Call.of("Till", "open", "bad"));
-                          cluster.snapshot();
-                          assertThat(run(cluster, Call.of("Till", "sellAt", "good")))
-                              .containsExactly("1");
-                        })
-                    .doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Till/bad cannot be stored");
+            () -> {
+              run(cluster, Call.of("Till", "open", "bad"));
+              cluster.snapshot();
+            })
+        .hasStackTraceContaining("Till/bad cannot be stored");
   }
 
   private static Program failingToEncode(Program program) {

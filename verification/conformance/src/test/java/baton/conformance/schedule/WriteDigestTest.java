@@ -2,7 +2,6 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
@@ -172,16 +171,15 @@ class WriteDigestTest {
     assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
   }
 
-  /** Only the JDK is known to cause such a difference, and another JDK does not replay this. */
+  /** A stated limit. Only another JDK is known to cause a difference, and that does not replay. */
   @Test
-  void knownIssueAnotherWriteToALargeBusyEntityGoesUnnoticed() {
+  void theWritesOfALargeBusyEntityAreCountedAsUndigested() {
     open(true);
     run(1, "Booking", "grow");
     run(30, "Booking", "field");
     List<Long> digests = replayedDigests(DEVIANT);
     assertThat(cluster.total("undigested_writes")).isPositive();
-    assertThatThrownBy(() -> assertThat(digests).doesNotContain(loggedDigest()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(digests).contains(loggedDigest());
   }
 
   private void open(boolean digestsWrites) {

@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.batch.Submission;
@@ -139,38 +138,36 @@ class ClockTest extends ClusterFixture {
     assertThat(timeOfCall(1)).isCloseTo(cluster.log.wallMillis(), within(1_000L));
   }
 
+  /** A stated limit: it looks just like workers whose clocks are ahead. */
   @Test
-  void knownIssueSlowClocksOnTheLogNodesHoldTheTimeBackAfterAnOutage() {
+  void slowClocksOnTheLogNodesHoldTheTimeBackAfterAnOutageUntilTheyAreMended() {
     form(3);
-    timeOfCall(0);
+    long before = timeOfCall(0);
     cluster.log.wallSkewMillis = -HOUR_MILLIS;
     cluster.machines.forEach(SimulatedMachine::stop);
     eventLoop.runFor(60 * SECOND);
     cluster.machines.forEach(SimulatedMachine::start);
-    long millis = timeOfCall(1);
+    assertThat(timeOfCall(1)).isBetween(before, eventLoop.wallMillis() - 50_000);
 
-    assertThatThrownBy(
-            () ->
-                assertThat(millis)
-                    .as("the true time")
-                    .isGreaterThan(eventLoop.wallMillis() - 1_000))
-        .hasMessageContaining("the true time");
+    cluster.log.wallSkewMillis = 0;
+    eventLoop.runFor(10 * SECOND);
+    assertThat(timeOfCall(2)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
   }
 
-  /** Every disk and every clock is then just as after an outage of an hour. */
+  /** A stated limit: every disk and every clock is just as after an outage of an hour. */
   @Test
-  void knownIssueClocksThatAreAllAheadAtAColdStartMoveTheTime() {
+  void clocksThatAreAllAheadAtAColdStartMoveTheTimeWhichThenNeverGoesBack() {
     form(3);
     assertThat(timeOfCall(0)).isCloseTo(eventLoop.wallMillis(), within(1_000L));
     cluster.machines.forEach(SimulatedMachine::stop);
     moveAllClocks(HOUR_MILLIS);
     cluster.machines.forEach(SimulatedMachine::start);
+    long ahead = timeOfCall(1);
+    assertThat(ahead).isCloseTo(eventLoop.wallMillis() + HOUR_MILLIS, within(1_000L));
 
-    long millis = timeOfCall(1);
-
-    assertThatThrownBy(
-            () -> assertThat(millis).as("the true time").isLessThan(eventLoop.wallMillis() + 1_000))
-        .hasMessageContaining("the true time");
+    moveAllClocks(0);
+    eventLoop.runFor(10 * SECOND);
+    assertThat(timeOfCall(2)).isGreaterThanOrEqualTo(ahead);
   }
 
   @Test

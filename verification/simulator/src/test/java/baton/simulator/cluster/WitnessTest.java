@@ -302,15 +302,15 @@ class WitnessTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 35 * SECOND)).isTrue();
   }
 
-  /** In docs/known-issues.md. All that it can see is as after a real loss of every disk. */
+  /** A stated limit: all that it can see is as after a real loss of every disk. */
   @Test
-  void knownIssueAWorkerOnAnEmptyDiskServesAnOldLogIfNoWitnessComesInTime() {
-    cluster.settings = Settings.DEFAULT;
+  void aWorkerOnAnEmptyDiskServesAnOldLogOnlyOnceColdStartMillisHavePassed() {
+    cluster.settings = Settings.DEFAULT.with("coldStartMillis", 120_000);
     putTheLogBack.run();
 
     cluster.addMachine().start();
-    boolean serves = eventLoop.runUntil(cluster::isWhole, 60 * SECOND);
-    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 119 * SECOND)).isFalse();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
   }
 
   @Test
