@@ -58,6 +58,10 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [443. Renewed certificates](443-renewed-certificates.md)
 - [430. One walker for the Java client's values](430-one-walker-for-values.md)
 
+- [435. An offset counts only with the epoch that gave it](435-an-offset-counts-only-with-its-epoch.md)
+- [436. The log's ID is pinned on each host](436-pinning-the-log.md)
+- [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)
+- [438. What a purge left](438-what-a-purge-left.md)
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)

@@ -3,6 +3,10 @@
 A page for each bug that was fixed: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it, and reproductions of one bug share a page.
 The bugs that are still open are in [the known issues](../../docs/known-issues.md), and the decisions are in [the journal's index](../README.md).
 
+## The bugs of 0.3.1
+
+- [Log nodes ran out of memory on a TLS alert](old-port.md)
+
 ## The bugs of 0.3.0, and those that their fixes caused
 
 - [N40: an entity that could not be encoded stopped every worker](N40-entity-that-cannot-be-encoded.md)
