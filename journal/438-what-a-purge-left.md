@@ -20,3 +20,16 @@ Only the exception under `--discard` rests on clocks. The topic is deleted by it
 
 A fence must lie between two children, so it cannot be mended from one node's bytes, as a dropped field is. Code that uses an index now has a hidden workflow that renews one node's fences, and a purge calls it on every inner node. It is an ordinary logged transaction.
 Each process does that once, and not at all if the cluster has only ever run one jar of 0.3.1 or later. An older jar lacks the workflow, so the purge asks for a deploy.
+
+## Appends that a proxy holds
+
+A worker [resets its connections](bugs/desk-2-late-appends-after-a-purge.md) as it ends, but a proxy keeps what it has taken, and may deliver it minutes later.
+
+| option | |
+| --- | --- |
+| Wait after each restart | A proxy's patience has no bound. |
+| Kafka's transactional producers, which fence older ones | They need a coordinator and a compacted topic, and a worker that never returns is never fenced. |
+| A short `connections.max.idle.ms`, or keep-alives | The first makes every idle worker connect anew at a failover. The second misses a proxy that is paused. |
+| **The purge has each log node close its broker's connections** | Kept (`ClientConnections`). A client sends no append before the broker has answered on that connection, so a proxy can deliver one nowhere else. |
+
+Live clients and followers connect again. The request goes to the third port, under its guard. Another Kafka has no such request, which the manual says. `TopicOnKafkaTest` shows that the connection ends; no test runs a real proxy.

@@ -10,6 +10,7 @@ from harness.host import run
 from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
 from rig import Site, app, attempt, background, baton, begin, dated_id, entry, settings, wait, write
 from stored import stored
+from test_access import certify
 from toolchains import jdk
 
 PEOPLE = """
@@ -256,6 +257,23 @@ def test_no_log_node_keeps_an_erased_value_once_the_topic_from_before_a_restore_
     for node in site.nodes:
         node.kill()
     site.up().call("Shop/enrol", "bob", "", 0, 0)
+
+
+@not_in_ci(NEEDS_KAFKA)
+def test_log_nodes_with_certificates_close_their_connections_for_a_purge(control):
+    certify("ca", "peer")
+    files = {} if control else {"cert": "peer.pem", "key": "peer.key", "ca": "ca.pem"}
+    flags = [f"--peer-{flag}={Path(file).absolute()}" for flag, file in files.items()]
+    site = Site(app(PEOPLE), *flags, workers=1)
+    for log in site.logs:
+        log.flags += flags
+    site.start(site.logs)
+    assert wait(lambda: all(map(site.serves, site.logs)))
+    baton("init", site.workers[0].app, "--log", site.log, *flags)
+    site.workers[0].start()
+    site.call("Shop/enrol", "ann", "", 0, 0)
+    output = baton("purge", "--url", site.url)
+    promise("The log is purged" in output and "have not closed" not in output, output)
 
 
 @not_in_ci("the purge must end before the kernel gives up a closed connection")

@@ -17,6 +17,7 @@ import baton.lognode.folder.VoterAddresses;
 import baton.server.files.FolderLock;
 import baton.server.kafka.status.AddressChange;
 import baton.server.kafka.status.BatchRequest;
+import baton.server.kafka.status.CloseClients;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
@@ -205,6 +206,10 @@ public final class LogNode {
         case BatchRequest batches -> new Donors(peers, folder).answer(batches);
         case AddressChange change -> {
           addressChanges.consider(change);
+          yield new byte[0];
+        }
+        case CloseClients _ -> {
+          started.ifPresent(RunningKafka::closeClientConnections);
           yield new byte[0];
         }
       };

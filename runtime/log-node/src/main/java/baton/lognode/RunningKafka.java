@@ -54,6 +54,7 @@ final class RunningKafka {
   private final BrokerServer broker;
   private final ControllerServer controller;
   private final Field readyToUnfence;
+  private final ClientConnections clients = new ClientConnections();
   private final int self;
   private long metadataOffset = Long.MIN_VALUE;
   private long metadataNanos;
@@ -69,7 +70,7 @@ final class RunningKafka {
     server = new KafkaRaftServer(config, MonotonicTime.INSTANCE);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
-    ResponseLimit.applyTo(broker.sharedServer().metrics());
+    ResponseLimit.applyTo(broker.sharedServer().metrics()).addReporter(clients);
     Runnable stop =
         () -> {
           try {
@@ -100,6 +101,10 @@ final class RunningKafka {
   /** Returns once the broker takes requests. */
   void startBroker(Salvage salvage) {
     TruncationGuard.installDuring(server::startup, broker, salvage);
+  }
+
+  void closeClientConnections() {
+    clients.closeAll();
   }
 
   /** What this node's controller knows to be committed. */

@@ -13,12 +13,15 @@ import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.LogClock;
 import baton.server.kafka.Topic;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.PrintStream;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,6 +95,29 @@ class TopicOnKafkaTest {
       System.setErr(usual);
     }
     assertThat(logged.toString(UTF_8)).doesNotContain("corrupt");
+  }
+
+  /** The socket stands for a proxy, which holds the rest of a dead worker's request. */
+  @Test
+  void aPurgeClosesTheConnectionsOverWhichAnOldAppendCouldStillCome() throws Exception {
+    start("");
+    Topic.prepare(nodes.settings());
+    try (KafkaLog log = new KafkaLog(nodes.settings());
+        Socket proxy = new Socket(nodes.address(0).host(), nodes.address(0).port())) {
+      proxy.setSoTimeout(30_000);
+      // A request for the API's versions, whose answer shows that the broker has the connection.
+      proxy.getOutputStream().write(HexFormat.of().parseHex("0000000a001200000000000100000000"));
+      DataInputStream answers = new DataInputStream(proxy.getInputStream());
+      answers.skipNBytes(answers.readInt());
+      List<byte[]> record = List.of(new byte[1]);
+      long before = Writers.patiently(() -> log.append(Streams.CONTROL, record))[0];
+
+      assertThat(log.shutOutEarlierAppends()).isEmpty();
+
+      assertThat(answers.read()).isEqualTo(-1);
+      assertThat(Writers.patiently(() -> log.append(Streams.CONTROL, record))[0])
+          .isGreaterThan(before);
+    }
   }
 
   @Test

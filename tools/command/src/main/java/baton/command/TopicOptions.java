@@ -31,7 +31,7 @@ public final class TopicOptions {
     if (peerFiles != null && !kafka.containsKey("security.protocol")) {
       peerFiles.forClient().forEach(kafka::putIfAbsent);
     }
-    return new KafkaSettings(Flags.joined(logNodes), name, kafka);
+    return new KafkaSettings(Flags.joined(logNodes), name, kafka, this::peerTls);
   }
 
   public Optional<PeerTls> peerTls() throws IOException {

@@ -36,6 +36,14 @@ public interface PurgeableLog extends Log {
     return List.of();
   }
 
+  /**
+   * Keeps every append that was sent before this call from arriving after it. Returns the log nodes
+   * that did not confirm that.
+   */
+  default List<String> shutOutEarlierAppends() {
+    return List.of();
+  }
+
   /** How many {@code damaged-*} files each log node keeps. Empty for one that does not say. */
   default Map<String, OptionalLong> setAsideCounts() {
     return Map.of();

@@ -1,8 +1,11 @@
 package baton.server.kafka;
 
+import baton.server.net.PeerTls;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -11,20 +14,34 @@ import java.util.stream.Stream;
  *
  * @param overrides the operator's client settings, such as those for TLS and SASL
  * @param addresses where the log nodes are now, which is where every new client starts
+ * @param peerTls loads the peers' certificate, which the log nodes' third ports may ask for
  */
 public record KafkaSettings(
-    String bootstrapServers, String topic, Properties overrides, LogAddresses addresses) {
+    String bootstrapServers,
+    String topic,
+    Properties overrides,
+    LogAddresses addresses,
+    Callable<Optional<PeerTls>> peerTls) {
   /**
    * A full manifest must leave room for the start of the next, or {@link BaseOffsets} doubts it.
    */
   static final int FETCH_BYTES = 512 << 10;
 
   public KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
+    this(bootstrapServers, topic, overrides, Optional::empty);
+  }
+
+  public KafkaSettings(
+      String bootstrapServers,
+      String topic,
+      Properties overrides,
+      Callable<Optional<PeerTls>> peerTls) {
     this(
         bootstrapServers,
         topic,
         overrides,
-        new LogAddresses(overrides.getProperty("bootstrap.servers", bootstrapServers)));
+        new LogAddresses(overrides.getProperty("bootstrap.servers", bootstrapServers)),
+        peerTls);
   }
 
   Map<String, Object> forAdmin() {

@@ -164,6 +164,7 @@ final class Purger {
         droppedValues.renewFences()
             ? ""
             : "An index may keep a key that was removed under 0.3.0. Deploy the code again, so that this release compiles it, and purge once more.\n";
+    List<String> stillConnected = outlasting(log::shutOutEarlierAppends);
     Snapshot start = awaitEarlierWrites();
     long[] newFiles = outlasting(log::beginNewFiles);
 
@@ -186,7 +187,17 @@ final class Purger {
               return log.otherTopics();
             });
     log.eraseTrimmed();
-    return report(start.horizonMillis(), otherTopics) + aboutSetAsideFiles() + aboutFences;
+    return report(start.horizonMillis(), otherTopics)
+        + aboutSetAsideFiles()
+        + aboutFences
+        + aboutProxies(stillConnected);
+  }
+
+  private static String aboutProxies(List<String> stillConnected) {
+    return stillConnected.isEmpty()
+        ? ""
+        : "The log nodes at %s have not closed their connections. If workers reach them through a proxy, purge again once they do.\n"
+            .formatted(String.join(", ", stillConnected));
   }
 
   /** Only the operator deletes those, since one may be a record's last copy. */

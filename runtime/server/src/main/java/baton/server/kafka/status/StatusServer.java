@@ -25,9 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A small read-only server that gives a log node's {@link NodeStatus}, and its client. It answers
- * whether or not Kafka runs, since starting nodes need each other's status before they may start
- * Kafka.
+ * A small server that gives a log node's {@link NodeStatus}, and its client. It answers whether or
+ * not Kafka runs, since starting nodes need each other's status before they may start Kafka.
  *
  * <p>It is guarded like Kafka's ports. Without the peers' certificates, both ends of a connection
  * on loopback must pass {@link LocalUsers}. With them, a caller first gets only what is {@linkplain
@@ -134,6 +133,23 @@ public final class StatusServer {
     return askForNumber(address, SET_ASIDE_REQUEST, checksListener).stream()
         .filter(count -> count == (int) count)
         .findFirst();
+  }
+
+  /** Whether the node has {@linkplain CloseClients closed them}, or is not running. */
+  public static boolean closeClients(Address address, Optional<PeerTls> tls) {
+    for (int attempt = 0; attempt < NUMBER_ATTEMPTS; attempt++) {
+      try {
+        var _ = request(address, tls, new CloseClients(), TIMEOUT_MILLIS);
+        return true;
+      } catch (ConnectException _) {
+        return true;
+      } catch (SocketTimeoutException _) {
+        break;
+      } catch (IOException failure) {
+        LOG.trace("The request may have come after the status was sent", failure);
+      }
+    }
+    return false;
   }
 
   private static OptionalLong askForNumber(Address address, int request, boolean checksListener) {
@@ -266,12 +282,16 @@ public final class StatusServer {
       socket.setSoTimeout(HANDSHAKE_MILLIS);
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
-      if (first == BatchRequest.FIRST_BYTE || first == AddressChange.FIRST_BYTE) {
+      if (first == BatchRequest.FIRST_BYTE
+          || first == AddressChange.FIRST_BYTE
+          || first == CloseClients.FIRST_BYTE) {
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
           PeerRequest request =
-              first == BatchRequest.FIRST_BYTE
-                  ? BatchRequest.read(peer.getInputStream())
-                  : AddressChange.read(peer.getInputStream());
+              switch (first) {
+                case BatchRequest.FIRST_BYTE -> BatchRequest.read(peer.getInputStream());
+                case AddressChange.FIRST_BYTE -> AddressChange.read(peer.getInputStream());
+                default -> new CloseClients();
+              };
           BatchRequest.writeAnswer(requests.answer(request), peer.getOutputStream());
         }
       } else if (first == TIME_REQUEST) {
