@@ -101,6 +101,18 @@ class SurroundingsTest {
     assertThat(folder.resolve("output")).content().contains("noexec").doesNotContain("\tat ");
   }
 
+  @Test
+  void aCommandThatNeedsNoLibraryDoesWithoutThatFolder() throws Exception {
+    Path source = Files.writeString(folder.resolve("Shop.java"), SOURCE);
+    Process init =
+        Commands.start(
+            folder.resolve("output"),
+            List.of("-Djava.io.tmpdir=" + source),
+            List.of("init", folder, "--log", folder.resolve("data")));
+
+    assertThat(init.waitFor()).isZero();
+  }
+
   /** The young generation of such a heap never grows, so a third of the heap cannot be used. */
   @Test
   void aRequestThatWouldFillTheHeapAbortsWhateverTheCollectorsSizes() throws Exception {

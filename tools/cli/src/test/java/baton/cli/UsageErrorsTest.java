@@ -2,15 +2,20 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.command.Launcher;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine.Command;
 
 @Timeout(60)
 class UsageErrorsTest {
@@ -68,5 +73,25 @@ class UsageErrorsTest {
       assertThat(outcome.status()).isNotZero();
       assertThat(outcome.errors()).hasLineCount(1).startsWith("baton: ").contains(clue);
     }
+  }
+
+  @Command(name = "late")
+  static final class NeedsALibraryLate implements Runnable {
+    @Override
+    public void run() {
+      throw new UnsatisfiedLinkError("failed to map segment\nUnsupported OS/arch");
+    }
+  }
+
+  @Test
+  void aLibraryThatDoesNotLoadGetsOneSentence() {
+    StringWriter errors = new StringWriter();
+    int status =
+        Launcher.commandLine(new NeedsALibraryLate())
+            .setErr(new PrintWriter(errors, true))
+            .execute();
+
+    assertThat(status).isEqualTo(Launcher.FAILED);
+    assertThat(errors.toString()).hasLineCount(1).contains("java.io.tmpdir");
   }
 }

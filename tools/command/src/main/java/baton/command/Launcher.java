@@ -147,8 +147,13 @@ public final class Launcher {
 
   /** A {@link PrintWriter} swallows its errors, and output that was lost is no success. */
   private static int execute(ParseResult parsed) {
-    int status = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.asCommandLineList().getLast();
+    int status;
+    try {
+      status = new CommandLine.RunLast().execute(parsed);
+    } catch (UnsatisfiedLinkError failure) {
+      throw new CommandLine.ExecutionException(command, "", NativeLibraries.explain(failure));
+    }
     if (status == 0 && command.getOut().checkError()) {
       command.getErr().println("baton: Cannot write the output, so it is incomplete.");
       return FAILED;

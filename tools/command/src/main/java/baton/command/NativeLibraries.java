@@ -10,20 +10,24 @@ public final class NativeLibraries {
   private NativeLibraries() {}
 
   /**
-   * Call it before a command reads or writes state. Its first use would be in the middle of that
-   * work, when the disk may also be too full to unpack it.
+   * For a command that is sure to need zstd. Its first use would be in the middle of the work, when
+   * the disk may also be too full to unpack it.
    */
   public static void load() {
     try {
       Native.load();
     } catch (LinkageError failure) {
-      throw new UsageException(
-          ("Cannot load the library zstd from %s, which must be writable and not mounted noexec."
-                  + " Name another folder with BATON_JAVA_OPTS=-Djava.io.tmpdir=DIR. The cause: %s")
-              .formatted(
-                  System.getProperty("java.io.tmpdir"),
-                  String.valueOf(failure.getMessage()).lines().findFirst().orElse("")),
-          failure);
+      throw explain(failure);
     }
+  }
+
+  static UsageException explain(LinkageError failure) {
+    return new UsageException(
+        ("Cannot load a library from %s, which must be writable and not mounted noexec."
+                + " Name another folder with BATON_JAVA_OPTS=-Djava.io.tmpdir=DIR. The cause: %s")
+            .formatted(
+                System.getProperty("java.io.tmpdir"),
+                String.valueOf(failure.getMessage()).lines().findFirst().orElse("")),
+        failure);
   }
 }

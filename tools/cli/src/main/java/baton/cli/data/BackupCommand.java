@@ -1,6 +1,5 @@
 package baton.cli.data;
 
-import baton.command.NativeLibraries;
 import baton.command.UsageException;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.archive.LogTrimmed;
@@ -57,7 +56,6 @@ public final class BackupCommand implements Callable<Integer> {
     if (megabytesPerSecond < 1) {
       throw new UsageException("--megabytes-per-second must be at least 1.");
     }
-    NativeLibraries.load();
     BackupStore store = stores.at(place);
     long bytesPerSecond = 1_000_000L * megabytesPerSecond;
     if (follows) {

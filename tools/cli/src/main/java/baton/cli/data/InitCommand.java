@@ -2,7 +2,6 @@ package baton.cli.data;
 
 import baton.cli.compile.CompiledApplication;
 import baton.command.Flags;
-import baton.command.NativeLibraries;
 import baton.command.UsageException;
 import baton.server.worker.Founder;
 import java.io.IOException;
@@ -37,7 +36,6 @@ public final class InitCommand implements Callable<Integer> {
           "Give --log as HOST:PORT,..., or as ./%s for a new folder of `baton dev`."
               .formatted(log.where));
     }
-    NativeLibraries.load();
     byte[] code = CompiledApplication.compile(application);
     if (!log.write(empty -> Founder.foundIfEmpty(empty, code))) {
       throw new UsageException(

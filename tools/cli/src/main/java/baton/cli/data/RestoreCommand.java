@@ -1,6 +1,5 @@
 package baton.cli.data;
 
-import baton.command.NativeLibraries;
 import baton.command.UsageException;
 import baton.server.backup.BackupRestorer;
 import java.io.IOException;
@@ -39,7 +38,6 @@ public final class RestoreCommand implements Callable<Integer> {
     if (position != null && (position < -1 || position == Long.MAX_VALUE)) {
       throw new UsageException(position + " is not a position.");
     }
-    NativeLibraries.load();
     boolean mayMeanAHost = log.isBareNewName();
     BackupRestorer restorer =
         BackupRestorer.restore(
