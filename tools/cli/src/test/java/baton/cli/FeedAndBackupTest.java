@@ -168,6 +168,35 @@ class FeedAndBackupTest {
     assertThat(follow(first, last)).isEqualTo(last.entities);
   }
 
+  /**
+   * The last code no longer reads what the first stored, which a reader that is behind still gets.
+   */
+  @Test
+  void andSoTheyDoAfterMigrations() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addSome();
+    Exported first = export(data);
+    call(List.of(request("note", "k0", "ann@example.org")));
+
+    String field = "private String email = \"\";";
+    String toLetters =
+        "int letters; @Migration(2) Tally(String key, String email) { super(key); letters = email.length(); }";
+    deployTally(text -> text.replace(field, toLetters).replace("email = next;", ""));
+    Exported second = export(data);
+    assertThat(second.entities.get("Tally/k0").path("letters").asInt()).isEqualTo(15);
+    assertThat(follow(first, second)).isEqualTo(second.entities);
+
+    String toText =
+        "String text; @Migration(3) Tally(String key, int letters) { super(key); text = \"#\" + letters; }";
+    deployTally(text -> text.replace(field, toText).replace("email = next;", ""));
+    addSome();
+    Exported last = export(data);
+    assertThat(follow(second, last)).isEqualTo(last.entities);
+    assertThat(follow(first, last)).isEqualTo(last.entities);
+    assertThat(feed("--after", first.mark, "--until", last.mark)).doesNotContain("unreadable");
+  }
+
   private record Exported(String mark, Map<String, JsonNode> entities) {}
 
   private Exported export(Path data) throws IOException {
