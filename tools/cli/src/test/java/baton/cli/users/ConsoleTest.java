@@ -164,8 +164,9 @@ class ConsoleTest {
 
     browser.executeScript("document.querySelector('#runs').requestSubmit()");
     await("#waits", "<b>door 1");
-    browser.findElement(By.name("className")).sendKeys("Visit");
-    type("key", "ada");
+    browser.executeScript("document.querySelector('#waits button').click()");
+    await("#waiting-keys", "At <b>door:.*ada");
+    browser.executeScript("document.querySelector('#waiting-keys button').click()");
     await("#state", "\\$run.*\"at\": \"<b>door\".*\"letters\": 3");
   }
 

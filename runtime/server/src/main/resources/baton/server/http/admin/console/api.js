@@ -12,14 +12,15 @@ export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const get = (...segments) => getWith({}, ...segments);
 
 /** Like get, with the parameters of a query. */
-export function getWith(parameters, ...segments) {
-  const query = new URLSearchParams(parameters).toString();
-  return send(pathOf(segments) + (query && `?${query}`), {headers: bearer(sessionStorage.getItem(TOKEN))});
-}
+export const getWith = (parameters, ...segments) => ask(parameters, segments, {});
 
-/** Like get, for a route that reads all of the state. */
-export const getSlowly = (...segments) =>
-  send(pathOf(segments), {headers: bearer(sessionStorage.getItem(TOKEN)), signal: null});
+/** Like getWith, for a route that reads all of the state. */
+export const getSlowly = (parameters, ...segments) => ask(parameters, segments, {signal: null});
+
+function ask(parameters, segments, options) {
+  const query = new URLSearchParams(parameters).toString();
+  return send(pathOf(segments) + (query && `?${query}`), {headers: bearer(sessionStorage.getItem(TOKEN)), ...options});
+}
 
 /** Calls need a token of their own, since an admin token cannot call. */
 export function post(token, requestId, body, ...segments) {
