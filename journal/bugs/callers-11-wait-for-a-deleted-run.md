@@ -12,3 +12,6 @@ Keeping every run for at least a second would give the result as a rule, but wou
 **Test.** `test_a_wait_returns_the_end_of_a_run_that_is_not_kept`. It used to expect the result, and now takes `deleted` too.
 
 **Cost.** The route has a new state. A TypeScript client of 0.3.0 asks again after it, and gets the 404 as before.
+
+**In 0.4.0** a run is kept for a minute at least, so the wait gets the result. A second would not outlast a failover. A worker gives up on any answer after 30 s, so no read of a wait can come a minute after the run's end.
+The test is `test_a_wait_returns_the_result_of_a_run_that_is_not_kept`.

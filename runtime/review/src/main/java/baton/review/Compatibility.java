@@ -113,6 +113,9 @@ public final class Compatibility {
         present.codecs().withValueRecordsMarked(runs.dictionary(), presentVersion.code().unmade());
     dictionary =
         new Upgrade(presentVersion, versionOf(compiled), storedKinds).withMigrations(dictionary);
+    if (runs.movesAny(compiled.codecs())) {
+      dictionary = dictionary.withMovedRuns();
+    }
     // A jar of 0.3.1 has no record of whether the sweep for its dropped waits has ended.
     if (dictionary.hasMigrations()
         || !consent.droppedWaits().isEmpty()
@@ -146,7 +149,8 @@ public final class Compatibility {
     List<String> walks = metered(next, () -> upgrade.obstaclesToWalks(consent));
     SearchPlan search =
         runs.guarding(
-            metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues())));
+            metered(next, () -> upgrade.searchPlan(consent, changes.largeInitialValues())),
+            next.codecs());
     Map<String, byte[]> added =
         inherited(retired, changes.dictionary(), upgrade.nextHistory(present.catalogue()));
     added.put(OldEffectNames.RESOURCE, OldEffectNames.toBytes(upgrade.nextOldEffectNames()));
@@ -167,7 +171,7 @@ public final class Compatibility {
             : List.of();
     List<String> refusals =
         Stream.of(
-                runs.obstacles(next.codecs(), deployOf(present)),
+                runs.obstacles(deployOf(present)),
                 obstacles,
                 hashes.obstacles(),
                 binarySearches,

@@ -148,6 +148,8 @@ class KeptRunsTest {
     load.get();
 
     assertThat(opened.values()).contains("old", "new");
+    assertThat(dev.call(List.of(request("read", "Field/k0", "deposit"))).at("/0/result").asLong())
+        .isEqualTo(isMigrated ? 2_500 : 0);
     for (String key : opened.keySet()) {
       dev.call(List.of(request("go-" + key, "Shop", "go", key, key, key, key)));
     }

@@ -7,6 +7,7 @@ import baton.abi.codec.StoredTypes;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.JarLoader;
 import baton.abi.run.CompiledProgram;
+import baton.review.upgrade.CodeGraph.Ref;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
@@ -193,19 +194,32 @@ public final class KeptRuns {
     return dictionary;
   }
 
-  /** That plan, which also finds a run that has reached an empty wait of the running version. */
-  public SearchPlan guarding(SearchPlan plan) {
+  /** Whether the linked code has a migration for a wait at which runs may be stored. */
+  public boolean movesAny(CodecTable linkedCode) {
+    return needed.stream()
+        .anyMatch(type -> HiddenRun.isMovedWait(linkedCode.classNamed(type.getName())));
+  }
+
+  /**
+   * That plan, which also tries the migrations, and finds a run that has reached an empty wait of
+   * the running version.
+   */
+  public SearchPlan guarding(SearchPlan plan, CodecTable linkedCode) {
     SortedMap<Integer, String> kinds = new TreeMap<>(plan.droppedKinds());
     for (Class<?> type : ended()) {
       if (!isKept(type) || !StoredWaits.isWait(type)) {
         stored.layoutsOf(type).stream().forEach(kind -> kinds.put(kind, type.getName()));
       }
     }
-    return plan.withDroppedKinds(kinds);
+    List<Ref> searched = new ArrayList<>(plan.changedCallbacks());
+    if (movesAny(linkedCode)) {
+      searched.add(new Ref(CodeGraph.Kind.CODE, HiddenRun.WAIT_CLASS));
+    }
+    return new SearchPlan(kinds, searched, plan.escapedOrders());
   }
 
   /** The last deploy may be repeated, so a wait that it has dropped counts as known. */
-  public List<String> obstacles(CodecTable reviewed, LastDeploy last) {
+  public List<String> obstacles(LastDeploy last) {
     List<String> obstacles = new ArrayList<>();
     Set<String> unknown = new TreeSet<>(consent.droppedWaits());
     unknown.removeAll(last.droppedWaits());
@@ -222,27 +236,20 @@ public final class KeptRuns {
               .formatted(name));
     }
     for (Class<?> type : stored.classes()) {
-      if (needed.contains(type) && isAbsent(type) && StoredWaits.isOfWaitingCode(type)) {
+      if (StoredWaits.isOfWaitingCode(type)
+          && stored.hasInstances(type)
+          && isAbsent(type)
+          && !isDroppedByFlag(type)
+          && !ended().contains(type)) {
         obstacles.add(
             "%s is stored, and its code cannot be kept. Keep the class of its run where it was, with its name and its superclasses."
                 .formatted(
                     WaitName.ofClass(type.getName())
                         .map(wait -> "The wait " + wait)
                         .orElse(type.getName())));
-      } else if (isMoved(type)
-          && !isDroppedByFlag(type)
-          && !isMoved(reviewed.classNamed(type.getName()))
-          && isInUse(type)) {
-        obstacles.add(
-            "Some runs at %s have not been stored again since their migration was deployed. Keep that migration, or deploy again a little later."
-                .formatted(StoredWaits.nameOf(type)));
       }
     }
     return obstacles;
-  }
-
-  private static boolean isMoved(Class<?> type) {
-    return type.getAnnotation(CompiledWait.class) instanceof CompiledWait wait && wait.isMoved();
   }
 
   /** A sentence for each stored wait whose runs do not simply go on in the present code. */
@@ -255,7 +262,7 @@ public final class KeptRuns {
         if (isDroppedByFlag(type)) {
           sentences.add(
               "Drops the wait %s, and cancels every run that is stored there.".formatted(wait));
-        } else if (isMoved(reviewed.classNamed(type.getName()))) {
+        } else if (HiddenRun.isMovedWait(reviewed.classNamed(type.getName()))) {
           sentences.add(
               "Moves the runs at %s from version %s to the new code.".formatted(wait, version));
         } else if (missing.contains(type)) {

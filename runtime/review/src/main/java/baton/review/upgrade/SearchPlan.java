@@ -36,10 +36,6 @@ public record SearchPlan(
   public static final SearchPlan NONE =
       new SearchPlan(Collections.emptySortedMap(), List.of(), Set.of());
 
-  SearchPlan withDroppedKinds(SortedMap<Integer, String> kinds) {
-    return new SearchPlan(kinds, changedCallbacks, escapedOrders);
-  }
-
   public boolean isEmpty() {
     return droppedKinds.isEmpty() && changedCallbacks.isEmpty();
   }

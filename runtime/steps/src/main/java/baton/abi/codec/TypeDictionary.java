@@ -29,6 +29,8 @@ public final class TypeDictionary {
   /** A deploy adds this to the jar that it logs. A cluster's first jar starts from nothing. */
   public static final String RESOURCE = "META-INF/baton/dictionary";
 
+  private static final TypeDescription MOVED_RUNS = new TypeDescription(Sort.SWEEP, "moved runs");
+
   public static final TypeDictionary EMPTY = new TypeDictionary(List.of(), new BitSet());
 
   /**
@@ -156,14 +158,15 @@ public final class TypeDictionary {
   public TypeDictionary withMigrationsFinished() {
     Replacement finished = new Replacement(Collections.emptySortedMap(), true);
     return new TypeDictionary(
-        entries.stream()
-            .map(
-                entry ->
-                    entry.replacement == null
-                        ? entry
-                        : new Entry(entry.description, List.of(), finished))
-            .toList(),
-        inInitialValues);
+            entries.stream()
+                .map(
+                    entry ->
+                        entry.replacement == null
+                            ? entry
+                            : new Entry(entry.description, List.of(), finished))
+                .toList(),
+            inInitialValues)
+        .withDescriptions(was -> was.equals(MOVED_RUNS) ? was.as(Sort.SWEEP, "") : was);
   }
 
   /** The numbers of the layouts that migrations replace, or have replaced. */
@@ -177,7 +180,16 @@ public final class TypeDictionary {
 
   /** Whether the deploy of this version has brought a migration. */
   public boolean hasMigrations() {
-    return entries.stream().anyMatch(entry -> entry.replacement != null && !entry.isSuperseded());
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                (entry.replacement != null && !entry.isSuperseded())
+                    || entry.description.equals(MOVED_RUNS));
+  }
+
+  /** Notes that the deploy of this version has brought a migration of waiting runs. */
+  public TypeDictionary withMovedRuns() {
+    return with(List.of(MOVED_RUNS));
   }
 
   /** Has the leader sweep the state once, after the deploy of this version. */

@@ -90,6 +90,8 @@ public final class CompiledProgram implements Program {
     return FunctionCaptures.recording(() -> new CompiledProgram(loader, isTracing));
   }
 
+  private final boolean movesRuns;
+
   private CompiledProgram(JarLoader loader, boolean isTracing) {
     byte[] indexBytes = loader.entry(ProgramIndex.RESOURCE);
     if (indexBytes == null) {
@@ -107,6 +109,7 @@ public final class CompiledProgram implements Program {
     try {
       List<Class<?>> classes =
           Loading.of(loader, () -> InitialiserWatch.initialise(index.classes(), this::initialise));
+      movesRuns = classes.stream().anyMatch(HiddenRun::isMovedWait);
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
       TypeDictionary dictionary = TypeDictionary.fromBytes(loader.entry(TypeDictionary.RESOURCE));
       Set<Class<?>> hashes = loader.entry(Jars.CODE_GRAPH) == null ? null : escapedHashes;
@@ -240,6 +243,10 @@ public final class CompiledProgram implements Program {
   public StateWriter newStateWriter() {
     StepRunner reader = new StepRunner(this, null);
     return (type, key, state) -> reader.json(type, key, state, StateJson.Length.WHOLE);
+  }
+
+  boolean movesRuns() {
+    return movesRuns;
   }
 
   /** One layout is the class's own, and any other is that of a dropped wait. */

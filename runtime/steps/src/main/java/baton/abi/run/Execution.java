@@ -16,6 +16,7 @@ import baton.steps.Host;
 import baton.steps.UnreadableState;
 import baton.steps.calls.CallBytes;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.InternalCall;
 import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
@@ -79,6 +80,8 @@ public final class Execution extends Context {
    * The object whose migration is running. Null unless this is the execution of a {@link Migrator}.
    */
   OldObject migrating;
+
+  boolean isMovingARun;
 
   final byte[] jsonScratch = new byte[1024];
 
@@ -160,13 +163,18 @@ public final class Execution extends Context {
   }
 
   @Override
+  protected boolean awaitsMove(Entity decoded) {
+    return program.movesRuns() && HiddenRun.of(decoded).filter(HiddenRun::awaitsMove).isPresent();
+  }
+
+  @Override
   protected byte[] migrate(Entity stub, byte[] state, KindCensus census) {
     migrator = migrator != null ? migrator : new Migrator(program);
     return migrator.migrate(new Cell(typeOf(stub), stub.key()), state, census);
   }
 
   void refuseIfMigrating(String what) {
-    if (migrating != null) {
+    if (migrating != null || isMovingARun) {
       throw meter.unsupported("a migration cannot use " + what);
     }
   }

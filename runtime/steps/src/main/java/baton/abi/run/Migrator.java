@@ -18,8 +18,10 @@ import baton.steps.Limits;
 import baton.steps.PendingSummary;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
 
 /**
  * Turns a stored form that awaits migrations into the one that the present code would store.
@@ -60,7 +62,9 @@ final class Migrator {
     Context outer = Context.install(execution);
     byte[] migrated = null;
     try {
-      migrated = run(cell, state, census);
+      byte[] result = run(cell, state, census);
+      // A run is moved once its fields and variables are in their present form.
+      migrated = execution.awaitsMove(cell.entity) ? run(cell, result, null) : result;
       execution.journal.additions().clear();
       execution.journal.clear();
       return migrated;
@@ -83,7 +87,14 @@ final class Migrator {
     Limits limits = limitsFor(found.sizeBytes());
     execution.meter.begin(limits);
     execution.meter.limitDepth(program.depthLimit());
-    for (OldObject old : found.partsFirst()) {
+    List<OldObject> parts = found.partsFirst();
+    if (parts.isEmpty() && execution.awaitsMove(cell.entity)) {
+      execution.cell = cell;
+      execution.isMovingARun = true;
+      attempt(cell.entity, HiddenRun.of(cell.entity).orElseThrow()::move);
+      execution.isMovingARun = false;
+    }
+    for (OldObject old : parts) {
       // Other entities may hold copies of a part, which must all come out alike.
       execution.cell = old.object() == cell.entity ? cell : null;
       migrate(old);
@@ -114,17 +125,29 @@ final class Migrator {
 
   private void migrate(OldObject old) {
     Object object = old.object();
-    long mark = setMark(object, execution.journal.epoch());
     execution.migrating = old;
+    attempt(
+        object,
+        () -> {
+          old.migrate(HiddenMembers::isField);
+          if (object instanceof Entity entity
+              && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
+            execution.refuseIfMigrating("a timer");
+          }
+          old.finish(execution.values::freezeNew);
+        });
+  }
+
+  private interface Step {
+    void run() throws InvocationTargetException;
+  }
+
+  private void attempt(Object object, Step step) {
+    long mark = setMark(object, execution.journal.epoch());
     execution.depth = 0;
     Throwable thrown = null;
     try {
-      old.migrate(HiddenMembers::isField);
-      if (object instanceof Entity entity
-          && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
-        execution.refuseIfMigrating("a timer");
-      }
-      old.finish(execution.values::freezeNew);
+      step.run();
     } catch (InvocationTargetException failure) {
       thrown = failure.getCause();
     } catch (Abort | IllegalArgumentException failure) {

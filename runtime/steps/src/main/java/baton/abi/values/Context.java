@@ -115,6 +115,11 @@ public class Context {
   /** Notes that a hash code of that class may end up in stored state. */
   protected void noteEscapedHash(Class<?> type) {}
 
+  /** Whether it is a run at a wait from which a migration takes it. */
+  protected boolean awaitsMove(Entity decoded) {
+    return false;
+  }
+
   /** The form that the present code would store for a state that awaits migrations. */
   protected byte[] migrate(Entity stub, byte[] state, KindCensus census) {
     throw new IllegalStateException("only a program has migrations");

@@ -441,6 +441,10 @@ public final class Values {
       read(stub, state);
     } catch (MigrationDue _) {
       decodeMigrated((CompiledEntity) stub, state);
+      return;
+    }
+    if (context.awaitsMove(stub)) {
+      decodeMigrated((CompiledEntity) stub, state);
     }
   }
 

@@ -7,6 +7,8 @@ import baton.abi.CompiledWait;
 import baton.abi.codec.StoredClasses;
 import baton.abi.values.CompiledAnswers;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -75,6 +77,28 @@ public final class HiddenRun {
     return mark()
         .filter(CompiledWait::isKept)
         .map(_ -> RunVersions.display(RunVersions.of(wait.getClass().getName())));
+  }
+
+  /** Whether it is the class of a wait from which a migration takes each run. */
+  public static boolean isMovedWait(Class<?> type) {
+    return type.getAnnotation(CompiledWait.class) instanceof CompiledWait wait && wait.isMoved();
+  }
+
+  public boolean awaitsMove() {
+    return wait != null && isMovedWait(wait.getClass());
+  }
+
+  /** Runs that migration, in the current execution. */
+  public void move() throws InvocationTargetException {
+    try {
+      Method move =
+          Class.forName(RUN_CLASS, false, run.getClass().getClassLoader())
+              .getDeclaredMethod("batonMove$body");
+      move.setAccessible(true);
+      move.invoke(run);
+    } catch (ClassNotFoundException | NoSuchMethodException | IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private Optional<CompiledWait> mark() {

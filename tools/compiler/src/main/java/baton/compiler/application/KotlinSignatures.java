@@ -67,7 +67,7 @@ public final class KotlinSignatures {
   }
 
   /** The type of the function's result, or of the property with that getter or field. */
-  static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
+  public static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
     KmDeclarationContainer container = containerOf(type);
     JvmMethodSignature method = new JvmMethodSignature(name, descriptor);
     JvmFieldSignature field = new JvmFieldSignature(name, descriptor);

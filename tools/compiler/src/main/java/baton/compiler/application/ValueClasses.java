@@ -2,13 +2,7 @@ package baton.compiler.application;
 
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
-import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ATHROW;
-import static org.objectweb.asm.Opcodes.DRETURN;
-import static org.objectweb.asm.Opcodes.FRETURN;
-import static org.objectweb.asm.Opcodes.IRETURN;
-import static org.objectweb.asm.Opcodes.LRETURN;
-import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.abi.FromJson;
 import baton.compiler.application.KotlinSignatures.Declaration;
@@ -16,16 +10,12 @@ import baton.compiler.application.KotlinSignatures.Parameter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -67,109 +57,6 @@ public final class ValueClasses {
   /** The function gives null for a class that is not the application's. */
   public ValueClasses(Function<String, ClassNode> classes) {
     this.classes = classes;
-  }
-
-  public static boolean isKotlin(ClassNode type) {
-    return KotlinSignatures.metadataOf(type) != null;
-  }
-
-  /** The value class that the instruction's call or field is declared to give, or null. */
-  public String unboxedBy(AbstractInsnNode instruction) {
-    return switch (instruction) {
-      case MethodInsnNode call when call.name.matches("(constructor|unbox)-impl") -> call.owner;
-      case MethodInsnNode call -> resultOf(call.owner, call.name, call.desc);
-      case FieldInsnNode read -> resultOf(read.owner, read.name, read.desc);
-      default -> null;
-    };
-  }
-
-  /** The same for the parameter in that slot. */
-  public String unboxedIn(Method method, int slot) {
-    Type[] types = Type.getArgumentTypes(method.node().desc);
-    return checksOf(method.owner(), method.node()).reversed().stream()
-        .filter(
-            check ->
-                Arrays.stream(types, 0, check.parameter).mapToInt(Type::getSize).sum()
-                    == slot - (method.isStatic() ? 0 : 1))
-        .map(check -> check.constructor.owner().name)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** The operands that the instruction may take as that value class, by their depths. */
-  public IntStream operandsOfClass(String valueClass, AbstractInsnNode instruction, Method method) {
-    if (!(instruction instanceof MethodInsnNode call)) {
-      String taken =
-          switch (instruction.getOpcode()) {
-            case PUTFIELD -> unboxedBy(instruction);
-            case IRETURN, LRETURN, FRETURN, DRETURN, ARETURN ->
-                resultOf(method.owner().name, method.node().name, method.node().desc);
-            default -> null;
-          };
-      return valueClass.equals(taken) ? IntStream.of(0) : IntStream.empty();
-    }
-    int count = Type.getArgumentCount(call.desc);
-    List<Check> checks =
-        Stream.ofNullable(classes.apply(call.owner))
-            .flatMap(
-                owner ->
-                    owner.methods.stream()
-                        .filter(each -> each.name.equals(call.name))
-                        .flatMap(each -> checksOf(owner, each).stream()))
-            .toList();
-    // A setter or a synthetic method has no declaration, and only its name shows that it takes one.
-    if (checks.isEmpty()
-        && call.name.contains("-")
-        && !call.name.equals(FromJson.VALUE_CONSTRUCTOR)) {
-      return IntStream.range(0, count);
-    }
-    boolean hasReceiver =
-        call.owner.equals(valueClass) && !call.name.equals(FromJson.VALUE_CONSTRUCTOR);
-    return IntStream.concat(
-            hasReceiver ? IntStream.of(0) : IntStream.empty(),
-            checks.stream()
-                .filter(check -> check.constructor.owner().name.equals(valueClass))
-                .mapToInt(Check::parameter))
-        .filter(parameter -> parameter < count)
-        .map(parameter -> count - 1 - parameter);
-  }
-
-  /** What Kotlin declares that the instruction's call or field gives, if it declares that. */
-  public Optional<Parameter> typeGivenBy(AbstractInsnNode instruction) {
-    return switch (instruction) {
-      case MethodInsnNode call -> declaredResultOf(call.owner, call.name, call.desc);
-      case FieldInsnNode read -> declaredResultOf(read.owner, read.name, read.desc);
-      default -> Optional.empty();
-    };
-  }
-
-  /** Whether Kotlin declares a class without null for the argument with that many above it. */
-  public boolean refusesNull(MethodInsnNode call, int depth) {
-    return withSuperclasses(call.owner)
-        .flatMap(type -> KotlinSignatures.declarationsOf(type).stream())
-        .filter(each -> each.name().equals(call.name) && each.descriptor().equals(call.desc))
-        .flatMap(each -> each.parameters().reversed().stream().skip(depth).limit(1))
-        .anyMatch(parameter -> !parameter.isNullable() && !parameter.className().isEmpty());
-  }
-
-  private Stream<ClassNode> withSuperclasses(String name) {
-    return Stream.iterate(
-        classes.apply(name), Objects::nonNull, type -> classes.apply(type.superName));
-  }
-
-  private Optional<Parameter> declaredResultOf(String owner, String name, String descriptor) {
-    return withSuperclasses(owner)
-        .flatMap(type -> KotlinSignatures.resultOf(type, name, descriptor).stream())
-        .findFirst();
-  }
-
-  private String resultOf(String owner, String name, String descriptor) {
-    return declaredResultOf(owner, name, descriptor)
-        .map(Parameter::className)
-        .filter(
-            result ->
-                classes.apply(result) instanceof ClassNode type && constructorOf(type) != null)
-        .orElse(null);
   }
 
   /** Marks a workflow whose own parameter has checks, which nothing would run. */

@@ -251,7 +251,6 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
 
   /** Returns whether the timer was due. A wake that finds nothing to do only sets it again. */
   protected final boolean batonWake() {
-    batonMove();
     if (!TimersAndEffects.isDue($timer)) {
       return false;
     }

@@ -8,6 +8,8 @@ import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
@@ -16,9 +18,12 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.KotlinSignatures;
+import baton.compiler.application.KotlinSignatures.Parameter;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CallTarget;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.runs.Mentions;
 import baton.compiler.runs.WaitingCode;
@@ -116,6 +121,7 @@ final class SignatureCheck {
           && now.is(ACC_STATIC) == was.is(ACC_STATIC)
           && !(isWrite && now.is(ACC_FINAL))
           && Objects.equals(was.node().signature, now.node().signature)
+          && keepsKotlinType(was.owner(), now.owner(), access.name, access.desc)
           && canAccess(user, now.owner(), now.node().access))) {
         broken.add("the field %s is gone, or is declared otherwise".formatted(was));
       }
@@ -146,11 +152,55 @@ final class SignatureCheck {
         && !isAbstract
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
         && Objects.equals(was.node().signature, now.node().signature)
-        && keepsPlaces(namesOfParameters(was), namesOfParameters(now))
+        && keepsPlaces(placesIn(was), placesIn(now))
+        && keepsKotlinType(was.owner(), now.owner(), call.name(), call.descriptor())
+        && keepsDefaults(was, now)
         && canAccess(user, now.owner(), now.node().access);
   }
 
-  private static List<String> namesOfParameters(Method method) {
+  /** A value class is passed as its bare value, so only the metadata shows it, or a null. */
+  private static boolean keepsKotlinType(
+      ClassNode was, ClassNode now, String name, String descriptor) {
+    return !(KotlinSignatures.resultOf(was, name, descriptor).orElse(null)
+                instanceof Parameter before
+            && KotlinSignatures.resultOf(now, name, descriptor).orElse(null)
+                instanceof Parameter after)
+        || ((before.className().equals(after.className())
+                || descriptor.endsWith(after.className() + ";"))
+            && (before.isNullable() || !after.isNullable()));
+  }
+
+  /**
+   * Kotlin fills in defaults in a synthetic twin, which tests a bit for each and calls the method.
+   */
+  private boolean keepsDefaults(Method was, Method now) {
+    String name = was.node().name.replace("$default", "");
+    if (!was.is(ACC_SYNTHETIC) || !(was.isConstructor() || !name.equals(was.node().name))) {
+      return true;
+    }
+    Instructions.calls(was.node()).stream()
+        .filter(call -> call.name.equals(name) && call.owner.equals(was.owner().name))
+        .forEach(call -> checkCall(CallTarget.of(call), now.owner()));
+    return bitsTestedBy(now).containsAll(bitsTestedBy(was));
+  }
+
+  private static List<Object> bitsTestedBy(Method method) {
+    return Stream.of(method.node().instructions.toArray())
+        .filter(instruction -> instruction.getOpcode() == IAND)
+        .flatMap(and -> Instructions.literalOf(and.getPrevious()).stream())
+        .toList();
+  }
+
+  /**
+   * The names that a caller knows only by their places: parameters, or what Kotlin destructures.
+   */
+  private static List<String> placesIn(Method method) {
+    if (method.node().name.matches("component[0-9]+.*")) {
+      return method.owner().fields.stream()
+          .filter(field -> (field.access & ACC_STATIC) == 0)
+          .map(field -> field.name)
+          .toList();
+    }
     return method.node().parameters != null
         ? method.node().parameters.stream().map(each -> String.valueOf(each.name)).toList()
         : method.parameters().stream().map(each -> each.name).toList();

@@ -106,6 +106,45 @@ class KotlinEditsTest {
                 dynamicTest(cells.get(i).name(), () -> check(cells.get(i), "cell" + i, old, next)));
   }
 
+  /** The JVM would link each of these, and the run would go on with another value. */
+  @Test
+  void keptCodeNeedsWhatOnlyKotlinDeclares(@TempDir Path folder) throws IOException {
+    List<Cell> cells =
+        Map.of(
+                "fun delay() = 5L«¦.milliseconds»", "delay()",
+                "fun label(): String«¦?» = note()", "label()",
+                "fun sum(a: Int« = 5¦», b: Int = 1) = a + b", "sum()",
+                "class Sum(«val net: Int = 0, val tax: Int = 0¦val tax: Int = 0, val net: Int = 0»)",
+                    "Sum(3).net",
+                "data class Two(«val net: Int, val tax: Int¦val tax: Int, val net: Int»); fun two() = Two(net = 1, tax = 2)",
+                    "two().component1()")
+            .entrySet()
+            .stream()
+            .map(
+                each ->
+                    new Cell(
+                        each.getKey(),
+                        "",
+                        RUN.replace(
+                                "STATEMENTS",
+                                "await(\"go\") { isSignalled }; «" + each.getValue() + "¦0»")
+                            + each.getKey()))
+            .toList();
+    KotlinBuild old = build(cells, "$1", folder.resolve("old"));
+    KotlinBuild next = build(cells, "$2", folder.resolve("next"));
+
+    for (int i = 0; i < cells.size(); i++) {
+      Deploys deploys = new Deploys(old.jarOf("cell" + i));
+      deploys.write("open", "[]");
+      byte[] jar = next.jarOf("cell" + i);
+      assertThat(deploys.deploy(() -> jar))
+          .as(cells.get(i).name())
+          .singleElement()
+          .asString()
+          .contains("has another signature");
+    }
+  }
+
   private static void check(Cell cell, String name, KotlinBuild old, KotlinBuild next)
       throws Exception {
     Deploys deploys = new Deploys(old.jarOf(name));

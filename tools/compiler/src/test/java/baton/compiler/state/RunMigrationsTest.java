@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrations that move waiting runs from kept code to the present code. */
@@ -44,7 +45,6 @@ class RunMigrationsTest {
     assertThat(deploys.lastReview().changes())
         .anyMatch(each -> each.startsWith("Moves the runs at Job.go"));
     deploys.write("begin", "[\"b\"]");
-    deploys.wake("Job", "a");
 
     assertThat(deploy(WITH_A_FIELD.replace("new", "newer"), ADOPT)).isEmpty();
 
@@ -136,18 +136,67 @@ class RunMigrationsTest {
   }
 
   @Test
-  void aMigrationStaysUntilItsRunsAreStoredAgain() {
+  void aRunHasMovedBeforeAnythingReadsItAndStaysSoWithoutItsMigration() {
     waitIn(FIRST, "");
-    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+    String peek =
+        SOURCE.replace(
+            "public class Main {",
+            "public class Main { @Workflow(readOnly = true) public static long total(Job job) { return job.total; }");
+    assertThat(deploys.deploy(peek.formatted(WITH_A_FIELD, ADOPT))).isEmpty();
+    assertThat(deploys.read("total", "[\"a\"]")).isEqualTo("50");
 
-    assertThat(deploy(WITH_A_FIELD, "long total;"))
-        .singleElement()
-        .asString()
-        .contains("Keep that migration");
-    deploys.wake("Job", "a");
     assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
 
     assertThat(signalAndLook("a")).isEqualTo("null new50");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          total = 1 / (cents - 50);                      ~ ArithmeticException
+          total = Request.time().toEpochMilli();         ~ cannot use Request
+          ask(new Quote());                              ~ cannot use an effect
+          total = Entity.get(Job.class, "b").signals;    ~ cannot use another entity
+          """)
+  void aMigrationThatFailsOnAStoredRunIsRefused(String body, String reason) {
+    waitIn(FIRST, "");
+
+    assertThat(
+            deploy(
+                WITH_A_FIELD, "long total;" + MIGRATION + "void adopt(long cents) {" + body + "}"))
+        .singleElement()
+        .asString()
+        .contains("Job/a cannot be migrated", reason);
+
+    assertThat(signalAndLook("a")).isEqualTo("null old50");
+  }
+
+  @Test
+  void theFieldsOfARunAndOfItsVariablesAreMigratedFirst() {
+    waitIn(
+        "Line line = new Line(2);" + GO + "return \"\" + line + fee;",
+        "long fee = 3; record Line(int n) {}");
+    String members =
+        "String fee; long total; record Line(int n, int price) { @Migration(2) Line(int n) { this(n, 10); } }"
+            + "@Migration(2) private Job(String key, long fee) { super(key); this.fee = \"f\" + fee; }"
+            + MIGRATION
+            + "void adopt(Line line) { total = line.n() * line.price() + fee.length(); }";
+
+    assertThat(deploy(WITH_A_FIELD, members)).isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new22");
+  }
+
+  @Test
+  void aMethodOfAnotherClassIsNoMigration() {
+    waitIn(FIRST, "");
+
+    assertThat(deploy(FIRST, "static class Other { @Migration(2) void adopt() {} }"))
+        .singleElement()
+        .asString()
+        .contains("B022", "Other.adopt");
   }
 
   @Test

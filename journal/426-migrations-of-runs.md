@@ -1,0 +1,25 @@
+# 426. Migrations of waiting runs
+
+```sh
+mvn -pl tools/compiler -am test -Dtest=RunMigrationsTest -Dsurefire.failIfNoSpecifiedTests=false
+benchmarks/faults/run.py runs
+```
+
+## The problem
+
+With [kept code](425-kept-code.md), a bug in `run()` stays in every run that waits, and a run that loops never leaves its version.
+
+## Decisions
+
+| question | chosen | the other way |
+| --- | --- | --- |
+| Which runs move? | Those in code whose highest migration is lower. That number is part of the version. | "All in kept code" would apply a migration again after the next edit, to runs that began with it. |
+| Which variables are parameters? | All of them, or the deploy is refused. The printed migration throws until it is completed. | With any subset, a value is lost unseen, which was the first bug. |
+| How does the new wait get variables? | From a record that the method returns. | The first design let it have none. Then each variable must become a field, only to mend a line. |
+| When? | Before the run's next use. | At its next wake was simpler, but a getter or signal would see a field that the migration had yet to fill. |
+| A run that reaches the wait later? | It moves as it arrives, and the new condition is tested in the same transaction. | If the old condition were tested first, the code behind it would stay bound, and the bug with it. |
+| Two migrations for one wait? | The lowest moves it to the present code. | A chain needs every version between, whether or not a run waits there. |
+
+## What it cannot do
+
+A compiler folds a variable that the new code only sets to a constant, so a migration's value can miss a test of it. Finding those tests is the inference that was deleted, so the manual says it instead.
