@@ -13,7 +13,7 @@ With [kept code](425-kept-code.md), a bug in `run()` stays in every run that wai
 
 | question | chosen | the other way |
 | --- | --- | --- |
-| Which runs move? | Those in code whose highest migration is lower. That number is part of the version. | "All in kept code" would apply a migration again after the next edit, to runs that began with it. |
+| Which runs move? | Those in code that was first deployed before its number. The number is in each version, and the dictionary has their order. | "All in kept code" would apply it again after the next edit. "Code with a lower number", which was built first, applied it again once it was deleted and a rollback brought it back. |
 | Which variables are parameters? | All of them, or the deploy is refused. The printed migration throws until it is completed. | With any subset, a value is lost unseen, which was the first bug. |
 | How does the new wait get variables? | From a record that the method returns. | The first design let it have none. Then each variable must become a field, only to mend a line. |
 | When? | Before the run's next use. | At its next wake was simpler, but a getter or signal would see a field that the migration had yet to fill. |

@@ -103,6 +103,8 @@ public final class KeptRuns {
 
   private void link(byte[] presentJar, byte[] newJar, List<Class<?>> classes) {
     needed = classes;
+    SortedMap<String, Integer> names = new TreeMap<>();
+    classes.forEach(type -> names.put(type.getName(), newestMigrationBefore(type)));
     linked =
         classes.isEmpty()
             ? new RunLinker.Linked(newJar, List.of())
@@ -110,13 +112,25 @@ public final class KeptRuns {
                 .findFirst()
                 .orElseThrow(
                     () -> new IllegalStateException("Baton's compiler is not on the class path."))
-                .link(
-                    presentJar,
-                    newJar,
-                    new TreeSet<>(classes.stream().map(Class::getName).toList()));
+                .link(presentJar, newJar, names);
     if (!classes.isEmpty() && linked.jar() != null) {
       next = new JarLoader(linked.jar());
     }
+  }
+
+  /**
+   * A migration is only for code that was first deployed before it. Otherwise one that is deleted,
+   * and comes back with an earlier jar, would be applied to the runs that began after it.
+   */
+  private int newestMigrationBefore(Class<?> type) {
+    List<String> deployed = present.codecs().dictionary().classNames();
+    return deployed.subList(0, deployed.indexOf(type.getName()) + 1).stream()
+        .flatMap(name -> WaitName.ofClass(name).stream())
+        .filter(
+            wait -> StoredWaits.isWait(type) && wait.run().equals(StoredWaits.nameOf(type).run()))
+        .mapToInt(wait -> RunVersions.migrationIn(wait.version()))
+        .max()
+        .orElse(0);
   }
 
   private boolean isAbsent(Class<?> type) {

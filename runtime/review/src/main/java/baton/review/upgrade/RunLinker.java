@@ -1,7 +1,7 @@
 package baton.review.upgrade;
 
 import java.util.List;
-import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * Compiles the code that waiting runs keep into the next version's jar. The compiler provides it as
@@ -16,7 +16,8 @@ public interface RunLinker {
 
   /**
    * @param storedClasses the binary names of the present jar's classes whose code is to be kept:
-   *     those of waits, and of the lambdas and anonymous classes in the code that waits
+   *     those of waits, and of the lambdas and anonymous classes in the code that waits. With each
+   *     is the number of the last migration that is not for it.
    */
-  Linked link(byte[] presentJar, byte[] nextJar, Set<String> storedClasses);
+  Linked link(byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses);
 }

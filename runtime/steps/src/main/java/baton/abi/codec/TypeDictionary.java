@@ -211,6 +211,17 @@ public final class TypeDictionary {
     return sweepNumber().stream().anyMatch(number -> !storedKinds.get(number));
   }
 
+  /**
+   * The names of all the classes of every version, in the order in which they were first deployed.
+   */
+  public List<String> classNames() {
+    return entries.stream()
+        .map(Entry::description)
+        .filter(each -> each.sort() == Sort.CLASS)
+        .map(TypeDescription::name)
+        .toList();
+  }
+
   /** How many layouts are read as that class. */
   public long countLayoutsOf(String className) {
     return entries.stream().filter(entry -> entry.description.name().equals(className)).count();

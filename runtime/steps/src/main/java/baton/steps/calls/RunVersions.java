@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,12 +13,22 @@ public final class RunVersions {
   /** The version of all code from before 0.4.0, whose stored classes have no mark. */
   public static final String UNMARKED = "";
 
-  public static final int DIGITS = 12;
+  private static final int DIGITS = 12;
 
   private static final Pattern MARK =
-      Pattern.compile("\\$\\$v([0-9a-f]{%d}|)(?=\\$|$)".formatted(DIGITS));
+      Pattern.compile("\\$\\$v([0-9a-f]{%d}(?:m[0-9]+)?|)(?=\\$|$)".formatted(DIGITS));
 
   private RunVersions() {}
+
+  /** {@code migration} is the highest number among the migrations beside that code, or 0. */
+  public static String versionOf(long digest, int migration) {
+    return HexFormat.of().toHexDigits(digest).substring(0, DIGITS)
+        + (migration > 0 ? "m" + migration : "");
+  }
+
+  public static int migrationIn(String version) {
+    return version.length() > DIGITS ? Integer.parseInt(version.substring(DIGITS + 1)) : 0;
+  }
 
   public static String markOf(String version) {
     return "$$v" + version;

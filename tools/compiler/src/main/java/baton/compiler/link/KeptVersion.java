@@ -10,8 +10,8 @@ import baton.compiler.code.NamedLambda;
 import baton.compiler.code.Names;
 import baton.compiler.runs.KeptRun;
 import baton.compiler.runs.Mentions;
-import baton.compiler.runs.RunMigration;
 import baton.compiler.runs.WaitingCode;
+import baton.review.upgrade.RunLinker;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
 import java.util.ArrayList;
@@ -28,8 +28,14 @@ import org.objectweb.asm.tree.ClassNode;
  *
  * @param old the classes that it was compiled with, under the next version's names
  * @param storedClasses the internal names of its classes that may be stored
+ * @param migrations as {@link RunLinker#link} has them
  */
-record KeptVersion(String version, Application old, WaitingCode code, List<String> storedClasses) {
+record KeptVersion(
+    String version,
+    Application old,
+    WaitingCode code,
+    List<String> storedClasses,
+    Map<String, Integer> migrations) {
   /**
    * The versions that those stored classes belong to.
    *
@@ -38,6 +44,7 @@ record KeptVersion(String version, Application old, WaitingCode code, List<Strin
   static List<KeptVersion> of(
       String version,
       List<String> storedClasses,
+      Map<String, Integer> migrations,
       JarLoader present,
       ClassPath presentInput,
       Application next) {
@@ -54,7 +61,8 @@ record KeptVersion(String version, Application old, WaitingCode code, List<Strin
       if (WaitingCode.runOf(type, old.hierarchy()) instanceof Method run
           && run.owner() == type
           && WaitingCode.waits(run, old.hierarchy())) {
-        KeptVersion whole = new KeptVersion(version, old, WaitingCode.of(run, old), List.of());
+        KeptVersion whole =
+            new KeptVersion(version, old, WaitingCode.of(run, old), List.of(), migrations);
         versions.add(
             whole.storing(
                 storedClasses.stream()
@@ -92,7 +100,7 @@ record KeptVersion(String version, Application old, WaitingCode code, List<Strin
   }
 
   KeptVersion storing(List<String> classes) {
-    return new KeptVersion(version, old, code, classes);
+    return new KeptVersion(version, old, code, classes, migrations);
   }
 
   /** The class that declares it. */
@@ -101,7 +109,9 @@ record KeptVersion(String version, Application old, WaitingCode code, List<Strin
   }
 
   KeptRun mark() {
-    return new KeptRun(RunMigration.newestIn(code.run().owner()), storedClasses);
+    return new KeptRun(
+        storedClasses.stream().map(Names::binary).mapToInt(migrations::get).max().orElse(0),
+        storedClasses);
   }
 
   String nameOfCopy(Method method) {

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -49,7 +50,7 @@ public final class Linker implements RunLinker {
   }
 
   @Override
-  public Linked link(byte[] presentJar, byte[] nextJar, Set<String> storedClasses) {
+  public Linked link(byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses) {
     JarLoader present = new JarLoader(presentJar);
     ClassPath presentInput = inputOf(presentJar);
     // A jar carries only the classes of its dependencies that it uses, and kept code may use
@@ -57,12 +58,14 @@ public final class Linker implements RunLinker {
     ClassPath next = inputOf(nextJar).withDependenciesOf(presentInput);
     Application unlinked = new Application(next, Map.of());
     List<KeptVersion> versions = new ArrayList<>();
-    storedClasses.stream()
+    storedClasses.keySet().stream()
         .map(name -> name.replace('.', '/'))
         .collect(Collectors.groupingBy(RunVersions::of, TreeMap::new, Collectors.toList()))
         .forEach(
             (version, names) ->
-                versions.addAll(KeptVersion.of(version, names, present, presentInput, unlinked)));
+                versions.addAll(
+                    KeptVersion.of(
+                        version, names, storedClasses, present, presentInput, unlinked)));
     if (versions.isEmpty()) {
       return new Linked(nextJar, List.of());
     }

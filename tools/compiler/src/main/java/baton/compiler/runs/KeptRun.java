@@ -12,7 +12,7 @@ import org.objectweb.asm.tree.MethodNode;
  * Marks a method as an earlier version of {@code run()}, which a deploy has copied into the new
  * class files. It is compiled with them, but only as far as the stored state leads into it.
  *
- * @param newestMigration the highest number among the migrations that it was deployed with, or 0
+ * @param newestMigration the highest that the class had had when this was first deployed, or 0
  * @param storedClasses the internal names of its classes that may be stored: those of waits,
  *     lambdas and anonymous classes
  */

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +110,7 @@ public record WaitingCode(List<Method> methods, List<ClassNode> classes) {
       node.accept(withoutLines(out.visitMethod(0, node.name, node.desc, node.signature, null)));
     }
     Mentions used = new Mentions(allMethods(), application.hierarchy());
-    List<Object> facts = new ArrayList<>(List.of(RunMigration.newestIn(run().owner())));
+    List<Object> facts = new ArrayList<>();
     used.fields().forEach(field -> facts.add(field.node().signature));
     used.methods().stream()
         .filter(method -> application.contains(method.owner().name))
@@ -122,7 +121,7 @@ public record WaitingCode(List<Method> methods, List<ClassNode> classes) {
         .forEach(effect -> facts.add(optIns.answerSignature(effect)));
     out.visitSource(null, facts.toString());
     long digest = UUID.nameUUIDFromBytes(writer.toByteArray()).getMostSignificantBits();
-    return HexFormat.of().toHexDigits(digest).substring(0, RunVersions.DIGITS);
+    return RunVersions.versionOf(digest, RunMigration.newestIn(run().owner()));
   }
 
   /** As a {@link SimpleRemapper} looks it up. */

@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,23 @@ class RunMigrationsTest {
 
     assertThat(List.of(signalAndLook("a"), signalAndLook("b")))
         .containsExactly("null new50", "null new1");
+  }
+
+  @Test
+  void aMigrationThatComesBackIsOnlyForTheCodeFromBeforeIt() {
+    String first = GO + "return \"old\";";
+    String refund = "long total;" + MIGRATION + "void adopt() { total += 10; }";
+    waitIn(first, "");
+    assertThat(deploy(WITH_A_FIELD, refund)).isEmpty();
+    assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
+    deploys.write("begin", "[\"b\"]");
+    assertThat(deploy(first, "long total;")).isEmpty();
+    deploys.write("begin", "[\"c\"]");
+
+    assertThat(deploy(WITH_A_FIELD, refund)).isEmpty();
+
+    assertThat(Stream.of("a", "b", "c").map(this::signalAndLook))
+        .containsExactly("null new10", "null new1", "null new10");
   }
 
   @Test
