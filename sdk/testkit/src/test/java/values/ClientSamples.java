@@ -209,6 +209,16 @@ public final class ClientSamples {
     public long cents = 5;
   }
 
+  public static final class Guarded {
+    private final transient Object lock = new Object();
+    public long cents;
+  }
+
+  @Workflow
+  public static boolean hasLock(Guarded given) {
+    return given.lock != null;
+  }
+
   @Workflow
   public static Receipt receipt() {
     return new Receipt();

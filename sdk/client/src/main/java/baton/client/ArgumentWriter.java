@@ -206,7 +206,10 @@ final class ArgumentWriter {
       if (!ValueWalker.isInJson(field.getKey(), field.getValue())) {
         needsDescription = true;
       } else {
-        object.set(field.getKey(), field(held, field.getValue(), type));
+        JsonNode json = field(held, field.getValue(), type);
+        if (!json.isNull() || walker.partOf(held).kind() != PartKind.OMITTED) {
+          object.set(field.getKey(), json); // A lock is left to the constructor.
+        }
       }
     }
     return object;

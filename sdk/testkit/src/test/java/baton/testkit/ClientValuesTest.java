@@ -386,6 +386,11 @@ class ClientValuesTest {
   }
 
   @Test
+  void anArgumentKeepsTheLockThatItsConstructorMakes() {
+    assertThat(client.call(Call.of(ClientSamples::hasLock, new ClientSamples.Guarded()))).isTrue();
+  }
+
+  @Test
   void aResultMayHaveALockOrAFormatter() {
     assertThat(client.call(Call.of(ClientSamples::receipt)).cents).isEqualTo(5);
   }

@@ -91,6 +91,23 @@ class RetriesTest extends ServerFixture {
     assertThat(identities).containsOnlyKeys("old ");
   }
 
+  @Test
+  void aDescriptionIsNoPartOfACallsIdentityEvenIfItIsRefused() throws IOException {
+    assertThat(described("a", "list;linked_list;array 1 0")).isEqualTo("committed");
+    assertThat(alone("a", "[[],[]]")).isEqualTo("committed");
+    assertThat(described("a", "nonsense")).isEqualTo("committed");
+    assertThat(described("b", "nonsense")).isEqualTo("rejected");
+    assertThat(identities).containsOnlyKeys("a");
+  }
+
+  private String described(String id, String description) throws IOException {
+    String batch =
+        "[{'id':'%s','class':'Echo','method':'pay','args':[[],[]],'exact':'described','description':'%s'}]"
+            .formatted(id, description)
+            .replace('\'', '"');
+    return connect().ask(RawClient.post("/v1/batch", batch)).json().at("/0/status").asText();
+  }
+
   private String alone(String id, String arguments) throws IOException {
     String request =
         RawClient.post("/v1/call/Echo/pay", arguments.replace('\'', '"'), "Idempotency-Key: " + id);
