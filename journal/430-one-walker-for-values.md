@@ -35,7 +35,7 @@ The property test compares the descriptions of three placements.
 
 - That a cache can be dropped. A transient field with a lazy getter and a setter has a cache's shape. The compiler now marks it, and it is compared or refused.
 - That a constructor's defensive copy is a difference. A value record that copies its list comes twice, since a worker cannot tell that it is one record, while its list comes once. Later uses of a part therefore get the copy, but never from a private field of an argument: that copy is a check too.
-- That this would be shorter. The estimate was 500 lines for the walker, against 672 deleted. It took about 1,500, and the worker's old details and `ExactObjects` must stay while jars and clients of 0.3 do.
+- That this would be shorter. The estimate was 500 lines for the walker, against 672 deleted. It took 1,750, the product grew by 1,800 lines in all, and the worker's old details and `ExactObjects` must stay while jars and clients of 0.3 do.
 
 ## What it costs users
 
