@@ -38,3 +38,14 @@ tests:
           - {labels: '{alertname="BatonDiskStalled"}', value: 1}
           - {labels: '{alertname="BatonStandbysBehind"}', value: 1}
           - {labels: '{alertname="BatonCodeOutdated"}', value: 1}
+  - name: A certificate is not renewed in time.
+    interval: 1m
+    input_series:
+      - {series: 'baton_certificate_renewal_seconds{job="baton", instance="w0", file="peer.pem"}', values: 90-60x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BatonCertificateNotRenewed}
+      - eval_time: 3m
+        alertname: BatonCertificateNotRenewed
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: baton, instance: w0, file: peer.pem}
+            exp_annotations: {summary: "w0 uses peer.pem, which expires soon. Renew it, and look at the log nodes' too."}

@@ -7,7 +7,7 @@ mvn -pl runtime/server -am test -Dtest=WatchedCredentialsTest
 
 Certificates were read at the start. A renewed one expired in use with no warning, open connections hid that, and the next death of a log node stopped the cluster. A key of another certificate was accepted, and then every handshake failed.
 
-One thread now polls each set of files, and every TLS context follows what it has accepted. Files count once two polls agree, the key signs for the certificate, and the dates hold. So half of a renewal changes nothing.
+One thread now polls each set of files, and every TLS context follows what it has accepted. Files count once two polls agree, the key signs for the certificate, its authority is among the trusted, and the dates hold. So half of a renewal changes nothing.
 
 | for Kafka | |
 | --- | --- |

@@ -170,6 +170,16 @@ def test_a_node_needs_a_certificate_where_the_system_names_no_owner(control):
         promise(("--peer-cert" in node.communicate()[0]) != control, f"a {words[0]} starts, and lets every user in")
 
 
+@not_in_ci(NEEDS_KAFKA)
+def test_cluster_up_makes_a_certificate_where_the_system_names_no_owner(control):
+    if not control:
+        hide_socket_owners()
+    said = baton("cluster", "up", app(VERSION % 1), "--dir", "cluster", "--workers", 2, "--worker-memory", 512, "--timeout", 240)
+    promise(("--peer-cert" in said) != control, said)
+    baton("deploy", app(VERSION % 2), "--dir", "cluster")
+    promise(Client("http://127.0.0.1:8081").call("Shop/version") == 2, "the deploy did not reach the second worker")
+
+
 def certify(authority, name):
     signed = f"-CA {authority}.pem -CAkey {authority}.key -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
     for subject, more in (authority, ""), (name, signed):

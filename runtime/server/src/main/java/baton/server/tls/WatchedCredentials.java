@@ -55,6 +55,7 @@ public final class WatchedCredentials {
     if (watched == null) {
       watched = new WatchedCredentials(read);
       ALL.put(files, watched);
+      read.warningOfSigner().ifPresent(LOG::warn);
       watched.warnOfDates(Instant.now());
       Thread.ofPlatform().name("certificates").daemon().start(watched::watch);
     }
@@ -148,6 +149,11 @@ public final class WatchedCredentials {
   private Look look(Instant now) {
     try {
       Credentials read = inForce.files().read();
+      if (read.equals(inForce)) {
+        return new Look(read, null);
+      } else if (read.warningOfSigner().isPresent() && inForce.warningOfSigner().isEmpty()) {
+        return new Look(null, read.warningOfSigner().get());
+      }
       List<Validity> known = inForce.validities();
       for (Validity validity : read.validities()) {
         if (!validity.includes(now) && !known.contains(validity)) {

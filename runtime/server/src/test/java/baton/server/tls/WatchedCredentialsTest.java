@@ -8,9 +8,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,6 +81,25 @@ class WatchedCredentialsTest {
     assertThat(used.get()).as("before the new one is valid").isSameAs(before);
     settle(watched, now);
     assertThat(used.get()).isEqualTo(PemFiles.certificates(second.certificate()).getFirst());
+  }
+
+  @Test
+  void aRenewalWaitsForItsAuthority() throws Exception {
+    Path authorities = Files.copy(first.certificate(), folder.resolve("ca"));
+    var files =
+        new TlsFiles(folder.resolve("cert"), folder.resolve("key"), Optional.of(authorities));
+    Files.copy(first.certificate(), files.certificates());
+    Files.copy(first.key(), files.key());
+    WatchedCredentials watched = new WatchedCredentials(files.read());
+    Supplier<List<X509Certificate>> used = watched.follow(Credentials::chain);
+
+    Files.copy(second.certificate(), files.certificates(), REPLACE_EXISTING);
+    Files.copy(second.key(), files.key(), REPLACE_EXISTING);
+    settle(watched, Instant.now());
+    assertThat(used.get()).isEqualTo(PemFiles.certificates(first.certificate()));
+    Files.write(authorities, Files.readAllBytes(second.certificate()), StandardOpenOption.APPEND);
+    settle(watched, Instant.now());
+    assertThat(used.get()).isEqualTo(PemFiles.certificates(second.certificate()));
   }
 
   @Test
