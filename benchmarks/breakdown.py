@@ -108,7 +108,7 @@ def summarise(text, result, samples):
     )
     for run, found, (first, last) in zip(result["runs"], results, samples):
         print("{}: sold {} retried {} p50 {} p99 {} CPU {} (log {}) driver {} {} GB".format(*found))
-        print(batch_line(run, result["settings"]["seconds"]))
+        print(batch_line(run, len(run["tally"]["seconds"])))
         print(threads_line(first, last, int(found[1])))
 
 

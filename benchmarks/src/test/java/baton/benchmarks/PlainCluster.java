@@ -48,6 +48,9 @@ public final class PlainCluster implements AutoCloseable {
     REPEATS_ONE
   }
 
+  /** A request's first run. */
+  public record Ran(String id, String method, long nanos) {}
+
   private static final int FLAWED_REQUEST = 500;
   private static final Map<String, PlainApplication> EXAMPLES = new ConcurrentHashMap<>();
 
@@ -55,6 +58,7 @@ public final class PlainCluster implements AutoCloseable {
   private final Flaw flaw;
   private final Map<String, String> replies = new HashMap<>();
   private final List<HttpServer> servers = new ArrayList<>();
+  private final List<Ran> ran = new ArrayList<>();
   private int loadRequests;
   private Reply previous;
 
@@ -82,6 +86,10 @@ public final class PlainCluster implements AutoCloseable {
     return servers.stream()
         .map(server -> "http://127.0.0.1:" + server.getAddress().getPort())
         .collect(Collectors.joining(","));
+  }
+
+  public synchronized List<Ran> ran() {
+    return List.copyOf(ran);
   }
 
   private void serve(Worker worker, HttpExchange exchange) throws IOException {
@@ -131,6 +139,7 @@ public final class PlainCluster implements AutoCloseable {
 
   private synchronized String run(String id, Call call) {
     if (!replies.containsKey(id)) {
+      ran.add(new Ran(id, call.method(), System.nanoTime()));
       Reply reply = runWithFlaw(id, call);
       String form = "{\"id\":\"%s\",\"status\":\"%s\",\"position\":%d,\"time\":0,\"%s\":%s}";
       replies.put(

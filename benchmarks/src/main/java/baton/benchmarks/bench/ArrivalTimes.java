@@ -11,8 +11,12 @@ final class ArrivalTimes {
   /** What has not even been sent this long after the end never is, and waits for ever. */
   private static final long GRACE_NANOS = 3 * SECOND_NANOS;
 
+  /** A flood must end on time, however many of its buyers are left. */
+  private static final long FLOOD_GRACE_NANOS = SECOND_NANOS / 20;
+
   private final SplittableRandom random = new SplittableRandom();
   private final double meanGapNanos;
+  private final long graceNanos;
   private final long zeroNanos;
 
   // These count from then.
@@ -21,10 +25,20 @@ final class ArrivalTimes {
 
   /** The measured seconds begin at {@code zeroNanos}. */
   ArrivalTimes(Stage stage, double rate, long zeroNanos) {
+    this(-stage.leadInSeconds(), stage.seconds(), GRACE_NANOS, rate, zeroNanos);
+  }
+
+  private ArrivalTimes(int fromSecond, int toSecond, long graceNanos, double rate, long zeroNanos) {
+    this.graceNanos = graceNanos;
     this.zeroNanos = zeroNanos;
     meanGapNanos = SECOND_NANOS / rate;
-    endNanos = stage.seconds() * SECOND_NANOS;
-    dueNanos = nextGapNanos() - stage.leadInSeconds() * SECOND_NANOS;
+    endNanos = toSecond * SECOND_NANOS;
+    dueNanos = fromSecond * SECOND_NANOS + nextGapNanos();
+  }
+
+  static ArrivalTimes ofFlood(BenchFault flood, double rate, long zeroNanos) {
+    int end = flood.second() + BenchFault.FLOOD_SECONDS;
+    return new ArrivalTimes(flood.second(), end, FLOOD_GRACE_NANOS, rate, zeroNanos);
   }
 
   long sinceZero(long nowNanos) {
@@ -36,7 +50,7 @@ final class ArrivalTimes {
   }
 
   boolean isExhausted(long nowNanos) {
-    return !hasMore() || sinceZero(nowNanos) > endNanos + GRACE_NANOS;
+    return !hasMore() || sinceZero(nowNanos) > endNanos + graceNanos;
   }
 
   boolean isDue(long nowNanos) {

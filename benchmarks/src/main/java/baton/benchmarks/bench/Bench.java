@@ -1,13 +1,14 @@
 package baton.benchmarks.bench;
 
 import baton.benchmarks.bench.LoadSchedule.Stage;
-import baton.benchmarks.cluster.BatonCommand;
+import baton.benchmarks.bench.OpenLoopLoad.Drivers;
 import baton.benchmarks.cluster.HttpGets;
 import baton.benchmarks.cluster.Metrics;
 import baton.benchmarks.cluster.TargetCluster;
 import baton.benchmarks.drive.Driver;
 import baton.benchmarks.report.BenchReport;
 import baton.benchmarks.report.BenchSettings;
+import baton.benchmarks.report.BenchSettings.Opening;
 import baton.benchmarks.report.Hardware;
 import baton.benchmarks.report.MeasuredRun;
 import baton.benchmarks.report.RunSamples;
@@ -21,7 +22,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -35,17 +35,22 @@ final class Bench {
   private final LoadSchedule schedule;
   private final BenchSettings settings;
   private final TargetCluster cluster;
+  private final Redeployment redeployment;
   private final List<URI> urls;
   private final ProgressListener progress;
   private final Auditor auditor;
   private final List<Stage> sent = new ArrayList<>();
   private final List<String> faultyAnswers = new ArrayList<>();
-  private Driver viewDriver;
 
-  Bench(LoadSchedule schedule, TargetCluster cluster, ProgressListener progress)
+  Bench(
+      LoadSchedule schedule,
+      TargetCluster cluster,
+      Redeployment redeployment,
+      ProgressListener progress)
       throws IOException {
     this.schedule = schedule;
     this.cluster = cluster;
+    this.redeployment = redeployment;
     this.progress = progress;
     settings = schedule.settings();
     urls = cluster.urls();
@@ -58,22 +63,20 @@ final class Bench {
 
   BenchReport run() throws IOException, InterruptedException {
     HttpGets.awaitReady(urls, START_TIMEOUT);
-    try (Driver driver = newDriver();
-        Driver forViews = newDriver()) {
-      viewDriver = forViews;
-      SetupCalls setupCalls = new SetupCalls(driver, urls, schedule, progress);
+    long readyNanos = System.nanoTime();
+    // An opening has drivers of its own, so that it finds no connection open.
+    try (Drivers early = newDrivers();
+        Drivers forOpening = newDrivers()) {
+      SetupCalls setupCalls = new SetupCalls(early.requests(), urls, schedule, progress);
       double loadSeconds = load(setupCalls);
-      warmUp(driver);
-      List<MeasuredRun> runs = new ArrayList<>();
-      for (Stage stage : schedule.runs()) {
-        if (faultyAnswers.isEmpty()) {
-          schedule.warmUpsBefore(runs.size()).forEach(each -> finish(start(driver, each)));
-        }
-        setupCalls.meetOtherShares("run" + runs.size());
-        if (faultyAnswers.isEmpty()) {
-          runs.add(measure(driver, stage, settings.faultOfRun(runs.size()).map(BenchFault::parse)));
-        }
+      warmUp(early);
+      Drivers drivers = early;
+      Double openedAfterSeconds = null;
+      if (settings.opening() != null && faultyAnswers.isEmpty()) {
+        openedAfterSeconds = awaitOpening(setupCalls, readyNanos);
+        drivers = forOpening;
       }
+      List<MeasuredRun> runs = measureAll(drivers, setupCalls);
       setupCalls.meetOtherShares("audit");
       AuditSums books = faultyAnswers.isEmpty() ? audit(setupCalls) : new AuditSums();
       return new BenchReport(
@@ -82,10 +85,15 @@ final class Bench {
           urls.size(),
           Hardware.here(),
           loadSeconds,
+          openedAfterSeconds,
           runs,
           books.entries(),
           faultyAnswers);
     }
+  }
+
+  private Drivers newDrivers() {
+    return new Drivers(newDriver(), newDriver(), newDriver());
   }
 
   private Driver newDriver() {
@@ -103,10 +111,10 @@ final class Bench {
     return seconds;
   }
 
-  private void warmUp(Driver driver) {
+  private void warmUp(Drivers drivers) {
     for (Stage stage : schedule.warmUps()) {
       Metrics before = Metrics.scrape(urls);
-      RunSamples samples = finish(start(driver, stage));
+      RunSamples samples = finish(start(drivers, stage));
       double compiling =
           Metrics.scrape(urls).since(before).max("jvm_compilation_seconds_total") / stage.seconds();
       progress.note(
@@ -121,44 +129,95 @@ final class Bench {
     }
   }
 
-  private MeasuredRun measure(Driver driver, Stage stage, Optional<BenchFault> fault)
+  /** Returns how long ago the cluster was started or deployed to. Loading counts as idle time. */
+  private double awaitOpening(SetupCalls setupCalls, long readyNanos)
       throws IOException, InterruptedException {
-    BenchFaultInjector injector =
-        new BenchFaultInjector(
-            cluster, BatonCommand.example(schedule.workload().application()), progress);
-    if (fault.isPresent()) {
-      injector.prepare(fault.get());
-    }
-    OpenLoopLoad traffic = start(driver, stage);
-    long startMillis =
-        System.currentTimeMillis() + (traffic.zeroNanos() - System.nanoTime()) / 1_000_000;
-    sleepUntil(traffic, 0);
-    UsageMeter meter = new UsageMeter(cluster, schedule.share().index() == 0);
-    Double faultSecond = null;
-    try {
-      for (int second = 0; second < stage.seconds(); second++) {
-        if (fault.isPresent() && fault.get().second() == second) {
-          String hottestKey = schedule.workload().hottestKey(traffic.currentIndex());
-          long struckNanos = injector.strike(fault.get(), hottestKey);
-          faultSecond = (struckNanos - traffic.zeroNanos()) / 1e9;
-        }
-        sleepUntil(traffic, second + 1);
-        meter.sample();
-        progress.second(second, stage.rate(), traffic.second(second));
+    Opening opening = settings.opening();
+    long sinceNanos = readyNanos;
+    if (opening.after() == Opening.After.DEPLOY) {
+      setupCalls.meetOtherShares("deploy");
+      if (schedule.share().index() == 0) {
+        redeployment.deployTo(urls.getFirst());
+        progress.note("Deployed.");
       }
-      Usage usage = meter.stop();
-      MeasuredRun run =
-          new MeasuredRun(stage.rate(), startMillis, faultSecond, finish(traffic), usage);
-      injector.mend();
-      return run;
+      setupCalls.meetOtherShares("deployed");
+      sinceNanos = System.nanoTime();
+    }
+    long stepNanos = sinceNanos + TimeUnit.SECONDS.toNanos(opening.idleSeconds());
+    progress.note(
+        "The sale opens in %.0f s.".formatted(Math.max(0, stepNanos - System.nanoTime()) / 1e9));
+    setupCalls.idleUntil(stepNanos);
+    setupCalls.meetOtherShares("opening");
+    return (System.nanoTime() - sinceNanos) / 1e9;
+  }
+
+  private List<MeasuredRun> measureAll(Drivers drivers, SetupCalls setupCalls)
+      throws IOException, InterruptedException {
+    List<MeasuredRun> runs = new ArrayList<>();
+    for (int number = 0; number < schedule.runs().size(); number++) {
+      if (faultyAnswers.isEmpty()) {
+        schedule.warmUpsBefore(number).forEach(each -> finish(start(drivers, each)));
+      }
+      setupCalls.meetOtherShares("run" + number);
+      if (faultyAnswers.isEmpty()) {
+        runs.add(measure(drivers, schedule.runs().get(number), settings.seed() + number));
+      }
+    }
+    return runs;
+  }
+
+  private MeasuredRun measure(Drivers drivers, Stage stage, long faultSeed)
+      throws IOException, InterruptedException {
+    if (stage.fault().isEmpty()) {
+      return watch(drivers, stage, null);
+    }
+    BenchFaultInjector injector =
+        new BenchFaultInjector(stage.fault().get(), cluster, redeployment, faultSeed, progress);
+    injector.prepare();
+    MeasuredRun run;
+    try {
+      run = watch(drivers, stage, injector);
     } finally {
       injector.thaw();
     }
+    injector.mend();
+    return run;
   }
 
-  private OpenLoopLoad start(Driver driver, Stage stage) {
+  /** The injector is null if the stage has no fault. */
+  private MeasuredRun watch(Drivers drivers, Stage stage, BenchFaultInjector injector)
+      throws IOException, InterruptedException {
+    // A worker's first page of metrics is slow to make, and must not fall into a step.
+    boolean isStep = stage.leadInSeconds() == 0;
+    UsageMeter meter = isStep ? newMeter() : null;
+    OpenLoopLoad traffic = start(drivers, stage);
+    sleepUntil(traffic, 0);
+    meter = isStep ? meter : newMeter();
+    for (int second = 0; second < stage.seconds(); second++) {
+      if (injector != null && injector.isDueAt(second)) {
+        injector.strike(schedule.workload().hottestKey(traffic.currentIndex()));
+      }
+      sleepUntil(traffic, second + 1);
+      meter.sample();
+      progress.second(second, stage.rate(), traffic.second(second));
+    }
+    Usage usage = meter.stop();
+    RunSamples samples = finish(traffic);
+    return new MeasuredRun(
+        stage.rate(),
+        traffic.zeroEpochMillis(),
+        injector == null ? null : injector.span(traffic.zeroNanos(), stage.seconds()),
+        samples,
+        usage);
+  }
+
+  private UsageMeter newMeter() throws IOException {
+    return new UsageMeter(cluster, schedule.share().index() == 0);
+  }
+
+  private OpenLoopLoad start(Drivers drivers, Stage stage) {
     sent.add(stage);
-    return new OpenLoopLoad(driver, viewDriver, schedule, stage, auditor);
+    return new OpenLoopLoad(drivers, schedule, stage, auditor);
   }
 
   private RunSamples finish(OpenLoopLoad traffic) {

@@ -1,12 +1,13 @@
 package baton.benchmarks.bench;
 
-import baton.benchmarks.cluster.BatonCommand;
 import baton.benchmarks.cluster.ClusterOptions;
 import baton.benchmarks.cluster.TargetCluster;
 import baton.benchmarks.drive.SendOptions;
 import baton.benchmarks.report.BenchReport;
 import baton.benchmarks.report.BenchSettings;
+import baton.benchmarks.report.BenchSettings.Opening;
 import baton.benchmarks.report.Chart;
+import baton.benchmarks.report.SweepChart;
 import baton.benchmarks.report.TextReport;
 import baton.command.UsageException;
 import baton.workloads.DriverShare;
@@ -19,8 +20,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +35,9 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Loads an example application, drives it at fixed rates, and audits it.")
 public final class BenchCommand implements Callable<Integer> {
+  private static final int USUAL_RATE = 10_000;
+  private static final int USUAL_WARM_UP_SECONDS = 40;
+
   @Spec CommandSpec spec;
 
   @Option(
@@ -45,14 +50,40 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--rate",
       split = ",",
       paramLabel = "R",
-      description = "Requests a second, over all shares. Several are run in turn (default: 10000).")
-  List<Integer> rates = List.of(10_000);
+      description =
+          "Requests a second, over all shares. Several are run in turn (default: 10000, or 213000 for an opening).")
+  List<Integer> rates;
 
   @Option(
       names = "--seconds",
+      split = ",",
       paramLabel = "S",
-      description = "How long to measure each rate (default: 60).")
-  int seconds = 60;
+      description =
+          "How long to measure each rate. Of several, the last holds for all further rates (default: 60).")
+  List<Integer> seconds = List.of(60);
+
+  @Option(
+      names = "--opening",
+      arity = "0..1",
+      fallbackValue = "start",
+      paramLabel = "start|deploy",
+      description =
+          "Make the first run a step from quiet to its rate, two minutes after the cluster's start, or after a deploy.")
+  String opensAfter;
+
+  @Option(
+      names = "--idle",
+      paramLabel = "S",
+      description =
+          "The time from that start or deploy to the opening. The rules ask for the default (${DEFAULT-VALUE}).")
+  int idleSeconds = Opening.IDLE_SECONDS;
+
+  @Option(
+      names = "--driver-warmup",
+      paramLabel = "S",
+      description =
+          "Before an opening, how long the driver warms itself on a `baton dev` of its own (default: ${DEFAULT-VALUE}).")
+  int driverWarmUpSeconds = 6;
 
   @Option(
       names = "--scale",
@@ -63,8 +94,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "S",
-      description = "The longest warm-up. It ends sooner if the JIT settles (default: 40).")
-  int warmUpSeconds = 40;
+      description =
+          "The longest warm-up, at the first rate. It ends sooner if the JIT settles (default: 40, and none for an opening after a start).")
+  Integer warmUpSeconds;
 
   @Option(
       names = "--hot",
@@ -87,7 +119,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "WHAT:WHOM@S",
       description =
-          "In each run, kill (with its disk), freeze or have leave the hot, leader, worker or log node at second S, as in kill:hot@20. There are also join@S and deploy@S. Several, with commas, are used in turn. Give outside@S for a fault that you cause yourself.")
+          "In each run, kill (with its disk), freeze, add noise to or have leave the hot, leader, worker or log node at second S, as in kill:hot@20 or noise:log@20. There are also join@S, deploy@S, flood:RATE@S and none. Several, with commas, are used in turn. Give outside@S for a fault that you cause yourself.")
   String fault;
 
   @Option(
@@ -113,7 +145,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Where result.json and chart.svg go (default: run/bench).")
+      description = "Where result.json, chart.svg and a sweep's sweep.svg go (default: run/bench).")
   Path out = Path.of("run", "bench");
 
   @Option(
@@ -155,27 +187,54 @@ public final class BenchCommand implements Callable<Integer> {
     Files.createDirectories(out);
     report.write(out.resolve("result.json"));
     Files.writeString(out.resolve("chart.svg"), Chart.of(report));
-    console.println("Wrote result.json and chart.svg in " + out);
+    Optional<String> sweep = SweepChart.of(report);
+    if (sweep.isPresent()) {
+      Files.writeString(out.resolve("sweep.svg"), sweep.get());
+    } else {
+      Files.deleteIfExists(out.resolve("sweep.svg"));
+    }
+    console.println(
+        "Wrote result.json"
+            + (sweep.isPresent() ? ", sweep.svg" : "")
+            + " and chart.svg in "
+            + out);
     console.println(TextReport.of(report));
     return report.problems().isEmpty() ? 0 : 1;
   }
 
   private BenchReport run(PrintWriter console) throws IOException, InterruptedException {
     BenchSettings settings = settings();
+    checkFaults(settings);
     LoadSchedule schedule = new LoadSchedule(settings, share);
+    Path app = where.example(schedule.workload().application());
+    if (settings.opening() != null && driverWarmUpSeconds > 0) {
+      console.println("Warming the driver, on a process of its own.");
+      DriverWarmUp.run(settings, driverWarmUpSeconds);
+    }
     console.printf(
         "%s at scale %s, seed %d. Opening the cluster.%n", profile, scale, settings.seed());
-    try (TargetCluster cluster =
-        where.open(BatonCommand.example(schedule.workload().application()))) {
-      return new Bench(schedule, cluster, new ProgressListener.Lines(console)).run();
+    try (TargetCluster cluster = where.open(app)) {
+      return new Bench(
+              schedule,
+              cluster,
+              new Redeployment(where.home(), app),
+              new ProgressListener.Lines(console))
+          .run();
     }
   }
 
   private BenchSettings settings() {
+    Opening opening = opening();
+    boolean startsCold = opening != null && opening.after() == Opening.After.START;
+    int warmUp = warmUpSeconds != null ? warmUpSeconds : startsCold ? 0 : USUAL_WARM_UP_SECONDS;
+    List<Integer> offered =
+        rates != null ? rates : List.of(opening == null ? USUAL_RATE : Opening.RATE);
+    require(!startsCold || warmUp == 0, "An opening after a start has no --warmup.");
     require(batchSize >= 1 && batchSize <= SendOptions.LARGEST_BATCH, "--batch is from 1 to 100.");
-    require(rates.stream().allMatch(rate -> rate > 0), "Every --rate must be above 0.");
+    require(offered.stream().allMatch(rate -> rate > 0), "Every --rate must be above 0.");
     require(
-        seconds > 0 && warmUpSeconds >= 0, "--seconds must be above 0, and --warmup not below.");
+        seconds.stream().allMatch(each -> each > 0) && warmUp >= 0,
+        "--seconds must be above 0, and --warmup not below.");
     require(scale > 0 && scale <= 16, "--scale must be above 0, and at most 16.");
     require(hotPercent >= WorkloadSize.USUAL && hotPercent <= 100, "--hot is from 0 to 100.");
     require(
@@ -185,24 +244,54 @@ public final class BenchCommand implements Callable<Integer> {
         !datesIds || profile.name().startsWith("TRANSFERS"),
         "--dated-ids is only for the profiles of transfers, whose audits do not use IDs.");
     require(share.count() == 1 || seed != null, "Drivers that --share a run need a common --seed.");
-    require(
-        fault == null
-            || Stream.of(fault.split(","))
-                .allMatch(each -> BenchFault.parse(each).second() < seconds),
-        "The --fault must come before the run ends.");
     long chosenSeed = seed != null ? seed : new SecureRandom().nextLong(1L << 48);
     return new BenchSettings(
         profile,
         chosenSeed,
         scale,
         hotPercent,
-        rates,
+        offered,
         seconds,
-        warmUpSeconds,
+        warmUp,
         batchSize,
         fault,
+        opening,
         share.count(),
         new BenchSettings.Driver(threads, inFlight, bulk, loadWindow, datesIds, usesHttp2));
+  }
+
+  /** Null if none was asked for. */
+  private Opening opening() {
+    if (opensAfter == null) {
+      return null;
+    }
+    require(opensAfter.matches("start|deploy"), "An --opening follows a start or a deploy.");
+    require(
+        idleSeconds >= 0 && driverWarmUpSeconds >= 0,
+        "--idle and --driver-warmup must not be below 0.");
+    return new Opening(
+        Opening.After.valueOf(opensAfter.toUpperCase(Locale.ROOT)),
+        idleSeconds,
+        where.startsItsOwn());
+  }
+
+  private void checkFaults(BenchSettings settings) {
+    for (int number = 0; number < settings.rates().size(); number++) {
+      if (settings.faultOfRun(number).map(BenchFault::parse).orElse(null)
+          instanceof BenchFault each) {
+        int leftSeconds = settings.secondsOfRun(number) - each.second();
+        require(leftSeconds > 0, "The --fault must come before the run ends.");
+        if (each.isFlood()) {
+          require(
+              leftSeconds >= BenchFault.FLOOD_SECONDS,
+              "A flood lasts " + BenchFault.FLOOD_SECONDS + " s, which its run must have left.");
+          require(
+              each.floodRate() > settings.rates().get(number),
+              "A flood's rate must be above its run's.");
+          require(!datesIds, "A flood cannot have --dated-ids.");
+        }
+      }
+    }
   }
 
   private BenchReport merged() throws IOException {

@@ -67,10 +67,11 @@ public final class DemoCommand implements Callable<Integer> {
     BenchReport report;
     try (TargetCluster running =
         cluster
-            ? LocalCluster.up(app, WORKERS, null, firstPort, List.of())
-            : DevServer.start(app, null, firstPort, List.of())) {
+            ? LocalCluster.up(BatonCommand.home(), app, WORKERS, null, firstPort, List.of())
+            : DevServer.start(BatonCommand.home(), app, null, firstPort, List.of())) {
       story.serving(running.urls().getFirst());
-      report = new Bench(schedule, running, story).run();
+      report =
+          new Bench(schedule, running, new Redeployment(BatonCommand.home(), app), story).run();
     }
     story.end(report);
     return report.problems().isEmpty() ? 0 : 1;
@@ -86,10 +87,11 @@ public final class DemoCommand implements Callable<Integer> {
         SCALE,
         WorkloadSize.USUAL,
         List.of(chosenRate),
-        chosenSeconds,
+        List.of(chosenSeconds),
         WARM_UP_SECONDS,
         SendOptions.LARGEST_BATCH,
         cluster ? "kill:hot@" + chosenSeconds / 2 : null,
+        null,
         1,
         new BenchSettings.Driver(1, 100_000, WorkloadSize.USUAL_BULK, 1_000, false, false));
   }

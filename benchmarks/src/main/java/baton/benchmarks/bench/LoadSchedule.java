@@ -5,8 +5,8 @@ import baton.workloads.DriverShare;
 import baton.workloads.Workload;
 import baton.workloads.WorkloadSize;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
@@ -18,7 +18,13 @@ final class LoadSchedule {
    * Traffic at one rate. It begins {@code leadInSeconds} before its measured seconds, so that those
    * find the cluster already busy. Its requests have the indexes from {@code first} to {@code end}.
    */
-  record Stage(int rate, int leadInSeconds, int seconds, long first, long end) {
+  record Stage(
+      int rate, int leadInSeconds, int seconds, Optional<BenchFault> fault, long first, long end) {
+    /** What a flood adds to the rate, or 0. */
+    int addedRate() {
+      return LoadSchedule.addedRate(rate, fault);
+    }
+
     LongStream indexes() {
       return LongStream.range(first, end);
     }
@@ -40,22 +46,29 @@ final class LoadSchedule {
   LoadSchedule(BenchSettings settings, DriverShare share) {
     this.settings = settings;
     this.share = share;
-    // A cold JVM cannot take the full rate, and a sweep's highest may be beyond a warm one.
-    int rate = Collections.min(settings.rates());
+    // The first run's rate, since a sweep's lowest may warm nothing, and its highest may be beyond
+    // a warm JVM. A cold one cannot take even that at once.
+    int rate = settings.rates().getFirst();
     for (int left = settings.warmUpSeconds(); left > 0; left -= WARM_UP_STAGE_SECONDS) {
       int eased = warmUps.isEmpty() && left > WARM_UP_STAGE_SECONDS ? Math.ceilDiv(rate, 3) : rate;
-      warmUps.add(stage(eased, 0, Math.min(left, WARM_UP_STAGE_SECONDS)));
+      warmUps.add(warmUp(eased, Math.min(left, WARM_UP_STAGE_SECONDS)));
     }
     long warmUpRequests = nextIndex;
     for (int each : settings.rates()) {
-      boolean followsFault = settings.fault() != null && !runs.isEmpty();
+      int number = runs.size();
+      boolean followsFault = number > 0 && runs.getLast().fault().isPresent();
       rewarms.add(
           followsFault
               ? List.of(
-                  stage(Math.ceilDiv(each, 3), 0, WARM_UP_STAGE_SECONDS),
-                  stage(each, 0, WARM_UP_STAGE_SECONDS))
+                  warmUp(Math.ceilDiv(each, 3), WARM_UP_STAGE_SECONDS),
+                  warmUp(each, WARM_UP_STAGE_SECONDS))
               : List.of());
-      runs.add(stage(each, LEAD_IN_SECONDS, settings.seconds()));
+      runs.add(
+          stage(
+              each,
+              settings.opensWithRun(number) ? 0 : LEAD_IN_SECONDS,
+              settings.secondsOfRun(number),
+              settings.faultOfRun(number).map(BenchFault::parse)));
     }
     size =
         new WorkloadSize(
@@ -68,12 +81,21 @@ final class LoadSchedule {
     workload = settings.profile().workload(size);
   }
 
-  private Stage stage(int rate, int leadInSeconds, int seconds) {
-    double expectedEach = (double) rate * (leadInSeconds + seconds) / share.count();
+  private static int addedRate(int rate, Optional<BenchFault> fault) {
+    return fault.filter(BenchFault::isFlood).map(flood -> flood.floodRate() - rate).orElse(0);
+  }
+
+  private Stage warmUp(int rate, int seconds) {
+    return stage(rate, 0, seconds, Optional.empty());
+  }
+
+  private Stage stage(int rate, int leadInSeconds, int seconds, Optional<BenchFault> fault) {
+    double ofFlood = (double) addedRate(rate, fault) * BenchFault.FLOOD_SECONDS;
+    double expectedEach = ((double) rate * (leadInSeconds + seconds) + ofFlood) / share.count();
     long maxEach = (long) (expectedEach + SPARE_DEVIATIONS * (Math.sqrt(expectedEach) + 1));
     long first = nextIndex;
     nextIndex += maxEach * share.count();
-    return new Stage(rate, leadInSeconds, seconds, first, nextIndex);
+    return new Stage(rate, leadInSeconds, seconds, fault, first, nextIndex);
   }
 
   BenchSettings settings() {
@@ -96,7 +118,7 @@ final class LoadSchedule {
     return warmUps;
   }
 
-  /** A victim that came back cold would raise this run's usual p99, and flatter its recovery. */
+  /** What the last fault left behind would raise this run's usual p99, and flatter its recovery. */
   List<Stage> warmUpsBefore(int run) {
     return rewarms.get(run);
   }

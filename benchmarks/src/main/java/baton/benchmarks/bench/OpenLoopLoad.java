@@ -14,7 +14,6 @@ import baton.workloads.Workload;
 import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,7 +32,18 @@ import java.util.stream.Stream;
  * cluster does, and waits from then, even if the driver is unable to send it yet.
  */
 final class OpenLoopLoad {
+  /** Views and a flood have drivers of their own, so that no request shares a call with them. */
+  record Drivers(Driver requests, Driver views, Driver flood) implements AutoCloseable {
+    @Override
+    public void close() {
+      List.of(requests, views, flood).forEach(Driver::close);
+    }
+  }
+
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The first arrival comes this long after the call, so that setting up delays nobody. */
+  private static final long SET_UP_NANOS = SECOND_NANOS / 5;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int RATE_FOR_EACH_SENDER = 100_000;
@@ -41,63 +52,114 @@ final class OpenLoopLoad {
   private static final int LINGER_FROM_RATE = 10_000;
   private static final Duration LINGER = Duration.ofMillis(2);
 
+  private final Drivers drivers;
   private final Workload workload;
   private final DriverShare share;
   private final Stage stage;
   private final Auditor auditor;
   private final boolean datesIds;
+  private final SendOptions options;
   private final long zeroNanos;
+  private final long zeroEpochMillis;
   private final long endNanos;
   private final AtomicLong nextIndex;
   private final List<Arrivals> senders;
-  private final List<ViewLoad> viewSenders = new ArrayList<>();
-  private final CompletableFuture<Long> abandoned;
+  private final List<ViewLoad> viewSenders;
+  private final List<FloodLoad> floodSenders;
+  private final CompletableFuture<Long> ended;
   private final AtomicReference<String> wrongAnswer = new AtomicReference<>();
+  private long abandoned;
 
-  /** Views have a driver of their own, so that no request shares a call with them. */
-  OpenLoopLoad(
-      Driver driver, Driver viewDriver, LoadSchedule schedule, Stage stage, Auditor auditor) {
+  OpenLoopLoad(Drivers drivers, LoadSchedule schedule, Stage stage, Auditor auditor) {
+    this.drivers = drivers;
     this.stage = stage;
     this.auditor = auditor;
     workload = schedule.workload();
     share = schedule.share();
     datesIds = schedule.settings().driver().datesIds();
-    zeroNanos = System.nanoTime() + stage.leadInSeconds() * SECOND_NANOS;
+    long untilZeroNanos = SET_UP_NANOS + stage.leadInSeconds() * SECOND_NANOS;
+    zeroNanos = System.nanoTime() + untilZeroNanos;
+    zeroEpochMillis = System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(untilZeroNanos);
     endNanos = zeroNanos + stage.seconds() * SECOND_NANOS;
     nextIndex = new AtomicLong(stage.first() + share.index());
 
-    int batchSize = schedule.settings().batchSize();
     double rate = (double) stage.rate() / share.count();
-    int wanted =
-        batchSize == 1 ? driver.senderCount() : (int) Math.ceil(rate / RATE_FOR_EACH_SENDER);
-    int senderCount = Math.min(wanted, driver.senderCount());
+    Duration linger = rate >= LINGER_FROM_RATE ? LINGER : Duration.ZERO;
+    options =
+        new SendOptions(
+            schedule.settings().batchSize(),
+            linger,
+            schedule.settings().driver().inFlight(),
+            TIMEOUT);
+    int senderCount = senderCount(rate);
     senders =
         IntStream.range(0, senderCount)
             .mapToObj(sender -> new Arrivals(rate / senderCount, sender == 0 && share.index() == 0))
             .toList();
-    Duration linger = rate >= LINGER_FROM_RATE ? LINGER : Duration.ZERO;
-    double viewRate = rate * workload.viewsForARequest();
-    int viewSenderCount =
-        Math.min(viewDriver.senderCount(), (int) Math.ceil(viewRate / RATE_FOR_EACH_SENDER));
-    while (viewSenders.size() < viewSenderCount) {
-      viewSenders.add(
-          new ViewLoad(
-              new ArrivalTimes(stage, viewRate / viewSenderCount, zeroNanos),
-              stage.seconds(),
-              number -> auditor.nextView(currentIndex(), number),
-              wrong -> wrongAnswer.compareAndSet(null, wrong)));
-    }
-    SendOptions options =
-        new SendOptions(batchSize, linger, schedule.settings().driver().inFlight(), TIMEOUT);
-    abandoned =
-        driver
+    viewSenders = spread(rate * workload.viewsForARequest(), this::newViewLoad);
+    floodSenders = spread((double) stage.addedRate() / share.count(), this::newFloodLoad);
+    ended =
+        drivers
+            .requests
             .start(senders, options)
-            .thenCombine(viewDriver.start(viewSenders, options), Long::sum);
+            .thenCombine(drivers.views.start(viewSenders, options), Long::sum)
+            .thenCombine(drivers.flood.start(floodSenders, options.withoutRetries()), Long::sum);
+  }
+
+  private int senderCount(double rate) {
+    int most = drivers.requests.senderCount();
+    return options.batchSize() == 1 && rate > 0
+        ? most
+        : Math.min(most, (int) Math.ceil(rate / RATE_FOR_EACH_SENDER));
+  }
+
+  /** Makes a source for each sender that this rate needs, and gives it its part of the rate. */
+  private <T> List<T> spread(double rate, Function<Double, T> source) {
+    int count = senderCount(rate);
+    return Stream.generate(() -> source.apply(rate / count)).limit(count).toList();
+  }
+
+  private ViewLoad newViewLoad(double rate) {
+    return new ViewLoad(
+        new ArrivalTimes(stage, rate, zeroNanos),
+        stage.seconds(),
+        number -> auditor.nextView(currentIndex(), number),
+        this::answeredWrongly);
+  }
+
+  private FloodLoad newFloodLoad(double rate) {
+    ArrivalTimes times = ArrivalTimes.ofFlood(stage.fault().orElseThrow(), rate, zeroNanos);
+    return new FloodLoad(times, workload, this::takeIndex, newRecording());
+  }
+
+  private Arrival.Recording newRecording() {
+    return new Arrival.Recording(
+        new RunSamples(stage.seconds()),
+        auditor,
+        zeroNanos,
+        zeroEpochMillis,
+        this::answeredWrongly);
+  }
+
+  private void answeredWrongly(String reply) {
+    wrongAnswer.compareAndSet(null, reply);
+  }
+
+  private long takeIndex() {
+    long index = nextIndex.getAndAdd(share.count());
+    if (index >= stage.end()) {
+      throw new IllegalStateException("chance brought more arrivals than the stage has requests");
+    }
+    return index;
   }
 
   /** When the measured seconds begin. */
   long zeroNanos() {
     return zeroNanos;
+  }
+
+  long zeroEpochMillis() {
+    return zeroEpochMillis;
   }
 
   long currentIndex() {
@@ -106,17 +168,22 @@ final class OpenLoopLoad {
 
   RunSamples.Second second(int number) {
     RunSamples.Second sum = new RunSamples.Second();
-    senders.forEach(sender -> sender.samples.addSecondTo(number, sum));
+    senders.forEach(sender -> sender.recording.samples().addSecondTo(number, sum));
+    floodSenders.forEach(sender -> sender.samples().addSecondTo(number, sum));
     return sum;
   }
 
-  /** Waits for the last answers. */
+  /** Waits for the last answers. If there was a flood, the measured seconds must be over. */
   RunSamples finish() {
-    abandoned.join();
-    senders.forEach(Arrivals::abandonUnsent);
-    return Stream.concat(
-            senders.stream().map(sender -> sender.samples),
-            viewSenders.stream().map(ViewLoad::finish))
+    abandoned = ended.join();
+    List<RequestSource> refused =
+        floodSenders.stream().map(sender -> RequestSource.of(sender.refused().iterator())).toList();
+    abandoned += drivers.flood.start(refused, options).join();
+    return Stream.of(
+            senders.stream().map(Arrivals::finish),
+            viewSenders.stream().map(ViewLoad::finish),
+            floodSenders.stream().map(FloodLoad::finish))
+        .flatMap(samples -> samples)
         .reduce(RunSamples::plus)
         .orElseThrow();
   }
@@ -124,8 +191,8 @@ final class OpenLoopLoad {
   /** What leaves the run without a result. Ask after {@link #finish}. */
   List<String> problems() {
     List<String> problems = new ArrayList<>();
-    if (abandoned.join() > 0) {
-      problems.add("%,d requests were sent and never answered.".formatted(abandoned.join()));
+    if (abandoned > 0) {
+      problems.add("%,d requests were sent and never answered.".formatted(abandoned));
     }
     if (wrongAnswer.get() != null) {
       problems.add("A request was answered with " + wrongAnswer.get());
@@ -135,7 +202,7 @@ final class OpenLoopLoad {
 
   /** One sender's requests. */
   private final class Arrivals implements RequestSource {
-    private final RunSamples samples = new RunSamples(stage.seconds());
+    private final Arrival.Recording recording = newRecording();
     private final ArrivalTimes times;
     private long sideRequestDueNanos;
 
@@ -152,7 +219,7 @@ final class OpenLoopLoad {
         sideRequestDueNanos += SECOND_NANOS;
         WorkloadCall call = workload.companion(stage.first() + (endNanos - due) / SECOND_NANOS);
         if (call != null) {
-          return new SideRequest(call, due - zeroNanos, samples);
+          return new SideRequest(call, due - zeroNanos, recording);
         }
       }
       return times.isDue(now) ? take() : null;
@@ -163,105 +230,27 @@ final class OpenLoopLoad {
       return times.isExhausted(now);
     }
 
-    void abandonUnsent() {
+    RunSamples finish() {
       while (times.hasMore()) {
         take().abandoned();
       }
+      return recording.samples();
     }
 
     private Arrival take() {
-      long index = nextIndex.getAndAdd(share.count());
-      if (index >= stage.end()) {
-        throw new IllegalStateException("chance brought more arrivals than the stage has requests");
-      }
+      long index = takeIndex();
       WorkloadCall call = workload.request(index);
       if (datesIds) {
         call = call.withId(DatedIds.of(System.currentTimeMillis(), UUID.randomUUID()));
       }
-      return new Arrival(index, call, times.take(), samples);
-    }
-  }
-
-  /** Times given to the samples are counted from the first measured second. */
-  private class Arrival implements DriverRequest {
-    private final long index;
-    private final WorkloadCall call;
-    final long dueNanos;
-    final RunSamples samples;
-
-    Arrival(long index, WorkloadCall call, long dueNanos, RunSamples samples) {
-      this.index = index;
-      this.call = call;
-      this.dueNanos = dueNanos;
-      this.samples = samples;
-    }
-
-    @Override
-    public WorkloadCall call() {
-      return call;
-    }
-
-    /** Nearly every reply is a commit, whose result goes to the auditor as it streams by. */
-    @Override
-    public boolean read(JsonParser json, long now) throws IOException {
-      String id = null;
-      String status = null;
-      JsonNode error = null;
-      Boolean sold = null;
-      for (String field; (field = json.nextFieldName()) != null; json.skipChildren()) {
-        json.nextToken();
-        switch (field) {
-          case "id" -> id = json.getText();
-          case "status" -> status = json.getText();
-          case "error" -> error = HttpEncoding.JSON.readTree(json);
-          case "result" -> {
-            if ("committed".equals(status)) {
-              sold = auditor.committed(index, call, json);
-            }
-          }
-          default -> {}
-        }
-      }
-      if (sold != null && call.id().equals(id)) {
-        samples.answered(call.hot(), true, sold, dueNanos, now - zeroNanos);
-        return true;
-      }
-      ObjectNode reply = HttpEncoding.JSON.createObjectNode().put("id", id).put("status", status);
-      return take(reply.set("error", error), now);
-    }
-
-    /** Takes any reply but a commit with this request's ID and a result. */
-    @Override
-    public void answered(JsonNode reply, long now) {
-      if (!call.id().equals(reply.path("id").textValue()) || !isExpectedAbort(reply)) {
-        wrongAnswer.compareAndSet(null, reply.toString());
-      }
-      samples.answered(call.hot(), false, false, dueNanos, now - zeroNanos);
-    }
-
-    @Override
-    public void retried(long now) {
-      samples.retried(now - zeroNanos);
-    }
-
-    @Override
-    public void abandoned() {
-      samples.unanswered(call.hot(), dueNanos);
-    }
-
-    /** The examples break no rule and no limit, so only their own exceptions may abort them. */
-    private static boolean isExpectedAbort(JsonNode reply) {
-      String type = reply.path("error").path("type").asText();
-      return HttpEncoding.isAborted(reply)
-          && !type.equals("baton.Unsupported")
-          && !type.equals("baton.LimitExceeded");
+      return new Arrival(index, call, times.take(), recording);
     }
   }
 
   /** Timed apart from the requests whose latency it may raise. */
-  private final class SideRequest extends Arrival {
-    SideRequest(WorkloadCall call, long dueNanos, RunSamples samples) {
-      super(-1, call, dueNanos, samples);
+  private static final class SideRequest extends Arrival {
+    SideRequest(WorkloadCall call, long dueNanos, Recording recording) {
+      super(-1, call, dueNanos, recording);
     }
 
     @Override
@@ -272,9 +261,9 @@ final class OpenLoopLoad {
     @Override
     public void answered(JsonNode reply, long now) {
       if (!HttpEncoding.isCommitted(reply)) {
-        wrongAnswer.compareAndSet(null, reply.toString());
+        recording.wrongAnswers().accept(reply.toString());
       }
-      samples.companionAnswered(dueNanos, now - zeroNanos);
+      recording.samples().companionAnswered(dueNanos, recording.sinceZero(now));
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class SetupCalls {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration MEETING_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration IDLE_GAP = Duration.ofMillis(20);
   private static final int REPORT_EVERY_SECONDS = 5;
   private static final int WINDOW_FOR_EACH_WORKER = 1_000;
 
@@ -53,6 +54,16 @@ final class SetupCalls {
   void load(SetupPhase phase) throws InterruptedException {
     require(
         "Loading " + phase.name(), phase.calls(share), Math.ceilDiv(phase.count(), share.count()));
+  }
+
+  /** Until then, all shares together make at most 50 calls a second, which change nothing. */
+  void idleUntil(long endNanos) throws InterruptedException {
+    String prefix = "idle-" + schedule.size().tag() + "-" + share.index() + "-";
+    long gapNanos = IDLE_GAP.toNanos() * share.count();
+    for (int number = 0; endNanos - System.nanoTime() > 0; number++) {
+      require("Idling", Stream.of(schedule.workload().nothing(prefix + number)), 1);
+      TimeUnit.NANOSECONDS.sleep(Math.min(gapNanos, endNanos - System.nanoTime()));
+    }
   }
 
   /** Returns what went wrong. */

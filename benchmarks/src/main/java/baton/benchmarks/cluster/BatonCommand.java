@@ -14,11 +14,20 @@ public final class BatonCommand {
   private BatonCommand() {}
 
   public static Path example(String name) {
-    return home().resolve("examples").resolve(name).resolve("src/main/java");
+    return example(home(), name);
+  }
+
+  static Path example(Path home, String name) {
+    return home.resolve("examples").resolve(name).resolve("src/main/java");
   }
 
   public static ProcessBuilder command(List<String> arguments) {
-    List<String> words = new ArrayList<>(List.of(home().resolve("bin/baton").toString()));
+    return command(home(), arguments);
+  }
+
+  /** The command of the clone or release in {@code home}, which must be built already. */
+  static ProcessBuilder command(Path home, List<String> arguments) {
+    List<String> words = new ArrayList<>(List.of(home.resolve("bin/baton").toString()));
     words.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
     // A rebuild would replace the jars that this very process runs from.
@@ -28,7 +37,11 @@ public final class BatonCommand {
 
   /** Throws, with the command's output, unless it succeeds. */
   public static void run(List<String> arguments) throws IOException {
-    outputOf(command(arguments));
+    run(home(), arguments);
+  }
+
+  public static void run(Path home, List<String> arguments) throws IOException {
+    outputOf(command(home, arguments));
   }
 
   /** Returns any program's standard output. Throws, with all that it said, unless it succeeds. */

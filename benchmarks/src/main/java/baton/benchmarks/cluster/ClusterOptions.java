@@ -1,7 +1,9 @@
 package baton.benchmarks.cluster;
 
+import baton.command.UsageException;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,6 +60,27 @@ public final class ClusterOptions {
           "Hand this to every worker, as in --worker-flag=--set=snapshotMillis=500. Repeatable.")
   List<String> workerFlags = List.of();
 
+  @Option(
+      names = "--baton",
+      paramLabel = "DIR",
+      description =
+          "Run the cluster with the built clone or release in DIR, so that one driver can time two versions (default: this one).")
+  Path home;
+
+  /** The folder of the Baton that starts, deploys to and stops the cluster. */
+  public Path home() {
+    if (home != null && !Files.isExecutable(home.resolve("bin/baton"))) {
+      throw new UsageException(
+          "--baton names a clone or a release, but " + home + " has no bin/baton.");
+    }
+    return home == null ? BatonCommand.home() : home.toAbsolutePath();
+  }
+
+  /** That Baton's own copy, since an older one may be unable to compile ours. */
+  public Path example(String name) {
+    return BatonCommand.example(home(), name);
+  }
+
   public boolean isLocalCluster() {
     return urls.isEmpty() && !dev;
   }
@@ -82,13 +105,13 @@ public final class ClusterOptions {
       return new TargetCluster.Remote(urls);
     }
     if (running != null) {
-      return LocalCluster.runningIn(running);
+      return LocalCluster.runningIn(home(), running);
     }
     int firstPort = port > 0 ? port : FreePortFinder.freeBlock();
     Path kept = folder == null ? null : folder.resolve(subfolder);
     return dev
-        ? DevServer.start(app, kept, firstPort, workerFlags)
-        : LocalCluster.up(app, workers, kept, firstPort, flagsForUp());
+        ? DevServer.start(home(), app, kept, firstPort, workerFlags)
+        : LocalCluster.up(home(), app, workers, kept, firstPort, flagsForUp());
   }
 
   private List<String> flagsForUp() {

@@ -18,7 +18,8 @@ public final class DevServer implements TargetCluster {
   }
 
   /** Returns once it serves, from a temporary folder if {@code folder} is null. */
-  public static DevServer start(Path app, Path folder, int port, List<String> workerFlags)
+  public static DevServer start(
+      Path home, Path app, Path folder, int port, List<String> workerFlags)
       throws IOException, InterruptedException {
     TemporaryFolder scratch = new TemporaryFolder(folder);
     Path log = scratch.folder().resolve("dev.log");
@@ -26,7 +27,7 @@ public final class DevServer implements TargetCluster {
     List<String> words =
         new ArrayList<>(List.of("dev", app.toString(), "--dir", data, "--port", "" + port));
     words.addAll(workerFlags);
-    Process process = BatonCommand.command(words).redirectOutput(log.toFile()).start();
+    Process process = BatonCommand.command(home, words).redirectOutput(log.toFile()).start();
     scratch.stopWith(() -> process.destroyForcibly().onExit().join());
     URI url = URI.create("http://127.0.0.1:" + port);
     while (!HttpGets.isReady(url)) {

@@ -11,26 +11,29 @@ import java.util.List;
 
 /** Real worker and log processes on this host, from {@code bin/baton cluster up}. */
 public final class LocalCluster implements TargetCluster {
+  private final Path home;
   private final Path folder;
   private final Closeable stop;
 
-  private LocalCluster(Path folder, Closeable stop) {
+  private LocalCluster(Path home, Path folder, Closeable stop) {
+    this.home = home;
     this.folder = folder;
     this.stop = stop;
   }
 
   /** Starts a fresh cluster, in a temporary folder if {@code folder} is null. */
-  public static LocalCluster up(Path app, int workers, Path folder, int port, List<String> flags)
+  public static LocalCluster up(
+      Path home, Path app, int workers, Path folder, int port, List<String> flags)
       throws IOException {
     TemporaryFolder scratch = new TemporaryFolder(folder);
-    LocalCluster cluster = new LocalCluster(scratch.folder(), scratch);
+    LocalCluster cluster = new LocalCluster(home, scratch.folder(), scratch);
     scratch.stopWith(cluster::down);
     List<String> words = new ArrayList<>(List.of("cluster", "up", app.toString()));
     words.addAll(
         List.of("--workers", "" + workers, "--dir", "" + cluster.folder, "--port", "" + port));
     words.addAll(flags);
     try {
-      BatonCommand.run(words);
+      BatonCommand.run(home, words);
     } catch (IOException failure) {
       scratch.close();
       throw failure;
@@ -39,8 +42,8 @@ public final class LocalCluster implements TargetCluster {
   }
 
   /** A cluster that is running already, and stays so. */
-  static LocalCluster runningIn(Path folder) {
-    return new LocalCluster(folder.toAbsolutePath(), () -> {});
+  static LocalCluster runningIn(Path home, Path folder) {
+    return new LocalCluster(home, folder.toAbsolutePath(), () -> {});
   }
 
   @Override
@@ -56,7 +59,7 @@ public final class LocalCluster implements TargetCluster {
 
   /** Starts the node if it is not running, on whatever its folder holds. */
   public void start(NodeProcess node) throws IOException {
-    BatonCommand.run(List.of("cluster", "start", node.name(), "--dir", folder.toString()));
+    BatonCommand.run(home, List.of("cluster", "start", node.name(), "--dir", folder.toString()));
   }
 
   @Override
@@ -66,7 +69,7 @@ public final class LocalCluster implements TargetCluster {
 
   private void down() throws IOException {
     if (Files.exists(listing())) {
-      BatonCommand.run(List.of("cluster", "down", "--dir", folder.toString()));
+      BatonCommand.run(home, List.of("cluster", "down", "--dir", folder.toString()));
     }
   }
 

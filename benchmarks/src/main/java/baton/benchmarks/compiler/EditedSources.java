@@ -52,7 +52,7 @@ public final class EditedSources {
 
   public DevServer serve(int port) throws IOException, InterruptedException {
     edit(0);
-    return DevServer.start(folder(), null, port, List.of());
+    return DevServer.start(BatonCommand.home(), folder(), null, port, List.of());
   }
 
   /** Makes the workflow {@code Version.get} return that number. */

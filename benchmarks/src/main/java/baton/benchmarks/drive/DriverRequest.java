@@ -34,6 +34,9 @@ public interface DriverRequest {
   /** It was refused or lost, and will be sent again. */
   default void retried(long nowNanos) {}
 
+  /** It was refused or lost, and its sender makes no retries. It may or may not have run. */
+  default void refused(long nowNanos) {}
+
   /** The driver's timeout passed first. It may or may not have run. */
   default void abandoned() {}
 }

@@ -104,12 +104,18 @@ final class SendLoop implements LoadBalancer.Listener {
     if (!refused.isEmpty()) {
       lost(batch.only(refused));
     }
-    return answered > 0;
+    return answered > 0 || !options.retries();
   }
 
   @Override
   public void lost(HttpBatch batch) {
     long now = System.nanoTime();
+    if (!options.retries()) {
+      batch.requests().forEach(request -> request.refused(now));
+      inFlight -= batch.requests().size();
+      progressNanos = now;
+      return;
+    }
     batch.requests().forEach(request -> request.retried(now));
     long backoff = FIRST_BACKOFF_NANOS << Math.min(batch.attempts(), MAX_DOUBLINGS);
     long jittered = ThreadLocalRandom.current().nextLong(backoff / 2, backoff * 3 / 2);

@@ -10,11 +10,22 @@ import java.time.Duration;
  * @param inFlight the most requests without a final answer; later ones wait, with their clocks
  *     running
  * @param timeout how long to go on without any final answer before giving up
+ * @param retries whether a request that is refused or lost is sent again. If not, a worker that
+ *     refuses keeps getting its turn
  */
-public record SendOptions(int batchSize, Duration linger, int inFlight, Duration timeout) {
+public record SendOptions(
+    int batchSize, Duration linger, int inFlight, Duration timeout, boolean retries) {
   public static final int LARGEST_BATCH = 100;
 
+  public SendOptions(int batchSize, Duration linger, int inFlight, Duration timeout) {
+    this(batchSize, linger, inFlight, timeout, true);
+  }
+
+  public SendOptions withoutRetries() {
+    return new SendOptions(batchSize, linger, inFlight, timeout, false);
+  }
+
   SendOptions sharedBy(int senders) {
-    return new SendOptions(batchSize, linger, Math.ceilDiv(inFlight, senders), timeout);
+    return new SendOptions(batchSize, linger, Math.ceilDiv(inFlight, senders), timeout, retries);
   }
 }

@@ -73,7 +73,9 @@ final class CommandTimes {
     try (LocalCluster cluster =
         times.time(
             "cluster up",
-            () -> LocalCluster.up(LibraryModel.SOURCES, WORKERS, folder, port, flags))) {
+            () ->
+                LocalCluster.up(
+                    BatonCommand.home(), LibraryModel.SOURCES, WORKERS, folder, port, flags))) {
       ClientTimes clients = new ClientTimes(model, table);
       clients.java(url);
       clients.typeScript(url, scratch);

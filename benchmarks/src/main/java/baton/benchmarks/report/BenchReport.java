@@ -18,15 +18,19 @@ import java.util.stream.Stream;
  * All that one benchmark found, or some shares of it.
  *
  * @param shares the drivers whose results are in here
+ * @param openedAfterSeconds from the start or the deploy to the opening, or null without one
  * @param faultyAnswers requests that were wrongly answered, or not at all
  */
-@JsonIgnoreProperties(value = "audit", allowGetters = true)
+@JsonIgnoreProperties(
+    value = {"audit", "opening"},
+    allowGetters = true)
 public record BenchReport(
     BenchSettings settings,
     List<Integer> shares,
     int workers,
     Hardware hardware,
     double loadSeconds,
+    Double openedAfterSeconds,
     List<MeasuredRun> runs,
     Map<String, AuditSums.Entry> books,
     List<String> faultyAnswers) {
@@ -54,6 +58,14 @@ public record BenchReport(
         : hasAllShares() ? Audit.PASSED : Audit.AWAITS_MERGE;
   }
 
+  /** Null unless the first run was an opening. */
+  @JsonProperty
+  public OpeningSummary opening() {
+    return settings.opening() == null || runs.isEmpty()
+        ? null
+        : OpeningSummary.of(runs.getFirst().tally());
+  }
+
   /** If there are any, the benchmark has no result. */
   public List<String> problems() {
     return faultyAnswers.isEmpty() && hasAllShares() ? opened().differences() : faultyAnswers;
@@ -64,7 +76,7 @@ public record BenchReport(
         settings.seed() == other.settings.seed()
             && settings.shares() == other.settings.shares()
             && settings.rates().equals(other.settings.rates())
-            && settings.seconds() == other.settings.seconds();
+            && settings.seconds().equals(other.settings.seconds());
     if (!sameRun || !Collections.disjoint(shares, other.shares)) {
       throw new UsageException("Only different shares of one run can be merged.");
     }
@@ -76,6 +88,7 @@ public record BenchReport(
         workers,
         hardware,
         Math.max(loadSeconds, other.loadSeconds),
+        openedAfterSeconds,
         IntStream.range(0, Math.min(runs.size(), other.runs.size()))
             .mapToObj(number -> runs.get(number).plus(other.runs.get(number)))
             .toList(),

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 
-/** The measured seconds at one rate. {@code faultSecond} is null if there was no fault. */
+/** The measured seconds at one rate. {@code fault} is null if there was no fault. */
 @JsonIgnoreProperties(value = "summary", allowGetters = true)
-@JsonPropertyOrder({"rate", "startEpochMillis", "faultSecond", "summary"})
+@JsonPropertyOrder({"rate", "startEpochMillis", "fault", "summary"})
 public record MeasuredRun(
-    int rate, long startEpochMillis, Double faultSecond, RunSamples tally, Usage usage) {
+    int rate, long startEpochMillis, FaultSpan fault, RunSamples tally, Usage usage) {
   @JsonProperty
   public RunSummary summary() {
     return RunSummary.of(this);
@@ -16,6 +16,6 @@ public record MeasuredRun(
 
   MeasuredRun plus(MeasuredRun other) {
     return new MeasuredRun(
-        rate, startEpochMillis, faultSecond, tally.plus(other.tally), usage.plus(other.usage));
+        rate, startEpochMillis, fault, tally.plus(other.tally), usage.plus(other.usage));
   }
 }

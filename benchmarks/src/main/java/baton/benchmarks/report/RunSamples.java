@@ -48,6 +48,10 @@ public final class RunSamples {
 
   @JsonProperty Second[] seconds;
   @JsonProperty long[] hotSoldEachTick;
+  @JsonProperty long[] answeredEachTick;
+  @JsonProperty SaleOrder order;
+  @JsonProperty LatencyHistogram refusals = new LatencyHistogram();
+  @JsonProperty long unsentOfFlood;
   @JsonProperty LatencyHistogram hot = new LatencyHistogram();
   @JsonProperty LatencyHistogram cold = new LatencyHistogram();
   @JsonProperty LatencyHistogram companions = new LatencyHistogram();
@@ -61,6 +65,8 @@ public final class RunSamples {
     seconds = new Second[length];
     Arrays.setAll(seconds, _ -> new Second());
     hotSoldEachTick = new long[length * TICKS_PER_SECOND];
+    answeredEachTick = new long[length * TICKS_PER_SECOND];
+    order = new SaleOrder(length * TICKS_PER_SECOND);
   }
 
   public synchronized void answered(
@@ -69,14 +75,32 @@ public final class RunSamples {
     if (isMeasured(nowNanos)) {
       Second second = secondAt(nowNanos);
       second.answered++;
+      answeredEachTick[tickAt(nowNanos)]++;
       second.ended.record(nowNanos - dueNanos);
       second.aborted += committed ? 0 : 1;
       second.sold += sold ? 1 : 0;
       if (sold && isHot) {
         second.hotSold++;
-        hotSoldEachTick[(int) (nowNanos * TICKS_PER_SECOND / SECOND_NANOS)]++;
+        hotSoldEachTick[tickAt(nowNanos)]++;
       }
     }
+  }
+
+  /** A sale has its place in the serial order, at the time that its reply names. */
+  public synchronized void placed(long dueNanos, long placedNanos) {
+    if (isMeasured(placedNanos)) {
+      order.add(tickAt(placedNanos), (int) (dueNanos / 1_000_000));
+    }
+  }
+
+  /** A buyer of a flood was turned away, and so waits no longer. */
+  public synchronized void refused(long dueNanos, long nowNanos) {
+    refusals.record(nowNanos - dueNanos);
+  }
+
+  /** A flood ended before the driver had room for one of its buyers. */
+  public synchronized void unsentOfFlood() {
+    unsentOfFlood++;
   }
 
   public synchronized void unanswered(boolean isHot, long dueNanos) {
@@ -122,6 +146,11 @@ public final class RunSamples {
       }
       Arrays.setAll(
           sum.hotSoldEachTick, tick -> sum.hotSoldEachTick[tick] + part.hotSoldEachTick[tick]);
+      Arrays.setAll(
+          sum.answeredEachTick, tick -> sum.answeredEachTick[tick] + part.answeredEachTick[tick]);
+      sum.order.add(part.order);
+      sum.refusals.add(part.refusals);
+      sum.unsentOfFlood += part.unsentOfFlood;
       sum.hot.add(part.hot);
       sum.cold.add(part.cold);
       sum.companions.add(part.companions);
@@ -151,6 +180,10 @@ public final class RunSamples {
 
   private boolean isMeasured(long nanos) {
     return nanos >= 0 && nanos < seconds.length * SECOND_NANOS;
+  }
+
+  private static int tickAt(long nanos) {
+    return (int) (nanos * TICKS_PER_SECOND / SECOND_NANOS);
   }
 
   private Second secondAt(long nanos) {

@@ -2,7 +2,7 @@ package baton.benchmarks.report;
 
 import java.util.Arrays;
 
-/** The published figures of a run. {@code recovery} is null if it had no fault. */
+/** The published figures of a run. The last three are null unless it had such a fault. */
 public record RunSummary(
     double soldPerSecond,
     long sold,
@@ -20,7 +20,10 @@ public record RunSummary(
     double workerCpuMicrosPerSale,
     Double logCpuMicrosPerSale,
     double driverCpuMicrosPerRequest,
-    Recovery recovery) {
+    long overtakenMillis,
+    Recovery recovery,
+    NoiseSummary noise,
+    FloodSummary flood) {
 
   public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis) {
     static Percentiles of(LatencyHistogram latencies) {
@@ -36,6 +39,8 @@ public record RunSummary(
     RunSamples samples = run.tally();
     Usage usage = run.usage();
     RunSamples.Second total = samples.total(0, samples.seconds.length);
+    FaultSpan fault = run.fault();
+    FaultSpan.Kind kind = fault == null ? null : fault.kind();
     double microsPerSale = 1e6 / Math.max(1, total.sold);
     return new RunSummary(
         (double) total.sold / samples.seconds.length,
@@ -57,6 +62,9 @@ public record RunSummary(
         usage.workerCpuSeconds() * microsPerSale,
         usage.logCpuSeconds() == null ? null : usage.logCpuSeconds() * microsPerSale,
         usage.driverCpuSeconds() * 1e6 / Math.max(1, total.answered),
-        run.faultSecond() == null ? null : Recovery.of(samples, run.faultSecond()));
+        samples.order.overtakenMillis(),
+        fault == null ? null : Recovery.of(samples, fault),
+        kind == FaultSpan.Kind.NOISE ? NoiseSummary.of(samples, fault) : null,
+        kind == FaultSpan.Kind.FLOOD ? FloodSummary.of(samples, fault) : null);
   }
 }

@@ -33,7 +33,8 @@ public final class TextReport {
         format(
             "driver's host: %d cores of %s, %.0f GB, Java %s",
             host.cores(), host.processor(), host.memoryBytes() / 1e9, host.java()));
-    report.runs().forEach(run -> lines.addAll(describe(run)));
+    report.runs().forEach(run -> lines.addAll(describe(report, run)));
+    lines.addAll(OpeningLines.of(report));
     lines.add(
         report.audit() == BenchReport.Audit.PASSED
             ? "audit passed: " + String.join("; ", report.books().keySet())
@@ -47,7 +48,7 @@ public final class TextReport {
     return String.join("\n", lines);
   }
 
-  private static List<String> describe(MeasuredRun run) {
+  private static List<String> describe(BenchReport report, MeasuredRun run) {
     RunSummary summary = run.summary();
     Usage usage = run.usage();
     List<String> lines = new ArrayList<>();
@@ -73,8 +74,10 @@ public final class TextReport {
     }
     lines.add(
         format(
-            "  worst second: %d sold, p99 %s",
-            summary.worstSecondSold(), latency(summary.worstSecondP99Millis())));
+            "  worst second: %d sold, p99 %s; a buyer was overtaken by one who came %d ms later",
+            summary.worstSecondSold(),
+            latency(summary.worstSecondP99Millis()),
+            summary.overtakenMillis()));
     lines.add(
         format(
             "  %s; driver %.1f us a request; memory %.1f GB",
@@ -87,10 +90,7 @@ public final class TextReport {
     if (usage.rises("baton_continuations_sent_total").getSum() > 0) {
       lines.add("  " + messages(usage, Math.max(1, summary.answered())));
     }
-    if (summary.recovery() != null) {
-      lines.add("  " + recovery(summary.recovery()));
-      lines.add(StageLines.ofPauses(usage));
-    }
+    lines.addAll(FaultLines.of(report, run));
     return lines;
   }
 
@@ -213,7 +213,7 @@ public final class TextReport {
     return Double.isInfinite(millis) ? "for ever" : format("%.1f ms", millis);
   }
 
-  private static String after(double seconds) {
+  static String after(double seconds) {
     return Double.isInfinite(seconds)
         ? "only after the run, if at all"
         : format("in %.2f s", seconds);

@@ -12,6 +12,7 @@ class RunSummaryTest {
   private static final int SECONDS = 20;
   private static final long MILLI = 1_000_000;
   private static final long NEVER = -1;
+  private static final FaultSpan KILL = new FaultSpan(FaultSpan.Kind.SUDDEN, 5, 5);
 
   @Test
   void aBacklogThatIsClearedAfterTheRunEarnsNothing() {
@@ -33,21 +34,108 @@ class RunSummaryTest {
   @Test
   void repliesAlreadyOnTheirWayAreNotRecovery() {
     Recovery recovery =
-        summary(5.0, due -> due >= 5_100 && due < 6_500 ? 6_510 : due + 10).recovery();
+        summary(KILL, due -> due >= 5_100 && due < 6_500 ? 6_510 : due + 10).recovery();
 
     assertThat(recovery.resumedAfterSeconds()).isBetween(1.51, 1.56);
     assertThat(recovery.normalAfterSeconds()).isEqualTo(2);
+    assertThat(recovery.gapSeconds()).isEqualTo(1.4);
+    assertThat(recovery.longestWaitMillis()).isCloseTo(1_410, within(15.0));
   }
 
   @Test
   void salesThatNeverResumeHaveNoTime() {
-    Recovery recovery = summary(5.0, due -> due >= 5_000 ? NEVER : due + 10).recovery();
+    Recovery recovery = summary(KILL, due -> due >= 5_000 ? NEVER : due + 10).recovery();
 
     assertThat(recovery.resumedAfterSeconds()).isInfinite();
     assertThat(recovery.normalAfterSeconds()).isInfinite();
   }
 
-  private static RunSummary summary(Double faultSecond, LongUnaryOperator answeredMillis) {
+  @Test
+  void aGapInHotSalesIsNoGapInAnswers() {
+    RunSamples samples = new RunSamples(SECONDS);
+    for (long due = 0; due < SECONDS * 1_000; due++) {
+      samples.answered(due < 5_000 || due >= 5_500, true, true, due * MILLI, due * MILLI);
+    }
+    Recovery recovery = Recovery.of(samples, KILL);
+
+    assertThat(recovery.stallSeconds()).isEqualTo(0.5);
+    assertThat(recovery.gapSeconds()).isZero();
+  }
+
+  @Test
+  void aDeployIsTimedFromTheFirstSecondThatItDisturbs() {
+    FaultSpan deploy = new FaultSpan(FaultSpan.Kind.PLANNED, 3, 10.5);
+
+    assertThat(summary(deploy, slowBetween(10, 13, 100)).recovery().normalAfterSeconds())
+        .isEqualTo(3);
+    assertThat(summary(deploy, due -> due + 10).recovery().normalAfterSeconds()).isZero();
+    assertThat(summary(deploy, slowBetween(10, 17, 100)).recovery().normalAfterSeconds())
+        .isInfinite();
+  }
+
+  @Test
+  void noiseIsJudgedFromItsThirdAndItsTenthSecond() {
+    FaultSpan span = new FaultSpan(FaultSpan.Kind.NOISE, 5.02, SECONDS);
+
+    assertThat(summary(span, slowBetween(5, 7, 200)).noise().p99FromThirdMillis()).isLessThan(11);
+    assertThat(summary(span, slowBetween(5, 8, 200)).noise().p99FromThirdMillis())
+        .isGreaterThan(199);
+    assertThat(summary(span, slowBetween(5, 14, 200)).noise().p99FromTenthMillis()).isLessThan(11);
+    assertThat(summary(span, slowBetween(5, 15, 200)).noise().p99FromTenthMillis())
+        .isGreaterThan(199);
+    assertThat(
+            summary(new FaultSpan(FaultSpan.Kind.NOISE, 11, SECONDS), due -> due)
+                .noise()
+                .p99FromTenthMillis())
+        .isNull();
+  }
+
+  @Test
+  void recoveryFromAFloodCountsFromItsEnd() {
+    RunSummary summary =
+        summary(new FaultSpan(FaultSpan.Kind.FLOOD, 5, 10), slowBetween(5, 12, 100));
+
+    assertThat(summary.recovery().normalAfterSeconds()).isEqualTo(2);
+    assertThat(summary.flood().soldPerSecond()).isEqualTo(982);
+  }
+
+  @Test
+  void onlyABuyerWhomLaterOnesPassIsOvertaken() {
+    assertThat(summary(null, due -> due + 3_000).overtakenMillis()).isZero();
+    assertThat(summary(null, due -> due == 4_000 ? 4_700 : due).overtakenMillis()).isEqualTo(699);
+  }
+
+  @Test
+  void anOpeningKeepsUpOnceItAnswersAsFastAsBuyersCome() {
+    // Half the rate for four seconds, then twice the rate until the backlog is gone.
+    OpeningSummary opening =
+        OpeningSummary.of(samples(due -> due < 2_000 ? 2 * due : Math.max(due, 3_000 + due / 2)));
+
+    assertThat(opening.keepsUpFromSecond()).isEqualTo(5);
+    assertThat(opening.earlySoldPerSecond()).isEqualTo(800);
+    assertThat(opening.p99Millis()).isCloseTo(1_933, within(30.0));
+    assertThat(OpeningSummary.of(samples(due -> 2 * due)).keepsUpFromSecond()).isNull();
+  }
+
+  @Test
+  void theWorstSecondOfAnOpeningIsSoughtFromTheTenthOn() {
+    OpeningSummary opening =
+        OpeningSummary.of(samples(due -> due + (due < 9_000 ? 900 : due < 10_000 ? 300 : 10)));
+
+    assertThat(opening.worstLateSecond()).isEqualTo(10);
+    assertThat(opening.worstLateP99Millis()).isCloseTo(300, within(3.0));
+  }
+
+  private static LongUnaryOperator slowBetween(int fromSecond, int toSecond, int waitMillis) {
+    return due -> due + (due >= fromSecond * 1_000L && due < toSecond * 1_000L ? waitMillis : 10);
+  }
+
+  private static RunSummary summary(FaultSpan fault, LongUnaryOperator answeredMillis) {
+    Usage none = new Usage(0, null, 0, 0, 0, Map.of(), Map.of());
+    return new MeasuredRun(1_000, 0, fault, samples(answeredMillis), none).summary();
+  }
+
+  private static RunSamples samples(LongUnaryOperator answeredMillis) {
     RunSamples samples = new RunSamples(SECONDS);
     for (long due = 0; due < SECONDS * 1_000; due++) {
       long answered = answeredMillis.applyAsLong(due);
@@ -55,10 +143,9 @@ class RunSummaryTest {
         samples.unanswered(true, due * MILLI);
       } else {
         samples.answered(true, true, true, due * MILLI, answered * MILLI);
+        samples.placed(due * MILLI, answered * MILLI);
       }
     }
-    return new MeasuredRun(
-            1_000, 0, faultSecond, samples, new Usage(0, null, 0, 0, 0, Map.of(), Map.of()))
-        .summary();
+    return samples;
   }
 }
