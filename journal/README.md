@@ -48,6 +48,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [451. Libraries' collections without their transient fields](451-collections-without-transient-fields.md)
 - [452. Sources are UTF-8](452-sources-are-utf-8.md)
 - [453. Pages that say only what they know](453-pages-say-what-they-know.md)
+- [455. Measuring the opening, noise and floods](455-measuring-the-opening.md)
 - [Standbys on another machine](445-standbys-on-another-machine.md)
 - [A winner that fails before its roster](446-a-winner-that-fails.md)
 - [Output that nobody reads](447-output-that-nobody-reads.md)
