@@ -44,6 +44,9 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 
 - [425. Waiting runs keep their code](425-kept-code.md)
 - [426. Migrations of waiting runs](426-migrations-of-runs.md)
+- [Migrations instead of inference](420-migrations.md)
+- [One sweep for each migration](421-one-sweep-for-each-migration.md)
+- [A schema in each jar](422-a-schema-in-each-jar.md)
 - [450. The feed follows deploys](450-the-feed-follows-deploys.md)
 - [451. Libraries' collections without their transient fields](451-collections-without-transient-fields.md)
 - [452. Sources are UTF-8](452-sources-are-utf-8.md)

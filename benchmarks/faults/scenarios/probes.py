@@ -161,9 +161,11 @@ class Probes:
         self.restart(lambda node: node.is_log or node.wipe())
         expect_memo("the deploy outlives the workers' disks, and a new field has its initial value", "5new")
         self.deploy("@Renamed has to stay", False, "int c; String d", "c")
-        self.deploy("a removed field with another type", False, '@Renamed("a") int c; String b', "b", "--drop", "Memo.d")
+        self.deploy("a removed field with another type", True, '@Renamed("a") int c; String b', "b", "--drop", "Memo.d")
+        expect_memo("which does not have the removed value", "null")
+        self.deploy("a second removal", True, '@Renamed("a") int c', "c", "--drop", "Memo.b")
         self.deploy("a removed field with its own type", True,
-                    '@Renamed("a") int c; long b; @Workflow public void fill() { b = 8; }', "b", "--drop", "Memo.d")
+                    '@Renamed("a") int c; long b; @Workflow public void fill() { b = 8; }', "b")
         expect_memo("which starts at zero again", "0")
         self.call("call/Memo/make", '["young"]')
         self.call("call/Memo/young/fill", "[]")

@@ -26,6 +26,7 @@ import baton.review.upgrade.Review;
 import baton.review.upgrade.SearchPlan;
 import baton.review.upgrade.StoredCode;
 import baton.review.upgrade.StoredPaths;
+import baton.review.upgrade.StoredSchema;
 import baton.review.upgrade.Upgrade;
 import baton.review.upgrade.Version;
 import baton.steps.calls.OldEffectNames;
@@ -52,7 +53,13 @@ public final class Compatibility {
     return metered(next, new Upgrade(versionOf(old), versionOf(next), storedKinds)::obstacles);
   }
 
-  /** The same for a version before the present one, and the code that a review gave. */
+  /** How many of the versions before the code that a review gave need no {@link #checkEarlier}. */
+  public static int versionsCoveredBy(byte[] reviewed) {
+    return StoredSchema.fromBytes(new JarLoader(reviewed).entry(StoredSchema.RESOURCE))
+        .versionCount();
+  }
+
+  /** As {@link #check}, for a version from before 0.4.0, and the code that a review gave. */
   public static List<String> checkEarlier(Program earlier, Program reviewed) {
     return metered(
         reviewed,
@@ -163,6 +170,7 @@ public final class Compatibility {
         new LastDeploy(
                 isRecompilation, metered(next, upgrade::keptComparisons), consent.droppedWaits())
             .toBytes());
+    added.put(StoredSchema.RESOURCE, metered(next, upgrade::nextSchema).toBytes());
     added.put(SearchPlan.RESOURCE, search.toBytes());
     // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
     List<String> warnings =
@@ -267,6 +275,7 @@ public final class Compatibility {
         IndexUse.fromBytes(program.resource(IndexUse.RESOURCE)),
         new KotlinClasses(program.resource(Jars.INPUT)),
         Literals.fromBytes(program.resource(Literals.RESOURCE)),
-        FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)));
+        FieldUses.fromBytes(program.resource(FieldUses.RESOURCE)),
+        StoredSchema.fromBytes(program.resource(StoredSchema.RESOURCE)));
   }
 }

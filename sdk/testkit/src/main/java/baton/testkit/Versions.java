@@ -22,7 +22,7 @@ final class Versions {
   record Deployed(Program program, List<String> changes, List<String> obstacles) {}
 
   private final BitSet storedKinds = new BitSet();
-  private final List<Program> earlier = new ArrayList<>();
+
   private byte[] jar;
 
   Versions(byte[] jar) {
@@ -45,17 +45,13 @@ final class Versions {
             () -> kindsIn(state, present),
             new AcceptedLosses(dropped, false));
     List<String> obstacles = new ArrayList<>(review.obstacles());
-    if (obstacles.isEmpty()) {
-      Program tried = Programs.load(review.code());
-      earlier.forEach(each -> obstacles.addAll(Compatibility.checkEarlier(each, tried)));
-      if (obstacles.isEmpty() && !review.search().isEmpty()) {
-        obstacleIn(state, present, tried).ifPresent(obstacles::add);
-      }
+    if (obstacles.isEmpty() && !review.search().isEmpty()) {
+      obstacleIn(state, present, Programs.load(review.code())).ifPresent(obstacles::add);
     }
     if (!obstacles.isEmpty()) {
       return new Deployed(null, review.changes(), obstacles);
     }
-    earlier.add(present);
+
     jar = review.code();
     return new Deployed(Programs.load(jar), review.changes(), List.of());
   }

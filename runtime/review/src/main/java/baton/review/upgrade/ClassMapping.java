@@ -97,6 +97,12 @@ final class ClassMapping {
         : oldName;
   }
 
+  /** The same for a member that is named like {@code shop.Plan.FREE}. */
+  String successorOfMember(String oldName) {
+    int dot = oldName.lastIndexOf('.');
+    return successorName(oldName.substring(0, dot)) + oldName.substring(dot);
+  }
+
   private Optional<Class<?>> search(Class<?> type) {
     boolean isEntity = Entity.class.isAssignableFrom(type);
     String name = isDroppedWait(type.getName()) ? HiddenRun.WAIT_CLASS : type.getName();

@@ -205,6 +205,7 @@ final class ConstantChanges {
 
   /** Whether a stored copy of the old constant is read as an object that is like the new one. */
   boolean isReadAs(Object was, Object now) {
+    paired.clear();
     return areSurelyAlike(was, now)
         && paired.entrySet().stream()
             .filter(pair -> pair.getKey() instanceof ValueRecord)

@@ -2,6 +2,7 @@ package baton.review.upgrade;
 
 import static baton.review.upgrade.GenericTypes.nameOf;
 
+import baton.Abort;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.HasInitialiser;
 import baton.abi.codec.Reassigned;
@@ -13,7 +14,9 @@ import baton.abi.journal.LostIdentities;
 import baton.abi.journal.MarkWord;
 import baton.abi.run.Sandbox;
 import baton.abi.util.Lookalikes;
+import baton.abi.values.Context;
 import baton.review.upgrade.CodeGraph.Ref;
+import baton.steps.Limits;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -30,6 +33,7 @@ import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The records that were stored as copies, and that the next version can tell apart. A comparison of
@@ -131,15 +135,87 @@ public final class IdentityChanges {
             && !isReadAs.test(was, now)
             && after.stream().noneMatch(moved -> moved != null && isReadAs.test(was, moved))) {
           obstacles.add(
-              "The code may compare %s with ==, but it was stored as copies and has changed since, so none of them would match. Compare their contents. If no copy is to match, deploy with --drop %s."
-                  .formatted(
-                      old instanceof ValueRecord ? name : "an element of " + name,
-                      consentFor(now.getClass())));
+              describeComparison(old instanceof ValueRecord ? name : "an element of " + name, now));
           break;
         }
       }
     }
     return obstacles;
+  }
+
+  private static String describeComparison(String what, Object now) {
+    return "The code may compare %s with ==, but it was stored as copies and has changed since, so none of them would match. Compare their contents. If no copy is to match, deploy with --drop %s."
+        .formatted(what, consentFor(now.getClass()));
+  }
+
+  /** The same for statics that an earlier deploy has changed. */
+  List<String> obstaclesToComparing(Set<String> changedStatics) {
+    List<String> obstacles = new ArrayList<>();
+    for (String name : changedStatics) {
+      Object value = staticIn(next, UnaryOperator.identity(), name);
+      elementsOf(value).stream()
+          .filter(now -> now != null && next.mayLackIdentity(now.getClass()))
+          .findFirst()
+          .ifPresent(
+              now ->
+                  obstacles.add(
+                      describeComparison(now == value ? name : "an element of " + name, now)));
+    }
+    return obstacles;
+  }
+
+  /**
+   * By their next names, the statics with a record that may be stored as a copy, and that they no
+   * longer have.
+   */
+  Set<String> changedStatics(StoredTypes stored, BiPredicate<Object, Object> isReadAs) {
+    Set<String> changed = new HashSet<>();
+    if (stored.classes().stream().noneMatch(ValueRecord.class::isAssignableFrom)) {
+      return changed;
+    }
+    for (Class<?> type : mapping.old().classes()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
+          String name = mapping.successorOfMember(FieldUses.nameOf(field));
+          if (hasLostACopy(StoredClasses.read(field, null), name, stored, isReadAs)) {
+            changed.add(name);
+          }
+        }
+      }
+    }
+    return changed;
+  }
+
+  private boolean hasLostACopy(
+      Object old, String name, StoredTypes stored, BiPredicate<Object, Object> isReadAs) {
+    List<?> before = elementsOrNone(old);
+    List<?> after = null;
+    for (int place = 0; place < before.size(); place++) {
+      if (before.get(place) instanceof ValueRecord was
+          && stored.hasInstances(was.getClass())
+          && !mapping.old().isConstant(was)) {
+        after =
+            after != null ? after : elementsOrNone(staticIn(next, UnaryOperator.identity(), name));
+        // It is nearly always where it was, so that place is tried first.
+        if (Stream.concat(after.stream().skip(place).limit(1), after.stream())
+            .noneMatch(now -> now != null && isReadAs.test(was, now))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** A collection of the application's or a library's may throw, or never end. */
+  private static List<?> elementsOrNone(Object value) {
+    Context.current().meter.begin(Limits.DEFAULT);
+    try {
+      return value instanceof Collection<?> all && all.size() > MOST_PARTS
+          ? List.of()
+          : elementsOf(value);
+    } catch (RuntimeException | Abort unlistable) {
+      return List.of();
+    }
   }
 
   /** The statics that hold such records, and the same ones in both versions. */

@@ -3,6 +3,8 @@ package baton.review.upgrade;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.review.upgrade.StoredSchema.IndexEntries;
+import baton.review.upgrade.StoredSchema.TypeName;
 import baton.steps.calls.HiddenIndex;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -73,12 +75,14 @@ final class IndexChanges {
   private final Types after;
   private final ClassMapping mapping;
   private final StoredTypes stored;
+  private final Set<IndexEntries> earlier;
 
   IndexChanges(Version old, Version next, ClassMapping mapping, StoredTypes stored) {
     before = Types.of(old);
     after = Types.of(next);
     this.mapping = mapping;
     this.stored = stored;
+    earlier = old.schema().indexEntries();
   }
 
   /** Null if the compiler has left the class out, since only a signature names it. */
@@ -132,12 +136,101 @@ final class IndexChanges {
         && after.onlyStaticOf(name).isPresent()) {
       return after.onlyStaticOf(name);
     }
-    List<DeclaredType> readBefore = before.readFrom(name).stream().map(mapping::unchanged).toList();
+    return successorAmongRead(name, was, before.readFrom(name));
+  }
+
+  private Optional<DeclaredType> successorAmongRead(
+      String name, DeclaredType was, List<DeclaredType> others) {
+    List<DeclaredType> readBefore = others.stream().map(mapping::unchanged).toList();
     List<DeclaredType> read = after.readFrom(name);
     return Stream.concat(
             read.stream().filter(now -> mapping.fits(was, now)),
             read.stream().filter(now -> !readBefore.contains(now)))
         .findFirst();
+  }
+
+  /** As {@link #kept}, for the entries that versions before the old one may have stored. */
+  List<Kept> keptFromEarlier() {
+    return earlier.stream().flatMap(entries -> keptOf(entries).stream()).toList();
+  }
+
+  private Optional<Kept> keptOf(IndexEntries entries) {
+    DeclaredType was = entries.type().in(mapping.old());
+    return successorAmongRead(entries.index(), was, resolved(entries.others()))
+        .map(now -> new Kept(entries.index(), was, now));
+  }
+
+  private List<DeclaredType> resolved(List<TypeName> types) {
+    return types.stream().map(each -> each.in(mapping.old())).toList();
+  }
+
+  /** A record may have become a class while its index was not in use. */
+  List<String> obstaclesToEarlierRecords() {
+    return earlier.stream()
+        .filter(IndexEntries::isRecord)
+        .flatMap(entries -> keptOf(entries).stream())
+        .filter(
+            index ->
+                mapping.successor(index.was().raw()) instanceof Class<?> now && !now.isRecord())
+        .map(index -> describeLostRecord(index.was().raw(), index.name()))
+        .toList();
+  }
+
+  static String describeLostRecord(Class<?> record, String index) {
+    return "The class %s may be in the index %s, but is no longer a record. Keep it one."
+        .formatted(GenericTypes.nameOf(record), index);
+  }
+
+  /**
+   * All the entries that there may be, for the next version's schema. Each stored class that fits a
+   * type is listed by itself too, since it may lose that supertype while the index is not in use.
+   */
+  Set<IndexEntries> handedOn() {
+    Set<IndexEntries> all = new LinkedHashSet<>();
+    earlier.forEach(
+        each ->
+            handOn(
+                all,
+                each.index(),
+                each.type().in(mapping.old()),
+                each.isRecord(),
+                resolved(each.others())));
+    before.all.forEach(
+        (name, types) -> {
+          for (DeclaredType type : types.stream().filter(this::mayBeStored).toList()) {
+            List<DeclaredType> others =
+                before.readFrom(name).stream().filter(each -> !each.equals(type)).toList();
+            handOn(all, name, type, type.raw().isRecord(), others);
+            stored.classes().stream()
+                .filter(
+                    each ->
+                        each != type.raw()
+                            && each.isRecord()
+                            && StoredClasses.isOwn(type.raw())
+                            && type.raw().isAssignableFrom(each))
+                .forEach(
+                    each ->
+                        handOn(all, name, new DeclaredType(each, List.of(), null), true, others));
+          }
+        });
+    return all;
+  }
+
+  /** No entry is of a class that is gone, since the deploy that removed it searched for one. */
+  private void handOn(
+      Set<IndexEntries> all,
+      String name,
+      DeclaredType type,
+      boolean isRecord,
+      List<DeclaredType> others) {
+    if (type.withArguments().allMatch(each -> mapping.successor(each.raw()) != null)) {
+      all.add(
+          new IndexEntries(
+              name,
+              TypeName.of(mapping.unchanged(type)),
+              isRecord,
+              others.stream().map(mapping::unchanged).map(TypeName::of).toList()));
+    }
   }
 
   private boolean mayBeStored(DeclaredType value) {

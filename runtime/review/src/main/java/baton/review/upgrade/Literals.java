@@ -27,6 +27,22 @@ public record Literals(boolean isKnown, Map<String, Map<String, Literal>> byClas
         next.of(now.getDeclaringClass()).get(now.getName()));
   }
 
+  boolean isFolded(Field field) {
+    return of(field.getDeclaringClass()).get(field.getName()) instanceof Literal literal
+        && literal.isFolded;
+  }
+
+  /**
+   * Whether the next version gives the field only one literal, and a stored object may have
+   * another.
+   */
+  boolean mayDiffer(Literals next, Field was, Field now) {
+    return next.of(now.getDeclaringClass()).get(now.getName()) instanceof Literal only
+        && !only.isFolded
+        && !(of(was.getDeclaringClass()).get(was.getName()) instanceof Literal before
+            && before.value.equals(only.value));
+  }
+
   private boolean isOverridden(Literal was, Literal now) {
     return isKnown && now != null && now.isFolded && (was == null || !was.value.equals(now.value));
   }

@@ -49,7 +49,8 @@ public final class StateTrial implements Program.StateCheck {
       String entity = typeName + "/" + key;
       return Optional.of(
           plan.droppedKinds().isEmpty()
-              ? "The new code cannot read %s: %s".formatted(entity, unreadable)
+              ? "The new code cannot read %s: %s. If a class or lambda has the name of one that a dropped field held, rename or move it, or run `baton purge` first."
+                  .formatted(entity, unreadable)
               : "The new code cannot read %s, which may hold one of %s. Keep those as they were."
                   .formatted(entity, plan.droppedKinds().values()));
     }

@@ -98,9 +98,9 @@ public final class Upgrade {
   }
 
   /**
-   * Checks the next version against one that ran before the present one. Each deploy since has kept
-   * the meaning of every stored name, but an object still has the fields that its last writer gave
-   * it.
+   * Checks the next version against one that ran before the present one, and that no {@link
+   * StoredSchema} covers. Each deploy since has kept the meaning of every stored name, but an
+   * object still has the fields that its last writer gave it.
    */
   public static List<String> obstaclesFromEarlier(
       Version earlier, Version next, LastDeploy deploy) {
@@ -168,16 +168,17 @@ public final class Upgrade {
         .filter(StoredWaits::isWait)
         .forEach(wait -> StoredWaits.obstacleAt(wait, mapping).ifPresent(obstacles::add));
     stored.classNames().forEach(this::checkOldName);
-    obstacles.addAll(new ConstantChanges(mapping, codeChanges, kotlin, stored).obstacles(dropped));
+    obstacles.addAll(constantChanges().obstacles(dropped));
     checkLayouts();
     checkUses(Set.of());
+    checkSchema();
     return List.copyOf(obstacles);
   }
 
   /** A sentence for each change that is no obstacle, but may show in stored objects. */
   public List<String> remarks() {
     return Stream.of(
-            new ConstantChanges(mapping, codeChanges, kotlin, stored).removedEnumFields().stream(),
+            constantChanges().removedEnumFields().stream(),
             new EnumChanges(mapping).sentences().stream(),
             identities.sentences(stored).stream(),
             indexes.sentences().stream())
@@ -230,8 +231,7 @@ public final class Upgrade {
 
   private GraphChanges graphChanges() {
     if (graphChanges == null) {
-      ConstantChanges constants =
-          new ConstantChanges(mapping, codeChanges, kotlin, stored).forCode();
+      ConstantChanges constants = constantChanges().forCode();
       graphChanges = new GraphChanges(codeChanges, constants, old.graph(), nextVersion.graph());
     }
     return graphChanges;
@@ -275,13 +275,16 @@ public final class Upgrade {
             .filter(ClassMigration::exists)
             .map(change -> new Ref(CodeGraph.Kind.CODE, change.type.getName()))
             .toList();
+    List<Ref> revived =
+        stored.revivedBy(next).stream().map(name -> new Ref(CodeGraph.Kind.CODE, name)).toList();
     List<Ref> searched =
         Stream.of(
                 changed,
                 lost,
                 identities.searchedClasses(stored),
                 large.searchedClasses(),
-                migrated)
+                migrated,
+                revived)
             .flatMap(List::stream)
             .toList();
     return new SearchPlan(names, searched, orders);
@@ -313,6 +316,57 @@ public final class Upgrade {
   /** What the next version must hand on to the reviews of later ones. */
   public DeployHistory nextHistory(Catalogue replaced) {
     return old.history().next(storedKinds, dropped.names(), replaced);
+  }
+
+  /** What the next version must hand on in place of the present one's jar. */
+  public StoredSchema nextSchema() {
+    Set<String> irregular = new TreeSet<>();
+    for (ClassMigration change : migrations.values()) {
+      Map<String, Field> newFields = StoredClasses.fieldsOf(change.successor);
+      change.keptAs.forEach(
+          (name, newName) -> {
+            Field was = change.oldFields.get(name);
+            Field now = newFields.remove(newName);
+            if (now != null
+                && (isIrregular(was)
+                    || old.literals().mayDiffer(nextVersion.literals(), was, now))) {
+              irregular.add(FieldUses.nameOf(now));
+            }
+          });
+      newFields.values().stream()
+          .filter(nextVersion.fieldUses()::isUnreadOuter)
+          .map(FieldUses::nameOf)
+          .forEach(irregular::add);
+    }
+    Set<String> constants =
+        new TreeSet<>(identities.changedStatics(stored, constantChanges()::isReadAs));
+    old.schema().changedConstants().stream()
+        .map(mapping::successorOfMember)
+        .forEach(constants::add);
+    return new StoredSchema(
+        old.schema().versionCount() + 1, irregular, constants, indexes.handedOn());
+  }
+
+  private boolean isIrregular(Field field) {
+    return old.schema().irregularFields().contains(FieldUses.nameOf(field));
+  }
+
+  private ConstantChanges constantChanges() {
+    return new ConstantChanges(mapping, codeChanges, kotlin, stored);
+  }
+
+  /** What the running code does already is no obstacle, since a refusal would help nobody. */
+  private void checkSchema() {
+    if (codeChanges.isSameBuild()) {
+      return;
+    }
+    indexes.keptFromEarlier().forEach(this::checkIndex);
+    obstacles.addAll(indexes.obstaclesToEarlierRecords());
+    Set<String> compared = new TreeSet<>(nextVersion.fieldUses().comparedStatics());
+    compared.retainAll(
+        old.schema().changedConstants().stream().map(mapping::successorOfMember).toList());
+    compared.removeAll(compared.isEmpty() ? Set.of() : keptComparisons());
+    obstacles.addAll(identities.obstaclesToComparing(compared));
   }
 
   private void checkClass(Class<?> type) {
@@ -423,7 +477,7 @@ public final class Upgrade {
   }
 
   private boolean isReadAs(Object was, Object now) {
-    return new ConstantChanges(mapping, codeChanges, kotlin, stored).isReadAs(was, now);
+    return constantChanges().isReadAs(was, now);
   }
 
   private void checkIndex(IndexChanges.Kept index) {
@@ -431,9 +485,7 @@ public final class Upgrade {
       checkContents(index.was(), index.now(), "the index " + index.name());
       for (Class<?> record : indexes.recordsIn(List.of(index.was()))) {
         if (mapping.successor(record) instanceof Class<?> successor && !successor.isRecord()) {
-          obstacles.add(
-              "%s may be in the index %s, but is no longer a record. Keep it one."
-                  .formatted(describe(record), index.name()));
+          obstacles.add(IndexChanges.describeLostRecord(record, index.name()));
         }
       }
     } else {
@@ -574,7 +626,8 @@ public final class Upgrade {
         .forEach(
             (name, field) -> {
               if (nextVersion.fieldUses().isNeededOuter(field)
-                  && !StoredClasses.fieldsOf(type).containsKey(name)) {
+                  && !(StoredClasses.fieldsOf(type).get(name) instanceof Field was
+                      && !isIrregular(was))) {
                 obstacles.add(
                     "%s now uses an enclosing object (%s), which the stored ones do not have. Leave it as it was, and add another class."
                         .formatted(nameOf(type), name));
@@ -607,7 +660,8 @@ public final class Upgrade {
   }
 
   private void checkConstant(Field was, Field now, String holder) {
-    if (old.literals().isOverriddenBy(nextVersion.literals(), was, now)) {
+    if (old.literals().isOverriddenBy(nextVersion.literals(), was, now)
+        || (isIrregular(was) && nextVersion.literals().isFolded(now))) {
       obstacles.add(
           "%s is a constant, which javac copies to each use, so stored objects would lose the value that they have. Leave out final to keep theirs. To change it for them too, make it static."
               .formatted(holder));

@@ -20,4 +20,5 @@ public record Version(
     List<IndexUse> indexUses,
     KotlinClasses kotlin,
     Literals literals,
-    FieldUses fieldUses) {}
+    FieldUses fieldUses,
+    StoredSchema schema) {}

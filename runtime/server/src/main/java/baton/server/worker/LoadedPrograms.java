@@ -41,6 +41,11 @@ final class LoadedPrograms implements ProgramLoader {
   }
 
   @Override
+  public int versionsCoveredBy(byte[] nextCode) {
+    return Compatibility.versionsCoveredBy(nextCode);
+  }
+
+  @Override
   public Function<byte[], List<String>> obstaclesTo(byte[] nextCode, BitSet storedKinds) {
     Program next = load(nextCode);
     return earlierCode -> Compatibility.checkEarlier(load(earlierCode), next);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Reads a class as another version of the application stored it, matching fields by name. A field
@@ -71,6 +72,15 @@ final class MigratingCodec extends ClassCodec {
       }
     }
     in.noteMigration();
+  }
+
+  /** The stored names of the layout's fields that the class no longer has. */
+  List<String> droppedNames() {
+    return Stream.concat(
+            stored.members().stream().map(Member::name),
+            initialValues.stream().map(InitialValue::field))
+        .filter(name -> !fields.containsKey(name))
+        .toList();
   }
 
   /** Whether it reads another primitive type into that primitive field. */

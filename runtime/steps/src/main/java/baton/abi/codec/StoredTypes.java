@@ -100,6 +100,32 @@ public final class StoredTypes {
     return Collections.unmodifiableMap(namesByNumber);
   }
 
+  /**
+   * The names of the stored kinds that this version reads as gone, or in part as dropped, and of
+   * which the next would make more. They lie only in dropped fields, but must still be decoded.
+   */
+  public List<String> revivedBy(CodecTable next) {
+    return namesByNumber.entrySet().stream()
+        .filter(kind -> kind.getKey() < next.dictionary().size())
+        .filter(
+            kind -> revives(codecs.codecNumbered(kind.getKey()), next.codecNumbered(kind.getKey())))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean revives(TypeCodec was, TypeCodec now) {
+    if (was instanceof MigratingCodec older
+        && now instanceof ClassCodec newer
+        && newer.type != null) {
+      List<String> stillDropped =
+          now instanceof MigratingCodec migrating ? migrating.droppedNames() : List.of();
+      return older.type == null || !stillDropped.containsAll(older.droppedNames());
+    }
+    // What stands for a constant or an array's class that is gone has no description.
+    return was instanceof SimpleCodec && was.description == null && now.description != null;
+  }
+
   /** Whether an object of exactly this class has been stored with its fields. */
   public boolean hasInstances(Class<?> type) {
     return layouts.containsKey(type);

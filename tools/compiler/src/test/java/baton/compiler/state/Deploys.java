@@ -162,6 +162,11 @@ final class Deploys {
     }
   }
 
+  /** As a leader that has just started would find. */
+  boolean awaitsSweep() {
+    return Programs.load(jar).awaitsSweep(storedKinds);
+  }
+
   List<String> obstaclesWithoutSweep(String source) {
     return Compatibility.review(jar, OneWorker.jarOf(source), storedKinds, AcceptedLosses.NONE)
         .obstacles();
@@ -176,7 +181,11 @@ final class Deploys {
     }
     Program next = Programs.load(review.code());
     List<String> obstacles = new ArrayList<>(review.obstacles());
-    earlier.forEach(version -> obstacles.addAll(Compatibility.checkEarlier(version, next)));
+    if (obstacles.isEmpty()) {
+      earlier.reversed().stream()
+          .skip(Compatibility.versionsCoveredBy(review.code()) - 1)
+          .forEach(version -> obstacles.addAll(Compatibility.checkEarlier(version, next)));
+    }
     hasSearched = obstacles.isEmpty() && !review.search().isEmpty();
     if (hasSearched) {
       Program.StateCheck trial = new StateTrial(next, () -> new StoredFormCheck(present, next));

@@ -442,6 +442,18 @@ class MigrationsTest {
   }
 
   @Test
+  void aSweepThatHasEndedIsNotBegunAgain() {
+    assertThat(refusalOf(RETYPED)).isEmpty();
+    assertThat(deploys.awaitsSweep()).isTrue();
+
+    deploys.sweep();
+
+    assertThat(deploys.awaitsSweep()).isFalse();
+    assertThat(deploys.deploy(version(RETYPED, 2) + " class Later {}")).isEmpty();
+    assertThat(deploys.awaitsSweep()).isFalse();
+  }
+
+  @Test
   void goingBackTakesAMigrationOfItsOwn() {
     String source = RIGHTS.replace("ANNOTATION", "@Migration(2)");
     assertThat(refusalOf(source)).isEmpty();

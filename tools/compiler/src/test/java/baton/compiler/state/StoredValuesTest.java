@@ -743,7 +743,10 @@ class StoredValuesTest {
     Deploys deploys = opened(withFields("", "Set<Long> old = new TreeSet<>((a, b) -> 0);", "1"));
     assertAccepted(deploys, withFields("", "", "1"), "Main.Item.old");
 
-    assertRefused(deploys.deploy(withFields("", "Runnable job = () -> {};", "1")), "no Comparator");
+    assertRefused(
+        deploys.deploy(withFields("", "Runnable job = () -> {};", "1")),
+        "cannot read Item/a",
+        "rename or move it");
   }
 
   @Test

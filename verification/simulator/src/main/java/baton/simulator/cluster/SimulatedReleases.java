@@ -57,6 +57,11 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
     return new byte[] {(byte) release, 3, 3, 3};
   }
 
+  /** Code whose review covers every earlier version. The release must be an even one. */
+  static byte[] withASchema(int release) {
+    return new byte[] {(byte) release, 4, 4, 4};
+  }
+
   /** Code that is longer than any of those has its {@link SearchPlan} after the first byte. */
   @Override
   public Program load(byte[] code) {
@@ -85,6 +90,11 @@ record SimulatedReleases(List<Program> programs, Runnable onComparison, Runnable
   @Override
   public boolean isOfEarlierCompiler(byte[] code) {
     return programs.get(code[0]).compiler() != CompilerRelease.NEWEST;
+  }
+
+  @Override
+  public int versionsCoveredBy(byte[] nextCode) {
+    return Arrays.equals(nextCode, withASchema(nextCode[0])) ? Integer.MAX_VALUE : 1;
   }
 
   @Override

@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
@@ -246,7 +245,7 @@ class StateSearchTest extends ClusterFixture {
   }
 
   @Test
-  void knownIssueEachReviewComparesEveryEarlierVersionAgain() {
+  void aReviewLoadsNoEarlierVersionThatItsSchemaCovers() {
     comparisonMicros = SECOND;
     form(1);
     for (int count = 1; count <= 8; count++) {
@@ -254,10 +253,10 @@ class StateSearchTest extends ClusterFixture {
       assertThatEveryDeployIsAccepted(count);
     }
 
-    deploy(0, SimulatedReleases.codeOf(1));
+    deploy(0, SimulatedReleases.withASchema(0));
     eventLoop.runFor(5 * comparisonMicros);
 
-    assertThatThrownBy(() -> assertThat(verdicts).hasSize(9)).isInstanceOf(AssertionError.class);
+    assertThat(verdicts).hasSize(9);
     assertThatEveryDeployIsAccepted(9);
   }
 

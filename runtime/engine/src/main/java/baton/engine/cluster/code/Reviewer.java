@@ -19,9 +19,9 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Does the reviews of one {@link Deployment}. Comparing every earlier version and searching the
- * state may take long, so it keeps its place: a review that the log interrupts, or that is repeated
- * for a later snapshot, does only what is left. One job at a time may use it.
+ * Does the reviews of one {@link Deployment}. Comparing earlier versions and searching the state
+ * may take long, so it keeps its place: a review that the log interrupts, or that is repeated for a
+ * later snapshot, does only what is left. One job at a time may use it.
  */
 final class Reviewer {
   /**
@@ -177,8 +177,8 @@ final class Reviewer {
   }
 
   /**
-   * Checks the new code against every earlier version too, since an object keeps the format of the
-   * code that last wrote it.
+   * Checks the new code against each earlier version that its schema does not cover, since an
+   * object keeps the format of the code that last wrote it.
    */
   private Optional<String> refusalAfterAncestorsOf(
       DeployedCode present, byte[] reviewed, BitSet storedKinds) {
@@ -187,6 +187,7 @@ final class Reviewer {
       comparedCount = 0;
     }
     List<DeployedCode.Ancestor> ancestors = present.ancestors().reversed();
+    comparedCount = Math.max(comparedCount, programLoader.versionsCoveredBy(reviewed) - 1);
     if (comparedCount >= ancestors.size()) {
       return Optional.empty();
     }

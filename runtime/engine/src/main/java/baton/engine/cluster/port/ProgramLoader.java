@@ -29,6 +29,12 @@ public interface ProgramLoader {
   Set<String> waitsDroppedFor(byte[] deployedCode);
 
   /**
+   * How many versions the review that gave this code has taken into account, counting back from the
+   * one that it replaces. Only those before them need {@link #obstaclesTo}.
+   */
+  int versionsCoveredBy(byte[] nextCode);
+
+  /**
    * Gives for any earlier code the reasons why the next code could not read what that stored, if
    * any. This and the function throw as {@link #load} does.
    *
