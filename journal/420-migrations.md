@@ -40,7 +40,7 @@ Parts are migrated before their holders. The order of reading would not do, sinc
 
 ## What the simple rule costs
 
-A new collection needs a migration if any constructor may reach code that reads it. The first version followed `toString`, `equals` and `hashCode`, and every lambda that a constructor makes. It refused a new list in a Kotlin data class, whose `toString` reads it. Those three methods are now left out, and so is a lambda that is only put in a field. A comparator that a constructor makes still counts, so the Java matrix now keeps its own in a static.
+A new collection needs a migration if its class's construction may reach code that reads it. At first every constructor counted for every class. That refused `long notes = 7` in a purse, because a ticket's constructor called the method that counts them. Now another class's constructor counts only from where it makes such an object. The first version also followed `toString`, `equals` and `hashCode`, and every lambda that a constructor makes. It refused a new list in a Kotlin data class, whose `toString` reads it. Those three methods are now left out, and so is a lambda that is only put in a field. A comparator that a constructor makes still counts, so the Java matrix now keeps its own in a static.
 18 cells of the Kotlin matrix, with loops, branches or blocks in their initialisers, went from accepted to refused.
 
 A library's class cannot be given a migration. Its new field is refused, with `--drop` as the way on.

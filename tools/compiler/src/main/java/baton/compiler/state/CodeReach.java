@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -67,6 +68,11 @@ final class CodeReach {
             .forEach(this::follow);
       }
     }
+  }
+
+  /** The methods that it has gone into. */
+  Stream<Method> methods() {
+    return seen.stream().filter(Method.class::isInstance).map(Method.class::cast);
   }
 
   private void follow(Method method) {

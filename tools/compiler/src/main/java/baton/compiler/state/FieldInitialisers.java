@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.NEW;
 
 import baton.abi.codec.Constructed;
 import baton.abi.codec.FromLibrary;
@@ -14,6 +15,7 @@ import baton.abi.codec.HasInitialiser;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.CodeText;
 import baton.compiler.code.Instructions;
@@ -21,25 +23,33 @@ import baton.compiler.state.Constructor.Assignment;
 import baton.review.upgrade.StoredCode.Body;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Says of each instance field whether a deploy may add it without a migration. That is so if
- * nothing that any constructor reaches assigns it, or nothing but one simple initialiser: an
+ * Says of each instance field whether a deploy may add it without a migration. That is so if the
+ * construction of its class assigns it nothing, or nothing but one simple initialiser: an
  * expression with no branch or variable, or a Kotlin default that is one. If its value can change,
- * nothing that a constructor reaches may read it either. A simple initialiser is copied into a
- * static method, which the deploy calls. Every other field is marked {@link Constructed}.
+ * that code may not read it either. A simple initialiser is copied into a static method, which the
+ * deploy calls. Every other field is marked {@link Constructed}.
+ *
+ * <p>A class's construction is all that its constructors reach, and those of its subclasses. It
+ * also has the code that makes such an object for another constructor, which may go on to set it
+ * up.
  */
 public final class FieldInitialisers {
   private static final String METHOD_PREFIX = "baton$initial$";
@@ -49,17 +59,51 @@ public final class FieldInitialisers {
 
   private final Hierarchy hierarchy;
   private final CodeText text;
-  private final CodeReach construction;
+  private final Application application;
+
+  /** Of all classes together. Where that is harmless, so is each class's own. */
+  private final CodeReach anyConstruction;
+
+  /** By the name of a class, the methods in that which make one. */
+  private final Map<String, Set<Method>> makers = new HashMap<>();
+
+  private final Map<ClassNode, CodeReach> constructions = new HashMap<>();
   private final Map<ClassNode, List<Constructor>> constructors = new HashMap<>();
 
   private FieldInitialisers(Application application, Map<String, Body> bodies) {
     hierarchy = application.hierarchy();
     text = new CodeText(bodies);
-    List<AbstractInsnNode> code = new ArrayList<>();
-    application.methods().stream()
-        .filter(method -> method.isConstructor())
-        .forEach(method -> method.node().instructions.forEach(code::add));
-    construction = new CodeReach(application, code);
+    this.application = application;
+    List<Method> all = application.methods().stream().filter(Method::isConstructor).toList();
+    anyConstruction = reachOf(all.stream());
+    Stream.concat(all.stream(), anyConstruction.methods())
+        .forEach(
+            method ->
+                Instructions.of(method.node(), TypeInsnNode.class).stream()
+                    .filter(each -> each.getOpcode() == NEW)
+                    .forEach(
+                        made ->
+                            makers.computeIfAbsent(made.desc, _ -> new HashSet<>()).add(method)));
+  }
+
+  private CodeReach reachOf(Stream<Method> methods) {
+    return new CodeReach(
+        application,
+        methods.flatMap(each -> Stream.of(each.node().instructions.toArray())).toList());
+  }
+
+  private CodeReach constructionOf(ClassNode type) {
+    return constructions.computeIfAbsent(
+        type,
+        _ ->
+            reachOf(
+                hierarchy.subtypes(type.name).stream()
+                    .flatMap(
+                        each ->
+                            Stream.concat(
+                                constructorsOf(each).stream()
+                                    .map(constructor -> constructor.method),
+                                makers.getOrDefault(each.name, Set.of()).stream()))));
   }
 
   public static void extract(Application application, Map<String, Body> bodies) {
@@ -88,19 +132,35 @@ public final class FieldInitialisers {
   }
 
   private void mark(Field field) {
-    Set<AbstractInsnNode> writes = construction.writes.get(field);
-    if (writes == null) {
+    if (!anyConstruction.writes.containsKey(field)) {
       return;
     }
     List<Constructor> roots =
         constructorsOf(field.owner()).stream().filter(Constructor::isRoot).toList();
     List<List<AbstractInsnNode>> values =
         roots.stream().flatMap(root -> initialiserIn(root, field).stream()).toList();
-    if (values.size() == roots.size()
-        && values.size() == writes.size()
-        && values.stream().map(text::of).distinct().count() == 1
-        && !(construction.read.contains(field) && Constructor.isMutable(field, hierarchy))) {
-      copyOut(values.getFirst(), field);
+    long assignmentCount =
+        roots.stream()
+            .flatMap(root -> root.assignments.stream())
+            .filter(each -> each.field().equals(field))
+            .count();
+    boolean mayBeSimple =
+        assignmentCount == values.size()
+            && (values.isEmpty()
+                || (values.size() == roots.size()
+                    && values.stream().map(text::of).distinct().count() == 1));
+    Predicate<CodeReach> leavesItAlone =
+        code ->
+            code.writes.getOrDefault(field, Set.of()).size() == values.size()
+                && (values.isEmpty()
+                    || !code.read.contains(field)
+                    || !Constructor.isMutable(field, hierarchy));
+    // A library has too many classes to follow each one's construction.
+    if (mayBeSimple
+        && (leavesItAlone.test(anyConstruction)
+            || (!application.isDependency(field.owner())
+                && leavesItAlone.test(constructionOf(field.owner()))))) {
+      values.stream().findFirst().ifPresent(value -> copyOut(value, field));
       return;
     }
     field.node().visitAnnotation(Type.getDescriptor(Constructed.class), true);

@@ -53,6 +53,41 @@ class NewFieldsTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(value);
   }
 
+  /**
+   * The other class's constructor uses an object that exists already, or sets up one that it makes.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "given.note(); | true",
+        "new Purse(key).note(); | false",
+        "Purse.noted(key); | false"
+      })
+  void anotherConstructorCountsOnlyIfItMakesTheObject(String statement, boolean isAccepted) {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Ticket("t", new Purse("p")); }
+        }
+        class Purse extends Entity {
+          «¦long notes = 7; final List<Long> seen = new ArrayList<>();»
+          Purse(String key) { super(key); }
+          void note() { «¦seen.add(notes++);» }
+          static void noted(String key) { new Purse(key).note(); }
+        }
+        class Ticket extends Entity {
+          Ticket(String key, Purse given) { super(key); %s }
+        }
+        """
+            .formatted(statement);
+    Deploys purses = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
+    assertThat(purses.write("open", "[]")).isEqualTo("null");
+
+    assertThat(purses.deploy(source.replaceAll(EditMatrix.EDIT, "$2")).isEmpty())
+        .isEqualTo(isAccepted);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
