@@ -18,7 +18,7 @@ With [kept code](425-kept-code.md), a bug in `run()` stays in every run that wai
 | How does the new wait get variables? | From a record that the method returns. | The first design let it have none. Then each variable must become a field, only to mend a line. |
 | When? | Before the run's next use. | At its next wake was simpler, but a getter or signal would see a field that the migration had yet to fill. |
 | A run that reaches the wait later? | It moves as it arrives, and the new condition is tested in the same transaction. | If the old condition were tested first, the code behind it would stay bound, and the bug with it. |
-| Two migrations for one wait? | The lowest moves it to the present code. | A chain needs every version between, whether or not a run waits there. |
+| Two migrations for one wait? | Refused while a run may need both. | At first the lowest moved it, and the later fix was skipped unseen. A chain needs every version between, whether or not a run waits there. |
 
 ## What it cannot do
 

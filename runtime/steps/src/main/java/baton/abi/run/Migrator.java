@@ -38,6 +38,7 @@ final class Migrator {
   private static final int ENTITIES_FOR_AN_EXECUTION = 1_000;
 
   private static final int ALLOCATION_IN_STATES = 4;
+  private static final long ALWAYS_DUE = 1;
 
   private final CompiledProgram program;
 
@@ -98,6 +99,9 @@ final class Migrator {
       // Other entities may hold copies of a part, which must all come out alike.
       execution.cell = old.object() == cell.entity ? cell : null;
       migrate(old);
+    }
+    if (HiddenRun.of(cell.entity).filter(run -> run.status().at() != null).isPresent()) {
+      var _ = HiddenState.replaceTimer(cell.entity, ALWAYS_DUE); // Its condition may hold now.
     }
     ByteWriter out = new ByteWriter(state.length);
     try {

@@ -66,6 +66,17 @@ public final class KotlinSignatures {
     };
   }
 
+  /** Empty unless Kotlin declares that constructor, function or accessor. */
+  public static List<Parameter> parametersOf(Method method) {
+    return Stream.concat(
+            declarationsOf(method.owner()).stream(),
+            accessorOf(method.owner(), method.node()).stream())
+        .filter(declared -> declared.describes(method.node()))
+        .findFirst()
+        .map(Declaration::parameters)
+        .orElse(List.of());
+  }
+
   /** The type of the function's result, or of the property with that getter or field. */
   public static Optional<Parameter> resultOf(ClassNode type, String name, String descriptor) {
     KmDeclarationContainer container = containerOf(type);

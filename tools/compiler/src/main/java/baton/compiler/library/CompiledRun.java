@@ -35,7 +35,6 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   private static final byte RUNNING = 4;
 
   private static final long NEVER = 0;
-  private static final long ALWAYS_DUE = 1;
 
   private long $timer;
   private byte $runPhase;
@@ -159,8 +158,8 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
   }
 
   /**
-   * Applies the migration of the run's wait, and returns whether there was one. It must not read
-   * the request, so the timer that has the new condition tested is one that is always due.
+   * Applies the migration of the run's wait, and returns whether there was one. The caller sees to
+   * the timer.
    */
   protected final boolean batonMove() {
     if ($runPhase != WAITING || !$runWait.isMoved()) {
@@ -169,7 +168,7 @@ public abstract class CompiledRun<R> extends Entity implements Sender {
     $runPhase = RUNNING;
     $runWait = batonMovedWait($runWait);
     $runPhase = WAITING;
-    $timer = ALWAYS_DUE;
+
     return true;
   }
 

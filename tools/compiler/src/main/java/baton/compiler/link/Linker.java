@@ -1,6 +1,7 @@
 package baton.compiler.link;
 
 import baton.abi.jar.JarLoader;
+import baton.abi.jar.ProgramIndex;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.CarriedInput;
@@ -69,6 +70,10 @@ public final class Linker implements RunLinker {
     if (versions.isEmpty()) {
       return new Linked(nextJar, List.of());
     }
+    List<String> mistyped = migrationsFromNowhere(present, storedClasses, unlinked);
+    if (!mistyped.isEmpty()) {
+      return new Linked(null, mistyped);
+    }
     Trial trial = trial(next, versions);
     if (!trial.hasPassed()) {
       return new Linked(null, obstacles(next, versions, unlinked));
@@ -83,6 +88,46 @@ public final class Linker implements RunLinker {
       return new Linked(
           null, versions.stream().map(each -> refusal(each, failed, unlinked)).toList());
     }
+  }
+
+  /**
+   * Only a new migration must name a wait that the present jar has. An earlier one has done its
+   * work.
+   */
+  private static List<String> migrationsFromNowhere(
+      JarLoader present, Map<String, Integer> storedClasses, Application next) {
+    List<WaitName> waits =
+        ProgramIndex.fromBytes(present.entry(ProgramIndex.RESOURCE)).classes().stream()
+            .flatMap(name -> WaitName.ofClass(Names.binary(name)).stream())
+            .toList();
+    List<String> obstacles = new ArrayList<>();
+    for (ClassNode type : next.hierarchy().subtypes(OptIns.RUN)) {
+      List<String> runs =
+          next.hierarchy().concreteSubtypes(type.name).stream()
+              .map(Application::simpleName)
+              .toList();
+      List<WaitName> own = waits.stream().filter(wait -> runs.contains(wait.run())).toList();
+      int newest =
+          own.stream()
+              .mapToInt(
+                  wait ->
+                      Math.max(
+                          RunVersions.migrationIn(wait.version()),
+                          storedClasses.getOrDefault(wait.className(), 0)))
+              .max()
+              .orElse(Integer.MAX_VALUE);
+      RunMigration.in(type).stream()
+          .filter(
+              each ->
+                  each.number() > newest
+                      && own.stream().noneMatch(wait -> wait.name().equals(each.from())))
+          .forEach(
+              each ->
+                  obstacles.add(
+                      "%s moves runs from \"%s\", but the running code has no such wait. Correct the name, or delete the migration."
+                          .formatted(each.method(), each.from())));
+    }
+    return obstacles;
   }
 
   private static ClassPath inputOf(byte[] jar) {
@@ -193,7 +238,7 @@ public final class Linker implements RunLinker {
       if (trial.variables.get(wait.className().replace('.', '/')) instanceof String variables) {
         text.append(
             """
-             Or move them to a wait of the new code, by completing this in %s:
+             Or move them to a wait of the new code, by completing this in %s, or the same in Kotlin:
               @Migration(value = %d, from = "%s", to = "%3$s")
               private void moveFrom%s(%s) {
                 throw new UnsupportedOperationException("Assign each value to a field, or return a record of the new wait's variables");

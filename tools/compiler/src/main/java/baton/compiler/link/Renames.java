@@ -65,9 +65,18 @@ final class Renames extends Remapper {
     return mapFieldName(owner, name, descriptor);
   }
 
-  /** A record's accessor is renamed with its component. */
+  /** An accessor is renamed with its record's component, or with Kotlin's property. */
   @Override
   public String mapMethodName(String owner, String name, String descriptor) {
+    if (name.matches("[gs]et\\p{Lu}.*")
+        && next.hierarchy().resolveMethod(map(owner), name, mapMethodDesc(descriptor)) == null) {
+      String property =
+          mapFieldName(
+              owner, Character.toLowerCase(name.charAt(3)) + name.substring(4), descriptor);
+      return name.substring(0, 3)
+          + Character.toUpperCase(property.charAt(0))
+          + property.substring(1);
+    }
     boolean isAccessor =
         descriptor.startsWith("()")
             && old.find(owner) instanceof ClassNode type

@@ -21,6 +21,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.KotlinSignatures;
 import baton.compiler.application.KotlinSignatures.Parameter;
 import baton.compiler.application.Method;
+import baton.compiler.application.MigrationMarks;
 import baton.compiler.application.OptIns;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
@@ -33,7 +34,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -114,6 +117,9 @@ final class SignatureCheck {
             new CallTarget(INVOKEINTERFACE, implemented, lambda.name, lambda.bsmArgs[0].toString()),
             user);
       }
+    } else if (instruction instanceof InvokeDynamicInsnNode choice
+        && choice.bsm.getOwner().equals("java/lang/runtime/SwitchBootstraps")) {
+      checkLabels(choice);
     } else if (instruction instanceof FieldInsnNode access
         && old.resolve(access) instanceof Field was) {
       boolean isWrite = access.getOpcode() == PUTFIELD || access.getOpcode() == PUTSTATIC;
@@ -150,12 +156,55 @@ final class SignatureCheck {
             : call.opcode() == INVOKESPECIAL && now.is(ACC_ABSTRACT);
     return now.isStatic() == was.isStatic()
         && !isAbstract
+        && !isOnlyAMigration(now, was)
+        && takesNullAsBefore(was, now)
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
         && Objects.equals(was.node().signature, now.node().signature)
         && keepsPlaces(placesIn(was), placesIn(now))
         && keepsKotlinType(was.owner(), now.owner(), call.name(), call.descriptor())
         && keepsDefaults(was, now)
         && canAccess(user, now.owner(), now.node().access);
+  }
+
+  /**
+   * It often has the old constructor's signature, but leaves the fields that stored objects keep.
+   */
+  private static boolean isOnlyAMigration(Method now, Method was) {
+    return now.isConstructor()
+        && MigrationMarks.isOn(now.node())
+        && !MigrationMarks.isOn(was.node())
+        && Instructions.calls(now.node()).stream()
+            .anyMatch(
+                call -> call.name.equals("<init>") && call.owner.equals(now.owner().superName));
+  }
+
+  private static boolean takesNullAsBefore(Method was, Method now) {
+    List<Parameter> before = KotlinSignatures.parametersOf(was);
+    List<Parameter> after = KotlinSignatures.parametersOf(now);
+    return IntStream.range(0, Math.min(before.size(), after.size()))
+        .noneMatch(i -> before.get(i).isNullable() && !after.get(i).isNullable());
+  }
+
+  /** A switch with patterns has the names of enum constants as text, which nothing renames. */
+  private void checkLabels(InvokeDynamicInsnNode choice) {
+    for (Object label : choice.bsmArgs) {
+      if (choice.name.equals("enumSwitch") && label instanceof String name) {
+        checkConstant(Type.getArgumentTypes(choice.desc)[0].getInternalName(), name);
+      } else if (label instanceof ConstantDynamic constant
+          && constant.getBootstrapMethodArgumentCount() == 3
+          && constant.getBootstrapMethodArgument(1) instanceof ConstantDynamic type) {
+        checkConstant(
+            type.getBootstrapMethodArgument(1).toString().replace('.', '/'),
+            constant.getBootstrapMethodArgument(2).toString());
+      }
+    }
+  }
+
+  private void checkConstant(String type, String name) {
+    if (!(hierarchy.find(type) instanceof ClassNode now && constantsOf(now).contains(name))) {
+      broken.add(
+          "a switch names %s.%s, which is gone or renamed".formatted(Names.simple(type), name));
+    }
   }
 
   /** A value class is passed as its bare value, so only the metadata shows it, or a null. */

@@ -110,6 +110,17 @@ final class Moves {
           "Give it those parameters, so that no value is lost unseen. If other runs need it as it is, add a second method with the same annotation.");
       return;
     }
+    RunMigration first = fitting.getFirst();
+    for (RunMigration later : migrations) {
+      if (later.number() > first.number()
+          && List.of(first.from(), first.to()).contains(later.from())) {
+        refuse(
+            later,
+            "runs of version %s may still need %s at the wait \"%s\", and would then miss this later migration"
+                .formatted(RunVersions.display(old.version()), first.method(), first.from()),
+            "Deploy it once `baton runs` shows none in that version. Or give the earlier method this number too, and have it do the work of both.");
+      }
+    }
     for (ClassNode each : concrete) {
       LabelNode other = new LabelNode();
       code.load(Code.OBJECT, OLD_SLOT)
@@ -135,14 +146,13 @@ final class Moves {
         method.desc);
     code.box(result).store(Code.OBJECT, RESULT_SLOT);
     RunCalls runCalls = new RunCalls(hierarchy);
+    Method deadline = migration.getterOf(RunMigration.DEADLINE, RunMigration.INSTANT, hierarchy);
+    boolean isVariable = next.variablesByName().containsKey(RunMigration.DEADLINE);
     if (!next.point().kind().hasDeadline()) {
       runCalls.add(code.self(), "batonClearDeadline");
-    } else if (!old.point().kind().hasDeadline()) {
+    } else if (!old.point().kind().hasDeadline() || (deadline != null && !isVariable)) {
       code.self();
-      get(
-          migration,
-          migration.getterOf(RunMigration.DEADLINE, RunMigration.INSTANT, hierarchy),
-          "Instant deadline");
+      get(migration, deadline, "Instant deadline");
       runCalls.add(code, "batonBeginWait");
     }
     runCalls
@@ -153,7 +163,7 @@ final class Moves {
             (name, variable) -> {
               Method getter = migration.getterOf(name, variable.node(), hierarchy);
               code.op(DUP);
-              if (getter == null && old.point().kind() == WaitKind.ANSWER) {
+              if (getter == null && next.takesAnswerOf(old)) {
                 read(old, old.variables().getLast());
               } else {
                 get(migration, getter, RunMigration.declarationOf(Map.of(name, variable)));

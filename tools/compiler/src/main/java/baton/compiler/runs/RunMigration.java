@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.MigrationMarks;
 import baton.compiler.application.OptIns;
 import baton.compiler.code.Names;
 import baton.compiler.runs.WaitingMethod.Variable;
@@ -35,19 +36,19 @@ public record RunMigration(Method method, int number, String from, String to) {
   public static final String RULE =
       "A migration takes every variable of the old wait, and gives every one of the new.";
 
-  /** What the result has for a wait that needs a deadline, if the old wait had none. */
+  /** What the result has if it sets the wait's deadline. */
   static final String DEADLINE = "deadline";
 
   static final Type INSTANT = Type.getType(Instant.class);
 
   /** Those that the class declares, lowest number first. */
-  static List<RunMigration> in(ClassNode type) {
+  public static List<RunMigration> in(ClassNode type) {
     List<RunMigration> migrations = new ArrayList<>();
     for (MethodNode node : type.methods) {
       Method method = new Method(type, node);
       for (AnnotationNode annotation :
           Objects.requireNonNullElse(node.visibleAnnotations, List.<AnnotationNode>of())) {
-        if (annotation.desc.equals("Lbaton/Migration;")
+        if (annotation.desc.equals(MigrationMarks.DESCRIPTOR)
             && !method.isConstructor()
             && !method.is(ACC_BRIDGE)) {
           Map<Object, Object> values = new HashMap<>(Map.of("from", "", "to", ""));
@@ -83,8 +84,7 @@ public record RunMigration(Method method, int number, String from, String to) {
       }
     }
     return method.parameters().size() == Type.getArgumentCount(method.node().desc)
-        && left.values().stream()
-            .allMatch(each -> each.isAnswer() && next.point().kind() == WaitKind.ANSWER);
+        && left.values().stream().allMatch(each -> each.isAnswer() && next.takesAnswerOf(old));
   }
 
   /** The method of its result that gives the variable, or null if there is none. */
@@ -129,6 +129,6 @@ public record RunMigration(Method method, int number, String from, String to) {
         .acceptType(text);
     return text.getDeclaration()
         .replace(Names.binary(OptIns.ANSWER), "Answer")
-        .replaceAll("(\\w+[.$])+", "");
+        .replaceAll("(\\w+[.$])+[0-9]*", "");
   }
 }

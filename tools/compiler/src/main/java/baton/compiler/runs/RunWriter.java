@@ -2,6 +2,7 @@ package baton.compiler.runs;
 
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GOTO;
@@ -218,7 +219,10 @@ final class RunWriter {
             firstNumber + layouts.size(),
             wait,
             Instructions.lineOf(site.call()),
-            variablesOf(wait, levels));
+            variablesOf(wait, levels),
+            site.call().getNext() instanceof TypeInsnNode cast && cast.getOpcode() == CHECKCAST
+                ? cast.desc
+                : null);
     layouts.add(layout);
     Code code = new Code();
     int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;

@@ -15,12 +15,26 @@ import org.objectweb.asm.tree.ClassNode;
  * the way to it.
  *
  * @param number tells it from all other waits of the application
+ * @param resultClass what the code casts the result of the wait to, or null
  */
 record WaitLayout(
-    Method run, String version, int number, Wait point, int line, List<Variable> variables) {
+    Method run,
+    String version,
+    int number,
+    Wait point,
+    int line,
+    List<Variable> variables,
+    String resultClass) {
   /** Of the class that declares the variables. It is in the package of their types. */
   String className() {
     return run.owner().name + "$" + WaitName.classSuffixOf(point.name(), version);
+  }
+
+  /** Whether both wait for an answer, and this one can take that of the other. */
+  boolean takesAnswerOf(WaitLayout old) {
+    return point.kind() == WaitKind.ANSWER
+        && old.point.kind() == WaitKind.ANSWER
+        && (resultClass == null || resultClass.equals(old.resultClass));
   }
 
   /** Of the subclass that the runs of that concrete class store. */

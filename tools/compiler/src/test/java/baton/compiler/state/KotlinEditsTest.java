@@ -111,13 +111,18 @@ class KotlinEditsTest {
   void keptCodeNeedsWhatOnlyKotlinDeclares(@TempDir Path folder) throws IOException {
     List<Cell> cells =
         Map.of(
-                "fun delay() = 5L«¦.milliseconds»", "delay()",
-                "fun label(): String«¦?» = note()", "label()",
-                "fun sum(a: Int« = 5¦», b: Int = 1) = a + b", "sum()",
+                "fun delay() = 5L«¦.milliseconds»",
+                "delay()",
+                "fun label(): String«¦?» = note()",
+                "label()",
+                "fun greet(name: String«?¦») = \"\" + name",
+                "greet(null)",
+                "fun sum(a: Int« = 5¦», b: Int = 1) = a + b",
+                "sum()",
                 "class Sum(«val net: Int = 0, val tax: Int = 0¦val tax: Int = 0, val net: Int = 0»)",
-                    "Sum(3).net",
+                "Sum(3).net",
                 "data class Two(«val net: Int, val tax: Int¦val tax: Int, val net: Int»); fun two() = Two(net = 1, tax = 2)",
-                    "two().component1()")
+                "two().component1()")
             .entrySet()
             .stream()
             .map(

@@ -181,6 +181,8 @@ class RunDeploysTest {
           new Sum(3, 1) ~ record Sum(«int net, int tax¦int tax, int net») {}              ~ new Job.Sum(int, int) is gone
           new Sum()     ~ «record Sum() {}¦»                                              ~ the class Job.Sum is gone
           count         ~ «int¦long» count;                                               ~ the field Job.count is gone
+          new Fee(1).due ~ static class Fee { long due; Fee(«int¦String» n) {} «¦@Migration(2) Fee(int n) {}» } ~ new Job.Fee(int) is gone
+          switch (Size.values()[0]) { case null -> 0; case S -> 1; default -> 2; } ~ «¦@Migration(2)» enum Size { «S¦@Renamed("S") M» } ~ a switch names Job.Size.S
           Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(

@@ -102,6 +102,72 @@ class RunMigrationsTest {
   }
 
   @Test
+  void theResultMayReplaceADeadline() {
+    String body = "return \"\" + await(\"go\", Instant.MAX, () -> false);";
+    waitIn(body, "");
+
+    assertThat(
+            deploy(
+                body,
+                "record Soon(Instant deadline) {}"
+                    + MIGRATION
+                    + "Soon adopt() { return new Soon(Instant.EPOCH); }"))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null false");
+  }
+
+  @Test
+  void anAnswerOfAnotherTypeDoesNotGoAlong() {
+    waitIn("int n = await(\"go\", ask(new Quote())); return \"\" + n;", "");
+
+    assertThat(
+            deploy(
+                "return await(\"go\", ask(new Text()));",
+                "record Text() implements Effect<String> {}" + MIGRATION + "void adopt() {}"))
+        .singleElement()
+        .asString()
+        .contains("(Answer answer)");
+  }
+
+  @Test
+  void aNewMigrationFromAMistypedWaitIsRefused() {
+    waitIn(FIRST, "");
+
+    assertThat(deploy(WITH_A_FIELD, ADOPT.replace("from = \"go\"", "from = \"og\"")))
+        .singleElement()
+        .asString()
+        .contains("\"og\"", "no such wait");
+  }
+
+  @Test
+  void aSecondMigrationWaitsUntilNoRunNeedsTheFirst() {
+    waitIn("await(\"early\", () -> signals > 0);" + FIRST, "");
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+    String both = ADOPT + MIGRATION.replace("2", "3") + "void mend() { total++; }";
+
+    assertThat(deploy(WITH_A_FIELD, both)).singleElement().asString().contains("would then miss");
+    assertThat(signalAndLook("a")).isEqualTo("null new50");
+    assertThat(deploy(WITH_A_FIELD, both)).isEmpty();
+  }
+
+  @Test
+  void aMigrationOfFieldsHasTheConditionTested() {
+    String body = GO + "return \"done\";";
+    waitIn(body, "int credit = 1;");
+    deploys.wake("Job", "a");
+    assertThat(
+            deploy(
+                body,
+                "@Migration(2) private Job(String key, int credit, int signals) { super(key); this.signals = signals + credit; }"))
+        .isEmpty();
+
+    deploys.wake("Job", "a");
+
+    assertThat(deploys.read("look", "[\"a\"]")).isEqualTo("null done");
+  }
+
+  @Test
   void aPendingAnswerGoesAlong() {
     waitIn("return \"old\" + await(\"go\", ask(new Quote()));", "");
 
