@@ -34,7 +34,7 @@ The first plan was to run the constructor, and then put back each field that sta
 - `final Instant opened = Request.time()` throws in every constructor, and in Kotlin no constructor can avoid it.
 
 So the stored values go in *between* what new objects run too and the migration's own body. The boundary is the call of `this(...)`, or else where the constructor first differs from the class's others. The initialiser of a field that stays is skipped, unless shared code reads that field and could change it. Then that code gets a fresh value, so `Arrays.fill(seats, -1)` cannot wipe stored seats.
-Three shapes would still mislead, and `ClassMigration` refuses them.
+An independent tester then found silent losses in the first version of this, all where the shared part's result was replaced, or stood, by a field's name alone. So `SharedPart` now follows the data. What is made of constants gives way to the stored value. What is made of parameters stands if it is plainly assigned to a field that is a parameter, and is otherwise refused. The journal catches shared code that changes another stored object, as `parent.children.add(this)` does. A migration may neither call another nor be the only constructor, since its body could then not be told from shared code.
 
 Parts are migrated before their holders. The order of reading would not do, since the reader puts off whatever lies over 32 deep, so `OldObjects` notes the graph.
 

@@ -132,10 +132,15 @@ final class ClassMigration {
 
   /** These would run, and silently give other values than their author means. */
   private void checkSharedPart(String className, List<String> obstacles) {
-    if (migration.mayChangeContents()) {
-      obstacles.add(
-          "The migration of %s would run the code for new objects on the stored elements. Have it call super(), and not another of the class's constructors."
-              .formatted(className));
+    for (String problem : migration.problems()) {
+      obstacles.add("The migration of %s %s".formatted(className, problem));
+    }
+    for (String name : migration.unclear()) {
+      if (keptAs.containsValue(name)) {
+        obstacles.add(
+            "The migration of %s hands an old field to a constructor that may change %s with it, and nothing shows whether that or the stored value is meant. Make %2$s a parameter and pass it for a plain assignment. Or pass a constant, or call super(), and do the rest in the body."
+                .formatted(className, name));
+      }
     }
     for (String name : migration.readInBody()) {
       if (keptAs.containsValue(name)) {
@@ -148,7 +153,7 @@ final class ClassMigration {
       String[] names = pair.split(" ");
       if (!keptAs.containsValue(names[0]) && keptAs.containsValue(names[1])) {
         obstacles.add(
-            "%s.%s is new, and its initialiser reads %s, which has its stored value only after the initialisers. Assign %2$s in the body of the migration instead, and call no constructor that does."
+            "%s.%s is new, and its initialiser reads %s, which has its stored value only in the body of the migration. Assign %2$s there, or make %3$s a parameter and pass it on."
                 .formatted(className, names[0], names[1]));
       }
     }

@@ -4,15 +4,19 @@ import baton.Entity;
 import baton.abi.codec.Constructed;
 import baton.abi.codec.StoredClasses;
 import baton.steps.calls.HiddenMembers;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +30,11 @@ import java.util.stream.Stream;
  * throws in Kotlin, so an unfinished one cannot be deployed.
  */
 final class MigrationTemplate {
+  private static final Set<String> KOTLIN_KEYWORDS =
+      Set.of(
+          "as break class continue do else false for fun if in interface is null object package return super this throw true try typealias typeof val var when while"
+              .split(" "));
+
   private final ClassMigration change;
   private final KotlinClasses oldKotlin;
   private final KotlinClasses nextKotlin;
@@ -52,8 +61,8 @@ final class MigrationTemplate {
   String text() {
     List<String> arguments = new ArrayList<>();
     List<String> passed = passedNames();
-    for (String name : passed == null ? List.<String>of() : passed) {
-      arguments.add(isEntity && arguments.isEmpty() ? "key" : valueOf(name));
+    for (String name : passed == null ? inheritedNames() : passed) {
+      arguments.add(isEntity && arguments.isEmpty() ? keyName() : valueOf(name));
     }
     List<String> statements = new ArrayList<>();
     StoredClasses.fieldsOf(successor)
@@ -65,7 +74,8 @@ final class MigrationTemplate {
               boolean isFinal = isFinal(field);
               boolean mustAssign = isFinal && passed == null && isLeftToConstructors(field);
               if (mustAssign || (open.contains(field) && !isFinal)) {
-                statements.add("this.%s = %s%s".formatted(field.getName(), valueOf(name), end()));
+                statements.add(
+                    "this.%s = %s%s".formatted(quoted(field.getName()), valueOf(name), end()));
               } else if (open.contains(field)) {
                 statements.add(
                     "%s%s // Fill this.%s, which has only its initial value."
@@ -79,9 +89,9 @@ final class MigrationTemplate {
           }
         });
     String call =
-        passed != null
-            ? "this(" + String.join(", ", arguments) + ")"
-            : isEntity ? "super(key)" : null;
+        arguments.isEmpty() && passed == null
+            ? null
+            : (passed == null ? "super(" : "this(") + String.join(", ", arguments) + ")";
     if (statements.isEmpty() && arguments.stream().noneMatch(each -> each.startsWith("TODO"))) {
       statements.add(todo() + end());
     }
@@ -103,6 +113,36 @@ final class MigrationTemplate {
             : Stream.of(successor.getRecordComponents()).map(RecordComponent::getName).toList();
   }
 
+  /**
+   * The parameters of the superclass's shortest constructor. One without a name matches no field.
+   */
+  private List<String> inheritedNames() {
+    Class<?> parent = successor.getSuperclass();
+    if (!StoredClasses.isOwn(parent) || parent.getName().startsWith("baton.")) {
+      return isEntity ? List.of("") : List.of();
+    }
+    MethodModel shortest =
+        constructorsOf(parent)
+            .min(Comparator.comparingInt(each -> each.methodTypeSymbol().parameterCount()))
+            .orElseThrow();
+    return shortest
+        .findAttribute(Attributes.methodParameters())
+        .map(
+            names ->
+                names.parameters().stream()
+                    .map(each -> each.name().map(Utf8Entry::stringValue).orElse(""))
+                    .toList())
+        .orElse(Collections.nCopies(shortest.methodTypeSymbol().parameterCount(), ""));
+  }
+
+  private String keyName() {
+    return change.oldFields.containsKey("key") ? "entityKey" : "key";
+  }
+
+  private String quoted(String name) {
+    return isKotlin && KOTLIN_KEYWORDS.contains(name) ? "`" + name + "`" : name;
+  }
+
   /** The compiler has made every field assignable, so only the class file says which are final. */
   private boolean isFinal(Field field) {
     return nextKotlin.classModelOf(field.getDeclaringClass()).fields().stream()
@@ -114,10 +154,10 @@ final class MigrationTemplate {
 
   /** Whether it has no initialiser, whose line would lie outside those of a constructor. */
   private boolean isLeftToConstructors(Field field) {
-    if (field.getDeclaringClass() != successor || !field.isAnnotationPresent(Constructed.class)) {
+    if (field.getDeclaringClass() != successor) {
       return false;
     }
-    for (MethodModel constructor : constructors().toList()) {
+    for (MethodModel constructor : constructorsOf(successor).toList()) {
       List<Integer> lines = new ArrayList<>(List.of(0));
       int lineOfWrite = -1;
       for (CodeElement each : constructor.code().orElseThrow()) {
@@ -131,14 +171,16 @@ final class MigrationTemplate {
         }
       }
       if (lineOfWrite >= 0) {
-        return lines.size() == 1 || (lineOfWrite >= lines.get(1) && lineOfWrite <= lines.getLast());
+        return lines.size() == 1 || lineOfWrite == lines.get(1)
+            ? field.isAnnotationPresent(Constructed.class)
+            : lineOfWrite > lines.get(1) && lineOfWrite <= lines.getLast();
       }
     }
     return false;
   }
 
-  private Stream<MethodModel> constructors() {
-    return nextKotlin.classModelOf(successor).methods().stream()
+  private Stream<MethodModel> constructorsOf(Class<?> type) {
+    return nextKotlin.classModelOf(type).methods().stream()
         .filter(each -> each.methodName().equalsString("<init>"));
   }
 
@@ -151,7 +193,7 @@ final class MigrationTemplate {
     for (Map.Entry<String, String> kept : change.keptAs.entrySet()) {
       if (kept.getValue().equals(newName)) {
         parameters.put(kept.getKey(), change.oldFields.get(kept.getKey()));
-        return kept.getKey();
+        return quoted(kept.getKey());
       }
     }
     return todo();
@@ -162,7 +204,7 @@ final class MigrationTemplate {
   }
 
   private String inJava(String call, List<String> statements) {
-    List<String> declared = new ArrayList<>(isEntity ? List.of("String key") : List.of());
+    List<String> declared = new ArrayList<>(isEntity ? List.of("String " + keyName()) : List.of());
     parameters.forEach(
         (name, field) -> declared.add(javaName(DeclaredType.of(field, change.type)) + " " + name));
     if (mayClash(declared.size())) {
@@ -179,8 +221,8 @@ final class MigrationTemplate {
   }
 
   private String inKotlin(String call, List<String> statements) {
-    List<String> declared = new ArrayList<>(isEntity ? List.of("key: String") : List.of());
-    parameters.forEach((name, field) -> declared.add(name + ": " + kotlinName(field)));
+    List<String> declared = new ArrayList<>(isEntity ? List.of(keyName() + ": String") : List.of());
+    parameters.forEach((name, field) -> declared.add(quoted(name) + ": " + kotlinName(field)));
     if (mayClash(declared.size())) {
       declared.add("marker: Migration?");
     }
@@ -196,7 +238,7 @@ final class MigrationTemplate {
 
   /** Whether the class has a constructor of that length, from which a marker must tell this one. */
   private boolean mayClash(int length) {
-    return constructors()
+    return constructorsOf(successor)
         .map(MethodModel::methodTypeSymbol)
         .anyMatch(each -> each.parameterCount() == length);
   }

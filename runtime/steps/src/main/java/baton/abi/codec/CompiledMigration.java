@@ -21,21 +21,26 @@ public @interface CompiledMigration {
   /** The old field that each parameter takes. It is empty for a key, and for one that gets null. */
   String[] parameters();
 
-  /** The fields among the parameters that the shared part assigns, and that keep what it gives. */
+  /**
+   * The fields among the parameters to which the shared part plainly passes a value, which stays.
+   */
   String[] passed();
+
+  /** The other fields that the shared part may change by what the parameters hold. */
+  String[] unclear();
 
   /** The mutable fields that the shared part reads. It must not change the stored values. */
   String[] withheld();
 
-  /** Each is a field and a withheld one, with a space between, from which the first is computed. */
+  /**
+   * Each is a field, a space, and another field, from whose value in a new object the first is
+   * computed.
+   */
   String[] derived();
 
   /** The mutable fields among the parameters that the body reads, and never assigns. */
   String[] readInBody();
 
-  /**
-   * Whether it extends one of the JDK's collections, and the shared part calls the object's
-   * methods.
-   */
-  boolean mayChangeContents();
+  /** Why no deploy may run it. Each ends a sentence that begins with the migration. */
+  String[] problems();
 }

@@ -26,6 +26,8 @@ public final class OldObject {
   /** The fields that the migration leaves alone until it has ended. */
   private Predicate<String> isHidden = _ -> false;
 
+  private Runnable afterSharedPart;
+
   OldObject(ReplacedCodec layout, Object object, Map<String, Object> values, long frozenName) {
     this.layout = layout;
     this.object = object;
@@ -40,7 +42,9 @@ public final class OldObject {
   }
 
   /** Runs the migration, during which the fields that pass the test are empty. */
-  public void migrate(Predicate<String> isHidden) throws InvocationTargetException {
+  public void migrate(Predicate<String> isHidden, Runnable afterSharedPart)
+      throws InvocationTargetException {
+    this.afterSharedPart = afterSharedPart;
     this.isHidden = isHidden;
     for (Field field : layout.kept.values()) {
       if (!isPreset(field)) {
@@ -73,6 +77,7 @@ public final class OldObject {
 
   /** Comes between the two parts of a {@link CompiledMigration}. */
   public void beginBody() {
+    afterSharedPart.run();
     restore(field -> !layout.isPassed(field) && !isHidden.test(field.getName()));
   }
 

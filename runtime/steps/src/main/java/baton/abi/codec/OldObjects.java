@@ -32,6 +32,11 @@ public final class OldObjects {
     return sizeBytes;
   }
 
+  /** Whether the stored form holds that very object. */
+  public boolean includes(Object value) {
+    return byValue.containsKey(value);
+  }
+
   /** Begins a part of the current value. */
   void enter() {
     Node part = new Node();

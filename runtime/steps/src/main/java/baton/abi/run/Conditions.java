@@ -67,6 +67,7 @@ public final class Conditions {
   }
 
   public static void refuseInside() {
+    Execution.current().refuseIfRemaking("waitingAt()");
     Execution.current().conditions.refuseIfTesting();
   }
 

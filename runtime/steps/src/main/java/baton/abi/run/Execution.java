@@ -173,6 +173,13 @@ public final class Execution extends Context {
     return migrator.migrate(new Cell(typeOf(stub), stub.key()), state, census);
   }
 
+  /** A constructor's migration sees no hidden field, unlike one that moves a run. */
+  void refuseIfRemaking(String what) {
+    if (!isMovingARun) {
+      refuseIfMigrating(what);
+    }
+  }
+
   void refuseIfMigrating(String what) {
     if (migrating != null || isMovingARun) {
       throw meter.unsupported("a migration cannot use " + what);

@@ -83,7 +83,7 @@ final class Migrator {
     cell.entity = execution.stubs.stub(cell.type, cell.key);
     ValueReader reader = new ValueReader(program.codecs(), execution.stubs);
     reader.countIn(census);
-    // Every object counts as new, so that no write needs a journal entry.
+    // No object is marked as part of a state, since the result is measured as a whole.
     OldObjects found = reader.readOldState(cell.entity, state, execution.journal.epoch());
     Limits limits = limitsFor(found.sizeBytes());
     execution.meter.begin(limits);
@@ -98,7 +98,7 @@ final class Migrator {
     for (OldObject old : parts) {
       // Other entities may hold copies of a part, which must all come out alike.
       execution.cell = old.object() == cell.entity ? cell : null;
-      migrate(old);
+      migrate(old, found);
     }
     if (HiddenRun.of(cell.entity).filter(run -> run.status().at() != null).isPresent()) {
       var _ = HiddenState.replaceTimer(cell.entity, ALWAYS_DUE); // Its condition may hold now.
@@ -127,19 +127,36 @@ final class Migrator {
         (int) Math.min(most, Integer.MAX_VALUE));
   }
 
-  private void migrate(OldObject old) {
+  private void migrate(OldObject old, OldObjects stored) {
     Object object = old.object();
     execution.migrating = old;
+    // From here on, a write to any other object that exists already makes an entry.
+    execution.journal.beginEpoch();
+    int savepoint = execution.journal.savepoint();
     attempt(
         object,
         () -> {
-          old.migrate(HiddenMembers::isField);
+          old.migrate(Migrator::isHidden, () -> requireUnchanged(stored, savepoint));
           if (object instanceof Entity entity
               && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
             execution.refuseIfMigrating("a timer");
           }
           old.finish(execution.values::freezeNew);
         });
+  }
+
+  /** A run's result is an ordinary value, which {@code result()} just reads. */
+  private static boolean isHidden(String field) {
+    return HiddenMembers.isField(field) && !field.equals(HiddenMembers.RUN_FIELD_PREFIX + "Result");
+  }
+
+  /** Whatever the code for new objects does to others, it has done for this one long ago. */
+  private void requireUnchanged(OldObjects stored, int savepoint) {
+    if (execution.journal.savepoint() > savepoint
+        && execution.journal.targetsSince(savepoint).stream().anyMatch(stored::includes)) {
+      throw execution.meter.unsupported(
+          "an initialiser, or a constructor that the migration calls, changes a stored object again");
+    }
   }
 
   private interface Step {

@@ -39,6 +39,7 @@ public final class TimersAndEffects {
   }
 
   public static long noTimer() {
+    Execution.current().refuseIfRemaking("a timer");
     requireAlive();
     return 0;
   }

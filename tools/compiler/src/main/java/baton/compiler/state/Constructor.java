@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -23,7 +24,10 @@ import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** One constructor, and its statements of the form {@code this.field = value}. */
+/**
+ * One constructor, and its statements of the form {@code this.field = value}. {@code field++} is
+ * none.
+ */
 final class Constructor {
   /**
    * @param start the instruction that loads {@code this}
@@ -94,6 +98,8 @@ final class Constructor {
         && start instanceof VarInsnNode load
         && load.getOpcode() == ALOAD
         && load.var == 0
+        && !value.isEmpty()
+        && value.getLast().getOpcode() != DUP
         && value.stream()
             .noneMatch(
                 each ->

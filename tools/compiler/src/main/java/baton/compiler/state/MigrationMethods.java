@@ -3,12 +3,9 @@ package baton.compiler.state;
 import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IFNE;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.POP;
-import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.abi.codec.CompiledMigration;
 import baton.abi.run.Migrations;
@@ -22,12 +19,10 @@ import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.state.Constructor.Assignment;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -97,22 +92,18 @@ public final class MigrationMethods {
 
   /**
    * A compiler copies the initialisers into each constructor that calls the superclass's. So they
-   * end where this one first differs from another such, in its code or its lines. If there is no
-   * other, all of it is what new objects run.
+   * end where this one first differs from another such, in its code or its lines.
    */
   private AbstractInsnNode startOfBody(Constructor migration) {
     List<AbstractInsnNode> own = codeAfterFirstCall(migration);
     int shared = migration.isRoot() ? own.size() - 1 : 0;
-    for (Constructor other : Constructor.allOf(type, hierarchy)) {
-      if (other.isRoot() && !other.method.equals(migration.method)) {
-        List<AbstractInsnNode> others = codeAfterFirstCall(other);
-        int same = 0;
-        while (same < Math.min(shared, others.size())
-            && areAlike(own.get(same), others.get(same))) {
-          same++;
-        }
-        shared = same;
+    for (Constructor other : otherRoots(migration, hierarchy)) {
+      List<AbstractInsnNode> others = codeAfterFirstCall(other);
+      int same = 0;
+      while (same < Math.min(shared, others.size()) && areAlike(own.get(same), others.get(same))) {
+        same++;
       }
+      shared = same;
     }
     while (shared > 0
         && !(migration.stackBefore(own.get(shared)) == 0
@@ -141,93 +132,37 @@ public final class MigrationMethods {
             || call.name.equals(((MethodInsnNode) other).name));
   }
 
-  private boolean isShared(Constructor constructor, AbstractInsnNode instruction) {
-    return constructor != chain.getFirst()
-        || constructor.flow.indexOf(instruction) < constructor.flow.indexOf(body);
+  /** The class's other constructors that call the superclass's, ordinary ones first. */
+  static List<Constructor> otherRoots(Constructor migration, Hierarchy hierarchy) {
+    return Constructor.allOf(migration.method.owner(), hierarchy).stream()
+        .filter(other -> other.isRoot() && !other.method.equals(migration.method))
+        .sorted(Comparator.comparing(other -> MigrationMarks.isOn(other.method.node())))
+        .toList();
   }
 
   private void define() {
-    List<AbstractInsnNode> shared = new ArrayList<>();
-    List<Assignment> assignments = new ArrayList<>();
-    for (Constructor each : chain) {
-      each.flow.instructions().stream()
-          .filter(instruction -> instruction != each.firstCall && isShared(each, instruction))
-          .forEach(shared::add);
-      each.assignments.stream()
-          .filter(one -> isShared(each, one.write()))
-          .forEach(assignments::add);
-    }
-    describe(new CodeReach(application, shared), assignments);
-    for (int i = 0; i < chain.size(); i++) {
-      copy(i, assignments);
-    }
-  }
-
-  private void describe(CodeReach shared, List<Assignment> assignments) {
-    List<String> parameters = MigrationMarks.fieldsTakenBy(chain.getFirst().method, hierarchy);
-    Predicate<Field> isNamed = field -> parameters.contains(field.node().name);
-    Predicate<Field> isMutable = field -> Constructor.isMutable(field, hierarchy);
-    // An initialiser, which uses no parameter but the key, does not count as passing a value.
-    Set<Integer> constants = hierarchy.isEntity(type.name) ? Set.of(0, 1) : Set.of(0);
-    List<FieldInsnNode> initialisers =
-        assignments.stream()
-            .filter(each -> constants.containsAll(each.variables()))
-            .map(Assignment::write)
-            .toList();
-    Predicate<Field> isPassed =
-        isNamed.and(
-            field -> !initialisers.containsAll(shared.writes.getOrDefault(field, Set.of())));
-    Predicate<Field> isWithheld = isMutable.and(shared.read::contains).and(isPassed.negate());
-    List<String> derived = new ArrayList<>();
-    for (Assignment each : assignments) {
-      Set<Field> read = new CodeReach(application, each.value()).read;
-      namesOf(isWithheld.and(read::contains))
-          .forEach(source -> derived.add(each.field().node().name + " " + source));
-    }
-    Predicate<Field> isOnlyReadInBody =
-        field -> isInBody(GETFIELD, field) && !isInBody(PUTFIELD, field);
+    SharedPart shared = new SharedPart(application, chain, body);
     AnnotationNode mark =
         (AnnotationNode) type.visitAnnotation(Type.getDescriptor(CompiledMigration.class), true);
-    mark.values =
-        List.of(
-            "parameters",
-            parameters,
-            "passed",
-            namesOf(isPassed),
-            "withheld",
-            namesOf(isWithheld),
-            "derived",
-            derived,
-            "mayChangeContents",
-            mayChangeContents(),
-            "readInBody",
-            namesOf(isNamed.and(isMutable).and(isPassed.negate()).and(isOnlyReadInBody)));
+    mark.values = shared.describe();
+    for (int i = 0; i < chain.size(); i++) {
+      copy(i, shared);
+    }
   }
 
-  private boolean mayChangeContents() {
-    return hierarchy.jdkBase(type.name).matches("java/util/(?!Abstract).*")
-        && chain.stream()
-            .anyMatch(
-                each ->
-                    Instructions.calls(each.method.node()).stream()
-                        .anyMatch(
-                            call ->
-                                call != each.firstCall
-                                    && call.getOpcode() != INVOKESTATIC
-                                    && isShared(each, call)
-                                    && each.flow.receiver(call).isThis()));
-  }
-
-  private List<String> namesOf(Predicate<Field> test) {
-    return fields.stream().filter(test).map(field -> field.node().name).toList();
-  }
-
-  private boolean isInBody(int opcode, Field field) {
-    Constructor migration = chain.getFirst();
-    return Instructions.of(migration.method.node(), FieldInsnNode.class).stream()
-        .filter(access -> access.getOpcode() == opcode && !isShared(migration, access))
-        .filter(access -> migration.flow.operand(access, opcode == PUTFIELD ? 1 : 0).isThis())
-        .anyMatch(access -> field.equals(hierarchy.resolve(access)));
+  /** What the initialisers store must not be the migration's own lambdas, or it could never go. */
+  private void useOrdinaryLambdas(Map<AbstractInsnNode, AbstractInsnNode> copies) {
+    List<AbstractInsnNode> own = codeAfterFirstCall(chain.getFirst());
+    for (Constructor other : otherRoots(chain.getFirst(), hierarchy).stream().limit(1).toList()) {
+      List<AbstractInsnNode> others = codeAfterFirstCall(other);
+      for (int i = 0; own.get(i) != body; i++) {
+        if (copies.get(own.get(i)) instanceof MethodInsnNode call
+            && call.owner.contains("$$Lambda$")) {
+          call.owner = ((MethodInsnNode) others.get(i)).owner;
+          call.desc = ((MethodInsnNode) others.get(i)).desc;
+        }
+      }
+    }
   }
 
   /** Those of a superclass are copied for each subclass, since what they skip differs. */
@@ -236,7 +171,7 @@ public final class MigrationMethods {
         + (index == 0 ? "" : "$" + index + "$" + type.name.replace('/', '$'));
   }
 
-  private void copy(int index, Collection<Assignment> shared) {
+  private void copy(int index, SharedPart shared) {
     Constructor original = chain.get(index);
     MethodNode from = original.method.node();
     MethodNode copy =
@@ -258,7 +193,7 @@ public final class MigrationMethods {
                     block.type)));
     copy.visitMaxs(from.maxStack + 1, from.maxLocals);
     for (Assignment each : original.assignments) {
-      if (shared.contains(each) && canBeSkipped(each)) {
+      if (shared.includes(original, each.write()) && canBeSkipped(each)) {
         LabelNode end = new LabelNode();
         Code test =
             new Code().constant(each.field().node().name).call(Migrations.class, "isPreset");
@@ -268,6 +203,7 @@ public final class MigrationMethods {
       }
     }
     if (index == 0) {
+      useOrdinaryLambdas(copies);
       copy.instructions.insertBefore(
           copies.get(body), new Code().call(Migrations.class, "beginBody").instructions());
     }

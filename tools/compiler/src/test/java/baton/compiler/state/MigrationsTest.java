@@ -303,6 +303,7 @@ class MigrationsTest {
         "new Account(\"b\"); | cannot use another entity",
         "send(new Ping()); | cannot use an effect",
         "wakeAt(java.time.Instant.EPOCH); | cannot use a timer",
+        "cancelWake(); | cannot use a timer",
         "note = \"x\".repeat(20_000_000); | cannot be stored"
       })
   void theTrialRefusesOneThatFails(String body, String reason) {
@@ -367,6 +368,97 @@ class MigrationsTest {
     assertMigrates(source.replace("CALL", "super()"), "[gift, tea]2");
   }
 
+  /** The stored part has a balance of -50, a tip of 5, and one item. A refusal begins with "!". */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "balance = opening; | long balance, long tip | this(balance + tip, null); | -45[a]0",
+        "balance = opening; | long balance, long tip | this(0, null); fee = balance; | -50[a]-50",
+        "reset(); fee = opening; | long balance, long tip | this(balance, null); | -50[a]-50",
+        "balance++; | long tip | this(0, null); | -50[a]0",
+        "if (opening > 0) balance = opening; | long balance, long tip | this(balance, null); | !nothing shows whether",
+        "balance = opening; | long tip | this(tip, null); | !nothing shows whether",
+        "items.addAll(all); | long tip, List<String> items, long unused | this(0, List.copyOf(items)); | !nothing shows whether",
+        "balance = opening; fee = opening / 10; | long tip | this(0, null); | !its initialiser reads balance",
+        "all.add(null); | long tip, List<String> items, long unused | this(0, items); | !changes a stored object again"
+      })
+  void whatAConstructorMakesOfOldFieldsStandsOrIsRefused(
+      String constructor, String parameters, String migration, String result) {
+    String source =
+        """
+        class Part {
+          long balance«= -50, tip = 5, unused;¦, unused; long fee;»
+          final List<String> items = new ArrayList<>(«List.of("a")¦»);
+          Part(long opening, List<String> all) { «¦%s» }
+          «¦void reset() { balance = 0; } @Migration(2) Part(%s) { %s }»
+        }
+        class Account extends Entity {
+          final Part part = new Part(0, null);
+          Account(String key) { super(key); }
+          String show() { return "" + part.balance + part.items«¦ + part.fee»; }
+        }
+        """
+            .formatted(constructor, parameters, migration);
+    if (result.startsWith("!")) {
+      assertThat(refusalOf(source)).contains(result.substring(1));
+    } else {
+      assertMigrates(source, result);
+    }
+  }
+
+  @Test
+  void aMigrationMayGoThoughAnInitialiserHasALambda() {
+    String source =
+        """
+        class Account extends Entity {
+          «List<String> names = List.of("a", "b");¦final Set<String> sorted = new TreeSet<>((a, b) -> b.compareTo(a));»
+          Account(String key) { super(key); }
+          «¦@Migration(2) Account(String key, List<String> names) { super(key); sorted.addAll(names); }»
+          String show() { return "" + «names¦sorted»; }
+        }
+        """;
+    assertThat(refusalOf(source)).isEmpty();
+
+    assertThat(
+            deploys.deploy(
+                version(source, 2)
+                    .replaceFirst("@Migration.*", "")
+                    .replace("class Account", "@Migration(2) class Account")))
+        .isEmpty();
+    assertThat(show()).isEqualTo("[b, a]");
+  }
+
+  @Test
+  void aRunsMigrationSeesItsResultButMayNotAskWhereItWaits() {
+    String source =
+        """
+        class Account extends Run<String> {
+          «¦String copy;»
+          Account(String key) { super(key); start(); }
+          «¦@Migration(2) Account(String key, Migration marker) { super(key); copy = VALUE; }»
+          protected String run() { return "done"; }
+          String show() { return «""¦copy»; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("VALUE", "waitingAt()")))
+        .contains("cannot use waitingAt()");
+    assertMigrates(source.replace("VALUE", "result().orElseThrow()"), "done");
+  }
+
+  @Test
+  void aMigrationIsNotTheOnlyConstructor() {
+    String source =
+        """
+        class Account extends Entity {
+          long cents;
+          «¦@Migration(2)» Account(String key) { super(key); «¦cents += 5;» }
+          String show() { return "" + cents; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("is the only constructor");
+  }
+
   @Test
   void aSubclassNeedsItsOwnMigration() {
     String source =
@@ -374,7 +466,7 @@ class MigrationsTest {
         abstract class Customer extends Entity {
           long cents = 5;
           Customer(String key) { super(key); }
-          «¦@Migration(2) Customer(String key, long cents) { super(key); this.cents = cents * 10; }»
+          «¦@Migration(2) Customer(String key, long cents) { super(key); scale(); } void scale() { cents *= 10; }»
         }
         class Account extends Customer {
           Account(String key) { super(key); }
@@ -384,9 +476,15 @@ class MigrationsTest {
         """;
     assertThat(refusalOf(source.replace("MIGRATION", "")))
         .contains("subclass Account needs a migration too");
+    assertThat(
+            refusalOf(
+                source.replace(
+                    "MIGRATION",
+                    "@Migration(2) Account(String key, long cents) { super(key, cents); }")))
+        .contains("calls another migration");
     assertMigrates(
         source.replace(
-            "MIGRATION", "@Migration(2) Account(String key, long cents) { super(key, cents); }"),
+            "MIGRATION", "@Migration(2) Account(String key, long cents) { super(key); scale(); }"),
         "50");
   }
 
