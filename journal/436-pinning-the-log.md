@@ -15,7 +15,8 @@ mvn -pl runtime/log-node -am test -Dtest='IdentityCheckTest,EarlierLogTest' -Dba
 
 The pin holds the topics' IDs, and not Kafka's cluster ID. Those are random in the logs of 0.2.0 too, and a log that was founded by mistake on unmounted volumes has none, so it moves no pin.
 
-**The rule.** Starting nodes outvote a disk with records only if that node's own pin names their log, and none of theirs names another. Disks that contradict a pin start only if every node has one, which is how an operator moves a whole log. No date counts any more, and new IDs no longer begin with one.
+**The rule.** Starting nodes outvote a disk with records only if that node's own pin names their log, and none of theirs names another. Disks that contradict a pin start only if every node has one, which is how an operator moves a whole log. New IDs no longer begin with a date.
+At first no date counted at all. But every pin is outdated when a log moves to its predecessor's hosts, and two volumes that failed to mount then outvoted the third, which 0.3.1 had refused. So a disk that was written after the others is still never outvoted at a cold start.
 
 **Cost.** Where the pin is missing, as in a new container, one stray disk keeps the other two waiting after a blackout, until it is emptied. Before, the dates usually let them go on. Two earlier disks beside an empty one then start, and only the workers refuse.
 

@@ -131,8 +131,9 @@ record IdentityCheck(List<NodeStatus> nodes) {
   /**
    * Then it is the majority that may be on the wrong disks, and would serve without this one. If
    * one of them runs, they were the log before that disk came. Otherwise the odd node's {@link
-   * LogPin} must name their log, and no other pin may speak against it. Dates prove nothing, since
-   * clocks may have been set back.
+   * LogPin} must name their log, and no other pin may speak against it. Pins can be outdated too,
+   * so a date is a further reason to wait. It is none to start, since clocks may have been set
+   * back.
    */
   private boolean mayHaveReplaced(NodeStatus odd, NodeStatus other) {
     List<NodeStatus> majority = nodes.stream().filter(each -> isSameLog(each, other)).toList();
@@ -144,7 +145,9 @@ record IdentityCheck(List<NodeStatus> nodes) {
     return odd.running()
         || !isOffItsPin(odd)
         || Collections.disjoint(odd.holdings().pinnedTopicIds(), topics(other))
-        || majority.stream().anyMatch(IdentityCheck::isOffItsPin);
+        || majority.stream().anyMatch(IdentityCheck::isOffItsPin)
+        || majority.stream()
+            .allMatch(each -> each.holdings().writtenMillis() < odd.holdings().writtenMillis());
   }
 
   private static boolean isOffItsPin(NodeStatus node) {

@@ -419,6 +419,15 @@ class AdmissionTest {
     assertThat(isAdmittedBefore(() -> questions.get() > 10)).isEqualTo(isRemembered);
   }
 
+  /** The clocks were set back, so that date must not make the disk look later than any other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatIsDatedInTheFutureHasNoDate(boolean isInTheFuture) throws Exception {
+    var _ = electedAt(root, isInTheFuture ? System.currentTimeMillis() + 86_400_000 : 2_000);
+    awaitVote().cancel(true);
+    assertThat(admission.holdings().writtenMillis()).isEqualTo(isInTheFuture ? 0 : 2_000);
+  }
+
   private static NodeStatus electedAt(Path path, long millis) throws IOException {
     KafkaFolder folder = new KafkaFolder(path);
     Path log = Files.createDirectory(folder.controllerLog());

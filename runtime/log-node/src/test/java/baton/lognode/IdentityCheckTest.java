@@ -93,6 +93,14 @@ class IdentityCheckTest {
     assertNoneStarts(node("earlier", "other", 1), node("cluster", "topic", 2, 600, false, "other"));
   }
 
+  /** As when a log has moved to its predecessor's hosts, and two of its volumes fail to mount. */
+  @Test
+  void norIfEveryPinIsOutdatedButTheThirdWasWrittenLast() {
+    assertNoneStarts(
+        node("earlier", "other", 1, 2_000, false, "other"),
+        node("cluster", "topic", 2, 2_001, false, "other"));
+  }
+
   @Test
   void norDoTheyStartBesideAnEmptyDisk() {
     NodeStatus earlier = node("earlier", "other", 1);
