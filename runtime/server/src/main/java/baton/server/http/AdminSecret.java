@@ -3,9 +3,11 @@ package baton.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -42,16 +44,17 @@ public final class AdminSecret {
         folder.toAbsolutePath().resolve(FILE_NAME), HexFormat.of().formatHex(random));
   }
 
-  /** Anybody may have named the file, so no other kind of file is read. */
+  /** Anybody may have named the file, so no other kind of file is read, and no link. */
   public static AdminSecret read(Path file) throws IOException {
-    if (!file.endsWith(FILE_NAME)
-        || !Files.isRegularFile(file)
-        || Files.size(file) != 2 * BYTES + 1
-        || !(Files.readString(file, US_ASCII).strip() instanceof String token
-            && token.matches("\\p{XDigit}+"))) {
-      throw new IOException(file + " is not a worker's admin token.");
+    if (file.endsWith(FILE_NAME) && Files.isRegularFile(file)) {
+      try (InputStream in = Files.newInputStream(file, LinkOption.NOFOLLOW_LINKS)) {
+        String text = new String(in.readNBytes(2 * BYTES + 2), US_ASCII);
+        if (text.matches("\\p{XDigit}{" + 2 * BYTES + "}\n")) {
+          return new AdminSecret(file, text.strip());
+        }
+      }
     }
-    return new AdminSecret(file, token);
+    throw new IOException(file + " is not a worker's admin token.");
   }
 
   /** The caller holds the folder's lock. It need not be synced, since it ends with the process. */
