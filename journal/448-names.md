@@ -14,6 +14,7 @@ A failover makes new Kafka clients, and answers were kept for one second. So whi
 | **a resolver for the whole JVM** | Chosen. Each look-up has its own thread. A caller who has an old address waits 250 ms for a new one, and not at all while the server is known to be slow |
 
 An address is kept for a day from the first failure, and not from the last success, since a connection may have lasted for weeks. The JDK does not say whether a name is gone or the server failed, so both count alike.
+That would send an effect to whoever now has a removed receiver's address, and take the answer. So effects and spans use only an address that the name server confirms, and otherwise fail as before.
 A worker looks up each new member once, because a failover connects it to workers that it has never called.
 
 With a failing name server, the loss of each log node in turn now stopped calls for 1.2, 1.1 and 2.4 s. With a working one it was 1.4, 1.8 and 1.8 s. Each is one run on two cores of a busy host.

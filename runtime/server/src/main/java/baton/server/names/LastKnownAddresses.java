@@ -6,6 +6,7 @@ import java.net.spi.InetAddressResolver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,24 @@ final class LastKnownAddresses implements InetAddressResolver {
       throw new UnknownHostException(answer.failure());
     }
     return answer.addresses().stream();
+  }
+
+  /**
+   * Waits for that name's last look-up to end, and throws if it has failed. Empty if there has been
+   * none, as for an IP address.
+   */
+  Optional<List<InetAddress>> confirmed(String host) throws UnknownHostException {
+    for (Question question : answers.keySet()) {
+      if (question.host().equals(host)) {
+        Optional.ofNullable(lookUps.get(question)).ifPresent(CompletableFuture::join);
+        Answer answer = answers.get(question);
+        if (answer.failure() != null) {
+          throw new UnknownHostException(answer.failure());
+        }
+        return Optional.of(answer.addresses());
+      }
+    }
+    return Optional.empty();
   }
 
   @Override

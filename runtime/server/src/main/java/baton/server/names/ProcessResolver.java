@@ -1,10 +1,13 @@
 package baton.server.names;
 
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolverProvider;
 import java.security.Security;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,6 +26,9 @@ public final class ProcessResolver extends InetAddressResolverProvider {
 
   private static volatile boolean isInstalled;
 
+  /** Null while the JDK has its own resolver. */
+  private static volatile LastKnownAddresses inUse;
+
   /** Call it before the first look-up. */
   public static void install() {
     String seconds = Long.toString(CACHE_TIME.toSeconds());
@@ -40,12 +46,27 @@ public final class ProcessResolver extends InetAddressResolverProvider {
     CALLED_PORTS.putIfAbsent(url.getHost(), url.getPort() < 0 ? usualPort : url.getPort());
   }
 
+  /**
+   * Takes the addresses that the JDK has just given for that host, and returns only what the name
+   * server still gives. It is for a caller that can try again later, and whose callee proves
+   * nothing: the name may have been removed, and its last address given to a stranger.
+   */
+  public static InetAddress[] confirm(String host, InetAddress[] given)
+      throws UnknownHostException {
+    return inUse == null
+        ? given
+        : inUse.confirmed(host).orElse(List.of(given)).toArray(InetAddress[]::new);
+  }
+
   @Override
   public InetAddressResolver get(Configuration jdk) {
-    return isInstalled
-        ? new LastKnownAddresses(
-            new ListeningFirst(jdk.builtinResolver(), CALLED_PORTS), PATIENCE, System::nanoTime)
-        : jdk.builtinResolver();
+    if (!isInstalled) {
+      return jdk.builtinResolver();
+    }
+    inUse =
+        new LastKnownAddresses(
+            new ListeningFirst(jdk.builtinResolver(), CALLED_PORTS), PATIENCE, System::nanoTime);
+    return inUse;
   }
 
   @Override

@@ -1,10 +1,13 @@
 package baton.server.outbound;
 
+import baton.server.names.ProcessResolver;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.ProxySelector;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
@@ -71,6 +75,7 @@ public final class HttpPoster {
         PoolingHttpClientConnectionManagerBuilder.create()
             .setMaxConnTotal(Integer.MAX_VALUE) // Callers limit their own exchanges.
             .setMaxConnPerRoute(Integer.MAX_VALUE)
+            .setDnsResolver(new ConfirmedAddresses())
             .setTlsSocketStrategy(DefaultClientTlsStrategy.createSystemDefault())
             .setConnectionFactory(
                 ManagedHttpClientConnectionFactory.builder().http1Config(HEAD_LIMITS).build())
@@ -117,6 +122,14 @@ public final class HttpPoster {
       return reception.outcome("no answer within " + timeout.toMillis() + " ms");
     } catch (ExecutionException failure) {
       return reception.outcome(failure.getCause().toString());
+    }
+  }
+
+  /** A post fails rather than go to an address that its name may no longer have. */
+  private static final class ConfirmedAddresses extends SystemDefaultDnsResolver {
+    @Override
+    public InetAddress[] resolve(String host) throws UnknownHostException {
+      return ProcessResolver.confirm(host, super.resolve(host));
     }
   }
 

@@ -8,7 +8,9 @@ import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolver.LookupPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -40,7 +42,7 @@ class LastKnownAddressesTest {
           throw new UnknownHostException();
         }
       };
-  private InetAddressResolver resolver =
+  private LastKnownAddresses resolver =
       new LastKnownAddresses(server, Duration.ofMinutes(5), nanos::get);
 
   @Test
@@ -77,6 +79,31 @@ class LastKnownAddressesTest {
     while (!lookUp().equals("192.0.2.2")) {
       Thread.sleep(1);
     }
+  }
+
+  @Test
+  void anAddressThatOutlastsItsNameIsNotConfirmed() throws Exception {
+    assertThat(resolver.confirmed("log0.test")).isEmpty();
+    var _ = lookUpWith("192.0.2.1");
+    assertThat(resolver.confirmed("log0.test")).contains(only("192.0.2.1"));
+    assertThat(lookUpWith(FAILURE)).isEqualTo("192.0.2.1");
+
+    assertThatThrownBy(() -> resolver.confirmed("log0.test")).hasMessage("log0.test: no answer");
+  }
+
+  @Test
+  void aConfirmationWaitsForASlowLookUp() throws Exception {
+    resolver = new LastKnownAddresses(server, Duration.ofMillis(10), nanos::get);
+    var _ = lookUpWith("192.0.2.1");
+    reply = new CompletableFuture<>();
+    assertThat(lookUp()).isEqualTo("192.0.2.1");
+    var _ = reply.completeOnTimeout("192.0.2.2", 100, TimeUnit.MILLISECONDS);
+
+    assertThat(resolver.confirmed("log0.test")).contains(only("192.0.2.2"));
+  }
+
+  private static List<InetAddress> only(String address) {
+    return List.of(InetAddress.ofLiteral(address));
   }
 
   private String lookUpWith(String address) throws UnknownHostException {
