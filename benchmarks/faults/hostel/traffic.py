@@ -92,7 +92,7 @@ class Client:
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
             # A worker that restarts has a new secret.
-            return (503, None) if response.status == 401 else (response.status, json.load(response))
+            return (503, None) if response.status == 401 and "/admin/" in path else (response.status, json.load(response))
         except NO_ANSWER:
             return 503, None
         finally:
