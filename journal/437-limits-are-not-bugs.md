@@ -26,6 +26,6 @@ For each entry we asked whether any node could detect the case, or refuse safely
 | A new formula misses stored keys | Whether two functions agree is undecidable, and Java does the same on that heap. | The review's guards of keys |
 | An effect after a restore | [A second purchase](413-effects-after-a-restore.md). | An effect's own key |
 | An image of a disk sends effects | The same machine, restarted or moved. A host's name changes with each container. | A copied folder alone sends nothing |
-| A replay that differs on a large, busy entity; such an entity that cannot be encoded | These are not undetectable. No cause is known, and hashing every write was [4 to 20 times slower](405-digests-of-large-busy-entities.md). A digest whose cost follows the change would end both, so the guarantees state only what is covered today. | Digests of replies and of all other writes |
+| A replay that differs on a large, busy entity; such an entity that cannot be encoded | These are not undetectable. No cause is known, and hashing every write was [4 to 20 times slower](405-digests-of-large-busy-entities.md). A digest whose cost follows the change would end both, so they remain a known issue. | Digests of replies and of all other writes |
 
 Each test that expected to fail now asserts the limit or its guard.
