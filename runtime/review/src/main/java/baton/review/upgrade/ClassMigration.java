@@ -25,6 +25,7 @@ final class ClassMigration {
   final SortedMap<String, String> keptAs = new TreeMap<>();
 
   private final ClassMapping mapping;
+  private final KotlinChanges kotlin;
   private final int oldVersion;
   private final int newVersion;
 
@@ -33,6 +34,7 @@ final class ClassMigration {
 
   ClassMigration(Class<?> type, KotlinChanges kotlin) {
     this.type = type;
+    this.kotlin = kotlin;
     mapping = kotlin.mapping();
     successor = mapping.successor(type);
     oldFields = StoredClasses.fieldsOf(type);
@@ -57,6 +59,15 @@ final class ClassMigration {
 
   boolean exists() {
     return migration != null;
+  }
+
+  boolean boxesAField() {
+    Map<String, Field> newFields = StoredClasses.fieldsOf(successor);
+    return keptAs.entrySet().stream()
+        .anyMatch(
+            kept ->
+                oldFields.get(kept.getKey()).getType().isPrimitive()
+                    && !newFields.get(kept.getValue()).getType().isPrimitive());
   }
 
   int nextNumber() {
@@ -116,6 +127,21 @@ final class ClassMigration {
           obstacles.add(
               "The migration of %s takes %s as %s, but it is stored as %s."
                   .formatted(className, name, typeTaking(name), was));
+        } else if (!field.getType().isPrimitive()) {
+          KotlinType stored = kotlin.old().layersOf(field).getLast();
+          kotlin
+              .next()
+              .typesOfParameter(successor, List.of(migration.parameters()), name)
+              .filter(
+                  taken ->
+                      !stored.isDelegate()
+                          && (stored.hasMoreNullsThan(taken) || stored.isMoreReadOnlyThan(taken)))
+              .findFirst()
+              .ifPresent(
+                  taken ->
+                      obstacles.add(
+                          "The migration of %s takes %s as %s, but it is stored as %s."
+                              .formatted(className, name, taken, stored)));
         }
       } else if (!name.isEmpty() && !FieldUses.isOuter(name)) {
         obstacles.add(

@@ -2,6 +2,7 @@ package baton.review.upgrade;
 
 import baton.Abort;
 import baton.abi.JdkNames;
+import baton.abi.codec.KindCensus;
 import baton.abi.codec.StoredClasses;
 import baton.abi.run.Sandbox;
 import baton.review.upgrade.CodeGraph.Ref;
@@ -63,6 +64,12 @@ public final class KeyCheck {
       Findings now = CollectionProbe.run(next, each.getValue(), state.length);
       if (now.equals(Findings.NONE)) {
         continue;
+      }
+      if (each.getKey().startsWith(KindCensus.MADE_BY_A_MIGRATION)
+          && (now.faults().contains(Fault.OUT_OF_ORDER) || now.faults().contains(Fault.KEY_LOST))) {
+        return Optional.of(
+            "A migration of %s/%s makes a %s that is out of order, or misses a key. Add the old keys one by one."
+                .formatted(typeName, key, kindOf(each.getValue())));
       }
       if (oldCollections == null) {
         oldCollections = old.collectionsIn(typeName, key, state);

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kotlin.metadata.Attributes;
 import kotlin.metadata.ClassKind;
 import kotlin.metadata.KmClass;
+import kotlin.metadata.KmConstructor;
 import kotlin.metadata.KmProperty;
 import kotlin.metadata.KmValueParameter;
 import kotlin.metadata.jvm.JvmExtensionsKt;
@@ -70,6 +72,34 @@ public final class KotlinClasses {
                 primary.getValueParameters().stream().map(KmValueParameter::getName).toList())
         .findAny()
         .orElse(null);
+  }
+
+  /** In each secondary constructor that has those parameters. An empty name matches any. */
+  Stream<KotlinType> typesOfParameter(Class<?> type, List<String> parameters, String name) {
+    return named(type.getName()).stream()
+        .flatMap(
+            owner ->
+                owner.getConstructors().stream()
+                    .filter(Attributes::isSecondary)
+                    .map(KmConstructor::getValueParameters)
+                    .filter(
+                        declared ->
+                            declared.size()
+                                == parameters.size() - (Attributes.isInner(owner) ? 1 : 0))
+                    .filter(
+                        declared ->
+                            areNamed(
+                                declared,
+                                parameters.subList(
+                                    parameters.size() - declared.size(), parameters.size())))
+                    .flatMap(List::stream)
+                    .filter(each -> each.getName().equals(name))
+                    .map(each -> KotlinType.of(each.getType(), owner)));
+  }
+
+  private static boolean areNamed(List<KmValueParameter> declared, List<String> names) {
+    return IntStream.range(0, names.size())
+        .allMatch(i -> names.get(i).isEmpty() || names.get(i).equals(declared.get(i).getName()));
   }
 
   boolean is(Class<?> type, ClassKind kind) {

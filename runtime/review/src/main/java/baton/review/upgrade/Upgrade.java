@@ -136,6 +136,9 @@ public final class Upgrade {
   public TypeDictionary withMigrations(TypeDictionary dictionary) {
     TypeDictionary replaced = dictionary.withMigrationsFinished();
     for (ClassMigration change : migrations.values()) {
+      if (change.exists() || change.boxesAField()) {
+        replaced = old.codecs().withZeros(replaced, change.type);
+      }
       if (change.exists()) {
         replaced = old.codecs().withMigration(replaced, change.type, change.keptAs);
       }

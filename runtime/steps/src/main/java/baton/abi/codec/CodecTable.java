@@ -5,6 +5,7 @@ import baton.abi.EntityType;
 import baton.abi.JdkNames;
 import baton.abi.LoweredLambda;
 import baton.abi.codec.TypeDescription.Sort;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.release.CompilerRelease;
 import java.lang.reflect.Field;
@@ -352,6 +353,38 @@ public final class CodecTable {
   /** Says that a committed snapshot has all that the sweep for this version has stored anew. */
   public void noteSwept() {
     isSwept = true;
+  }
+
+  /**
+   * That dictionary, in which each layout that lacks one of a class's primitive fields has its
+   * zero. The next version may read that field into an object, which would otherwise be null.
+   */
+  public TypeDictionary withZeros(TypeDictionary next, Class<?> type) {
+    TypeDictionary filled = next;
+    for (Map.Entry<String, Field> field : StoredClasses.fieldsOf(type).entrySet()) {
+      BitSet lacking = new BitSet();
+      for (int number = 0; number < dictionary.size(); number++) {
+        lacking.set(
+            number,
+            byStoredTag[Tags.FIRST_OWN + number] instanceof MigratingCodec layout
+                && layout.type == type
+                && layout.lacks(field.getValue()));
+      }
+      if (field.getValue().getType().isPrimitive() && !lacking.isEmpty()) {
+        ByteWriter zero = new ByteWriter();
+        new ValueWriter(this)
+            .begin(zero, ObjectVisitor.PLAIN, Long.MAX_VALUE)
+            .forStorage()
+            .writeValue(OldObject.emptyValueOf(field.getValue().getType()));
+        filled =
+            filled.withInitialValue(
+                lacking,
+                retired.storedName(type, field.getKey()),
+                zero.toByteArray(),
+                new BitSet());
+      }
+    }
+    return filled;
   }
 
   /**

@@ -16,6 +16,9 @@ import java.util.Set;
  * as a {@link ValueReader} meets them. The numbers are those of the {@link TypeDictionary}.
  */
 public final class KindCensus {
+  /** Begins the name of a collection that has no place in the stored form. */
+  public static final String MADE_BY_A_MIGRATION = "migrated/";
+
   private final BitSet all = new BitSet();
   private final BitSet live = new BitSet();
 
@@ -61,6 +64,22 @@ public final class KindCensus {
     }
     collections.values().removeIf(droppedCollections::contains);
     return collections;
+  }
+
+  /**
+   * Forgets the collections that migrations have used up, which no code will search again, and
+   * notes those that they have made. A copy of a sorted collection may have kept its order.
+   *
+   * @param remaining by identity, all that the migrated entity holds
+   */
+  public void afterMigrations(Set<Object> remaining) {
+    collections.values().removeIf(each -> !remaining.contains(each));
+    Set<Object> known = Collections.newSetFromMap(new IdentityHashMap<>());
+    known.addAll(collections.values());
+    remaining.stream()
+        .filter(
+            each -> (each instanceof Collection || each instanceof Map) && !known.contains(each))
+        .forEach(each -> collections.put(MADE_BY_A_MIGRATION + collections.size(), each));
   }
 
   /** The comparators and the application's objects that it holds, named in the same way. */

@@ -74,13 +74,20 @@ final class MigratingCodec extends ClassCodec {
     in.noteMigration();
   }
 
+  /** Whether the layout has no value for that field, which is then zero or null. */
+  boolean lacks(Field field) {
+    return storedNames().noneMatch(name -> field.equals(fields.get(name)));
+  }
+
+  private Stream<String> storedNames() {
+    return Stream.concat(
+        stored.members().stream().map(Member::name),
+        initialValues.stream().map(InitialValue::field));
+  }
+
   /** The stored names of the layout's fields that the class no longer has. */
   List<String> droppedNames() {
-    return Stream.concat(
-            stored.members().stream().map(Member::name),
-            initialValues.stream().map(InitialValue::field))
-        .filter(name -> !fields.containsKey(name))
-        .toList();
+    return storedNames().filter(name -> !fields.containsKey(name)).toList();
   }
 
   /** Whether it reads another primitive type into that primitive field. */

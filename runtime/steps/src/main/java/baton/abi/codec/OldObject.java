@@ -111,7 +111,7 @@ public final class OldObject {
     return values.containsKey(name) ? values.get(name) : emptyValueOf(type);
   }
 
-  private static Object emptyValueOf(Class<?> type) {
+  static Object emptyValueOf(Class<?> type) {
     return type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null;
   }
 }

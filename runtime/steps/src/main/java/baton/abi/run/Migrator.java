@@ -21,7 +21,10 @@ import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.HiddenRun;
 import baton.steps.calls.HiddenState;
 import java.lang.reflect.InvocationTargetException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Turns a stored form that awaits migrations into the one that the present code would store.
@@ -103,14 +106,23 @@ final class Migrator {
     if (HiddenRun.of(cell.entity).filter(run -> run.status().at() != null).isPresent()) {
       var _ = HiddenState.replaceTimer(cell.entity, ALWAYS_DUE); // Its condition may hold now.
     }
+    Set<Object> remaining = Collections.newSetFromMap(new IdentityHashMap<>());
+    ObjectVisitor noting =
+        (value, _) -> {
+          remaining.add(value);
+          return true;
+        };
     ByteWriter out = new ByteWriter(state.length);
     try {
       new ValueWriter(program.codecs())
-          .begin(out, ObjectVisitor.PLAIN, limits.valueBytes())
+          .begin(out, census == null ? ObjectVisitor.PLAIN : noting, limits.valueBytes())
           .forStorage()
           .writeState(cell.entity);
     } catch (Unencodable problem) {
       throw new MigrationFailed("the result cannot be stored: " + problem.getMessage(), problem);
+    }
+    if (census != null) {
+      census.afterMigrations(remaining);
     }
     return out.toByteArray();
   }

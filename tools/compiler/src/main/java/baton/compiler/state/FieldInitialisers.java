@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.abi.codec.Constructed;
 import baton.abi.codec.FromLibrary;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -64,7 +66,10 @@ public final class FieldInitialisers {
   /** Of all classes together. Where that is harmless, so is each class's own. */
   private final CodeReach anyConstruction;
 
-  /** By the name of a class, the methods in that which make one. */
+  /**
+   * By the name of a class, the methods in that which make one, and the constructors that assign
+   * its fields.
+   */
   private final Map<String, Set<Method>> makers = new HashMap<>();
 
   private final Map<ClassNode, CodeReach> constructions = new HashMap<>();
@@ -84,6 +89,12 @@ public final class FieldInitialisers {
                     .forEach(
                         made ->
                             makers.computeIfAbsent(made.desc, _ -> new HashSet<>()).add(method)));
+    for (Method constructor : all) {
+      Instructions.of(constructor.node(), FieldInsnNode.class).stream()
+          .filter(each -> each.getOpcode() == PUTFIELD)
+          .forEach(
+              write -> makers.computeIfAbsent(write.owner, _ -> new HashSet<>()).add(constructor));
+    }
   }
 
   private CodeReach reachOf(Stream<Method> methods) {

@@ -68,6 +68,12 @@ class KotlinMigrationsTest {
         .asString()
         .contains("cannot be migrated", "NotImplementedError");
 
+    byte[] unchecked = jarOf("$2", line, account.replace("String?", "String"));
+    assertThat(deploys.deploy(() -> unchecked))
+        .singleElement()
+        .asString()
+        .contains("takes note as String, but it is stored as String?");
+
     byte[] completed =
         jarOf(
             "$2",

@@ -446,6 +446,54 @@ class MigrationsTest {
     assertMigrates(source.replace("VALUE", "result().orElseThrow()"), "done");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Integer n;",
+        "Object n; @Migration(2) Account(String key, Integer n) { super(key); this.n = n; }"
+      })
+  void aFieldThatWasAddedEmptyIsZeroOnceItIsBoxed(String boxed) {
+    String source =
+        "class Account extends Entity { Account(String key) { super(key); } String show() { return \"\" + n; } %s }";
+    begin(source.formatted("static final int n = 0;"));
+    assertThat(deploys.deploy(MAIN + source.formatted("int n;"))).isEmpty();
+
+    assertThat(deploys.deploy(MAIN + source.formatted(boxed))).isEmpty();
+
+    assertThat(show()).isEqualTo("0");
+  }
+
+  @Test
+  void aSortedSetWhoseOrderChangesMayBeCopiedIntoANewField() {
+    assertMigrates(
+        """
+        «¦@Migration(2)» enum Size { «S, L¦L, S» }
+        class Account extends Entity {
+          final Set<Size> «sizes = new TreeSet<>(List.of(Size.values()))¦sorted = new TreeSet<>()»;
+          Account(String key) { super(key); }
+          «¦@Migration(2) Account(String key, Set<Size> sizes) { super(key); for (Size each : sizes) sorted.add(each); }»
+          String show() { return "" + «sizes¦sorted»; }
+        }
+        """,
+        "[L, S]");
+  }
+
+  @Test
+  void aCopyThatKeepsTheOldOrderIsRefused() {
+    String source =
+        """
+        «¦@Migration(2)» enum Size { «S, L¦L, S» }
+        class Account extends Entity {
+          «TreeSet<Size> sizes = new TreeSet<>(List.of(Size.values()));¦TreeSet<Size> sorted;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) Account(String key, TreeSet<Size> sizes) { super(key); sorted = new TreeSet<>(sizes); }»
+          String show() { return "" + «sizes¦sorted»; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("out of order");
+  }
+
   @Test
   void aMigrationIsNotTheOnlyConstructor() {
     String source =
