@@ -64,3 +64,37 @@ The driver did not yet let the cluster settle between them, so a p99 "before" ma
 | the longest gap in answers, s | 0.20 to 0.53 | 0.18 to 0.48 | 0.18 to 0.39 | 0.19 to 0.35 |
 
 The worst noise runs are those of "new, 1", whose host was the most disturbed. So short a noise stopped its victims for 24 to 38% of the time.
+
+The manual's chart of the opening was redrawn from the rounded figures of "0.3.1, 3", and so lacks the hot sales.
+
+## The steady rate, the peak and a lone checkout
+
+```sh
+bin/baton bench --baton VERSION --workers 10 --scale 0.05 --bulk 100 --in-flight 100000 --warmup 30 \
+  --rate 213000,450000,213000,100 --seconds 8,15,15,5
+```
+
+Here "new" is b904adeb, which has most of the fixes of 0.4.0. These are all six runs, in their order, on another such host. Latencies are the hot p50 and p99 in ms, and µs are for each sale.
+
+| run | seed | 213,000, first | 450,000: sold a second | 213,000, again | 100: hot; cold |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.1 | 58093268220850 | 72, 140; 99.3 µs | 316,758; 74.0 µs | 65, 101; 83.1 µs | 8.8, 21; 11.1, 24 |
+| new | 24915550137509 | 78, 142; 99.8 µs | 335,927; 71.0 µs | 69, 106; 85.2 µs | 8.6, 21; 10.6, 22 |
+| 0.3.1 | 245175096699331 | 66, 110; 93.7 µs | 372,052; 63.2 µs | 59, 91; 77.4 µs | 7.6, 17; 10.0, 20 |
+| new | 144665049342147 | 75, 186; 95.5 µs | 342,270; 70.1 µs | 65, 122; 82.1 µs | 8.1, 21; 10.2, 22 |
+| 0.3.1 | 126058215188220 | 65, 113; 89.9 µs | 355,654; 67.1 µs | 59, 101; 78.5 µs | 8.5, 39; 9.3, 31 |
+| new | 187419563298609 | 68, 150; 90.1 µs | 354,414; 66.2 µs | 61, 99; 80.0 µs | 8.6, 30; 10.2, 23 |
+
+The new median peak is 0.96 of the old, within the old range. At the steady rate the new build was a little worse in all three pairs, by 2 to 6 ms at the median and 1.5 to 4.7 µs. That may be a real cost of a few percent, and its cause was not sought.
+
+## A flood, once
+
+The third run of 0.3.1 went on with 20 s at 213,000 and `flood:1750000@5`. It sold 303,993 a second in the flood, 85% of its peak. Those who were served waited a median of 1.3 s, with a p99 of 4.8 s, and one was overtaken by 4.6 s.
+Only 31,900 were refused, after a median of 1.4 s. The p99 was back 3 s after the end.
+
+**The workers did not get the whole flood.** They held the calls instead of refusing them, so the window of `--in-flight 100000` stayed full, and 6.7 million of the 7.7 million added buyers were never sent.
+
+## Not measured
+
+- `mix sell-out:5000000 --workers 10 --rate 500000 --warmup 0.5` was stopped after about 145 s, with its generation and check included, before it had printed anything. So it is not yet shown that the driver offers 500,000 a second. 60,000 requests on `baton dev` ran to their end.
+- How much of an opening's first second is the driver's. A trial against `StubWorker` had two cores of an overloaded host, and showed nothing: 11,500 in the first second with the driver's warm-up and 2,200 without, but 0 in one later second.
