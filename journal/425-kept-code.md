@@ -39,8 +39,13 @@ A version is a digest of that code, without lines or the numbers of lambdas. It 
 ## Wrong guesses
 
 - A wait without runs could simply be forgotten. But the log keeps overwritten forms, and a search that cannot decode 10,000 of them refuses. It reads as a dropped wait instead.
+- Equal signatures were enough. A migration of fields can change a unit, or have the old constructor's parameters, so kept code may use neither.
 - A preview could say which versions go. It reads no state.
 - `CapturedTypes` was part of the inference at waits. It also guarded Kotlin's stored local classes. Those now need the function around them unchanged.
+
+## Size
+
+The product was meant to shrink, and has grown by a few hundred lines. Comparing declarations and moving runs took what the inference had.
 
 ## Not measured
 

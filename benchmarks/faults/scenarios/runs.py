@@ -37,11 +37,12 @@ SHORT_TIMER_MILLIS = 3_000
 REST_SECONDS = 3
 STUCK_SECONDS = 600  # Twice the longest backoff.
 MIGRATIONS = """
-  record Kept(long stamp, int before) {}
+  record AtTheSignal(long stamp) {}
+  record AtTheAnswer(long stamp, int before) {}
   @baton.Migration(value = 2, from = "signal", to = "signature")
-  private Kept atTheSignal(long stamp, String draft) { return new Kept(stamp, 0); }
+  private AtTheSignal atTheSignal(long stamp, String draft) { return new AtTheSignal(stamp); }
   @baton.Migration(value = 2, from = "answer", to = "answer")
-  private Kept atTheAnswer(long stamp, String draft, int before) { return new Kept(stamp, before); }
+  private AtTheAnswer atTheAnswer(long stamp, String draft, int before) { return new AtTheAnswer(stamp, before); }
 """
 
 

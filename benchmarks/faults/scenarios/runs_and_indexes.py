@@ -30,9 +30,10 @@ FAULT_SECONDS, REST_SECONDS = 5, 4
 COMMAND_TRIES = 6
 STUCK_SECONDS = 330  # A little over the longest backoff.
 MIGRATIONS = """
+  record Signing(long opened, Answer<Integer> quote) {}
   record Kept(long opened, Answer<Integer> quote, int price) {}
   @baton.Migration(value = 2, from = "signal", to = "signature")
-  private Kept atTheSignal(long opened, Answer<Integer> quote) { return new Kept(opened, quote, 0); }
+  private Signing atTheSignal(long opened, Answer<Integer> quote) { return new Signing(opened, quote); }
   @baton.Migration(value = 2, from = "charge", to = "charge")
   private Kept atTheCharge(long opened, Answer<Integer> quote, int price) { return new Kept(opened, quote, price); }
 """

@@ -31,6 +31,7 @@ import baton.compiler.runs.WaitingCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -126,10 +127,11 @@ final class SignatureCheck {
       if (!(hierarchy.resolve(access) instanceof Field now
           && now.is(ACC_STATIC) == was.is(ACC_STATIC)
           && !(isWrite && now.is(ACC_FINAL))
+          && !isRemade(was, now)
           && Objects.equals(was.node().signature, now.node().signature)
           && keepsKotlinType(was.owner(), now.owner(), access.name, access.desc)
           && canAccess(user, now.owner(), now.node().access))) {
-        broken.add("the field %s is gone, or is declared otherwise".formatted(was));
+        broken.add("the field %s is gone, is migrated, or is declared otherwise".formatted(was));
       }
     }
   }
@@ -156,6 +158,9 @@ final class SignatureCheck {
             : call.opcode() == INVOKESPECIAL && now.is(ACC_ABSTRACT);
     return now.isStatic() == was.isStatic()
         && !isAbstract
+        && !(now.isConstructor()
+            && newMigrationOf(was.owner(), now.owner()).isPresent()
+            && !placesIn(was).equals(placesIn(now)))
         && !isOnlyAMigration(now, was)
         && takesNullAsBefore(was, now)
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
@@ -176,6 +181,24 @@ final class SignatureCheck {
         && Instructions.calls(now.node()).stream()
             .anyMatch(
                 call -> call.name.equals("<init>") && call.owner.equals(now.owner().superName));
+  }
+
+  /** A field that a migration takes may have another meaning afterwards, such as another unit. */
+  private boolean isRemade(Field was, Field now) {
+    return hierarchy.subtypes(now.owner().name).stream()
+        .flatMap(
+            type ->
+                old.find(type.name) instanceof ClassNode before
+                    ? newMigrationOf(before, type).stream()
+                    : Stream.empty())
+        .anyMatch(
+            migration ->
+                MigrationMarks.fieldsTakenBy(migration, hierarchy).contains(was.node().name));
+  }
+
+  private static Optional<Method> newMigrationOf(ClassNode was, ClassNode now) {
+    int before = MigrationMarks.latestOf(was).map(MigrationMarks::numberOf).orElse(1);
+    return MigrationMarks.latestOf(now).filter(latest -> MigrationMarks.numberOf(latest) > before);
   }
 
   private static boolean takesNullAsBefore(Method was, Method now) {

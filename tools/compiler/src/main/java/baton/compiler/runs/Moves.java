@@ -8,7 +8,9 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.compiler.application.Application;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
@@ -76,6 +79,17 @@ final class Moves {
                 .formatted(migration.method(), migration.to()),
             "Return a record, or a data class, of (%s)."
                 .formatted(RunMigration.declarationOf(needed)));
+      }
+      WaitLayout next = waits.get(migration.to());
+      for (String part : migration.partsOfResult(hierarchy)) {
+        if (!next.variablesByName().containsKey(part)
+            && !(part.equals(RunMigration.DEADLINE) && next.point().kind().hasDeadline())) {
+          refuse(
+              migration,
+              "%s returns %s, which would be lost, since the code after the wait \"%s\" reads no such variable"
+                  .formatted(migration.method(), part, migration.to()),
+              "Leave it out. If it is a constant there, take its value from a method.");
+        }
       }
     }
   }
@@ -167,6 +181,16 @@ final class Moves {
                 read(old, old.variables().getLast());
               } else {
                 get(migration, getter, RunMigration.declarationOf(Map.of(name, variable)));
+                if (variable.isAnswer()) {
+                  code.op(DUP)
+                      .add(
+                          new MethodInsnNode(
+                              INVOKESTATIC,
+                              "java/util/Objects",
+                              "requireNonNull",
+                              "(Ljava/lang/Object;)Ljava/lang/Object;"))
+                      .op(POP);
+                }
               }
               code.field(PUTFIELD, next.className(), variable.fieldName(), variable.type());
             });

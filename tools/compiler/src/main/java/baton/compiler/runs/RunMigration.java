@@ -87,6 +87,19 @@ public record RunMigration(Method method, int number, String from, String to) {
         && left.values().stream().allMatch(each -> each.isAnswer() && next.takesAnswerOf(old));
   }
 
+  /** The names of the fields of its result, which may also be a bare value. */
+  List<String> partsOfResult(Hierarchy hierarchy) {
+    Type result = Type.getReturnType(method.node().desc);
+    if (result.getSort() != Type.OBJECT
+        || !(hierarchy.find(result.getInternalName()) instanceof ClassNode type)) {
+      return result.equals(Type.VOID_TYPE) ? List.of() : List.of("a " + result.getClassName());
+    }
+    return type.fields.stream()
+        .filter(field -> (field.access & ACC_STATIC) == 0)
+        .map(field -> field.name)
+        .toList();
+  }
+
   /** The method of its result that gives the variable, or null if there is none. */
   Method getterOf(String name, LocalVariableNode variable, Hierarchy hierarchy) {
     Method getter = getterOf(name, Type.getType(variable.desc), hierarchy);

@@ -106,6 +106,33 @@ class KotlinEditsTest {
                 dynamicTest(cells.get(i).name(), () -> check(cells.get(i), "cell" + i, old, next)));
   }
 
+  /** Only the migration needs some of Kotlin's library, which the compiled jar must carry. */
+  @Test
+  void aMigrationMovesARunWithAFoldedVariable(@TempDir Path folder) throws IOException {
+    String members =
+        """
+        «¦data class Seats(val x: Int, val notes: String)
+        @Migration(2, from = "go", to = "go") private fun adopt(x: Int) = Seats(x, "x".padEnd(2, '!'))»
+        override fun run""";
+    String statements =
+        "val x = «3¦GRANTS.size + 3; val notes = note()»; await(\"go\") { isSignalled }; listOf(x, x > 4«¦, notes»)";
+    List<Cell> cells =
+        List.of(
+            new Cell(
+                "",
+                "",
+                RUN.replace("STATEMENTS", statements).replace("override fun run", members)));
+    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
+    deploys.write("open", "[]");
+    byte[] jar = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+
+    assertThat(deploys.deploy(() -> jar)).isEmpty();
+
+    deploys.write("change", "[]");
+    deploys.wake("Job", "a");
+    assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false, x!]");
+  }
+
   /** The JVM would link each of these, and the run would go on with another value. */
   @Test
   void keptCodeNeedsWhatOnlyKotlinDeclares(@TempDir Path folder) throws IOException {

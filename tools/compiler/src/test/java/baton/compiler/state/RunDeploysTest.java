@@ -183,6 +183,8 @@ class RunDeploysTest {
           count         ~ «int¦long» count;                                               ~ the field Job.count is gone
           new Fee(1).due ~ static class Fee { long due; Fee(«int¦String» n) {} «¦@Migration(2) Fee(int n) {}» } ~ new Job.Fee(int) is gone
           switch (Size.values()[0]) { case null -> 0; case S -> 1; default -> 2; } ~ «¦@Migration(2)» enum Size { «S¦@Renamed("S") M» } ~ a switch names Job.Size.S
+          price         ~ long price; «¦@Migration(2) Job(String key, long price) { super(key); this.price = 100 * price; }» ~ the field Job.price is gone, is migrated
+          new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ new Job.Sum(long) is gone
           Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(

@@ -153,7 +153,8 @@ class RunMigrationsTest {
 
   @Test
   void aMigrationOfFieldsHasTheConditionTested() {
-    String body = GO + "return \"done\";";
+    String body =
+        "await(\"go\", () -> isDue()); return \"done\"; } boolean isDue() { return signals > 0;";
     waitIn(body, "int credit = 1;");
     deploys.wake("Job", "a");
     assertThat(
@@ -165,6 +166,36 @@ class RunMigrationsTest {
     deploys.wake("Job", "a");
 
     assertThat(deploys.read("look", "[\"a\"]")).isEqualTo("null done");
+  }
+
+  @Test
+  void aValueThatTheNewCodeWouldNotReadIsRefused() {
+    waitIn(FIRST, "");
+
+    assertThat(
+            deploy(
+                "final long fee = 0;" + GO + "return \"\" + fee;",
+                "record Fee(long fee) {}"
+                    + MIGRATION
+                    + "Fee adopt(long cents) { return new Fee(cents); }"))
+        .singleElement()
+        .asString()
+        .contains("returns fee, which would be lost");
+  }
+
+  @Test
+  void aMissingAnswerFailsTheTrial() {
+    waitIn(GO + "return null;", "");
+
+    assertThat(
+            deploy(
+                "return \"\" + await(\"go\", ask(new Quote()));",
+                "record Asked(Answer<Integer> answer) {}"
+                    + MIGRATION
+                    + "Asked adopt() { return new Asked(null); }"))
+        .singleElement()
+        .asString()
+        .contains("Job/a cannot be migrated");
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class Reachability {
       boolean ofEntity = hierarchy.isEntity(method.owner().name) && !method.isStatic();
       if ((isCallable && workflows.isEmpty())
           || (ofEntity && (isCallable || method.isConstructor()))
-          || MigrationMarks.isOn(method.node())) {
+          || MigrationMarks.numberIn(method.node().visibleAnnotations).isPresent()) {
         root(method);
       }
     }
