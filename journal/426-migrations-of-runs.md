@@ -22,4 +22,6 @@ With [kept code](425-kept-code.md), a bug in `run()` stays in every run that wai
 
 ## What it cannot do
 
-A compiler folds a variable that the new code only sets to a constant, so a migration's value can miss a test of it. Finding those tests is the inference that was deleted, so the manual says it instead.
+kotlinc folds a test of a variable whose value it knows, so a migration's value could miss that test. Finding those tests is the inference that was deleted. So a migration may not set a Kotlin variable that holds one constant at the wait. The same constant from two assignments is not recognised.
+
+A cast shows no type arguments, so an answer that has them does not go along by itself. The migration takes and returns it, and so states its type.

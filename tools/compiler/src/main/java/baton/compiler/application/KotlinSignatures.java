@@ -99,6 +99,15 @@ public final class KotlinSignatures {
         .map(KotlinSignatures::parameterOf);
   }
 
+  public static boolean isKotlin(ClassNode type) {
+    return metadataOf(type) != null;
+  }
+
+  /** Whether it is the getter or setter of a property. */
+  public static boolean isAccessor(Method method) {
+    return accessorOf(method.owner(), method.node()).isPresent();
+  }
+
   /** Empty unless it is a property's getter or setter. */
   static Optional<Declaration> accessorOf(ClassNode type, MethodNode method) {
     return containerOf(type).getProperties().stream()

@@ -76,7 +76,7 @@ public final class Linker implements RunLinker {
     }
     Trial trial = trial(next, versions);
     if (!trial.hasPassed()) {
-      return new Linked(null, obstacles(next, versions, unlinked));
+      return new Linked(null, obstacles(trial, next, versions, unlinked));
     }
     try {
       byte[] jar =
@@ -200,8 +200,8 @@ public final class Linker implements RunLinker {
 
   /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
   private static List<String> obstacles(
-      ClassPath next, List<KeptVersion> versions, Application unlinked) {
-    Set<String> obstacles = new LinkedHashSet<>();
+      Trial whole, ClassPath next, List<KeptVersion> versions, Application unlinked) {
+    Set<String> obstacles = new LinkedHashSet<>(whole.ofMigrations);
     for (KeptVersion version : versions) {
       for (String stored : version.storedClasses()) {
         KeptVersion part = version.storing(List.of(stored));

@@ -3,6 +3,8 @@ package baton.compiler.link;
 import static org.objectweb.asm.Opcodes.ASM9;
 
 import baton.compiler.application.Application;
+import baton.compiler.application.KotlinSignatures;
+import baton.compiler.application.Method;
 import baton.compiler.code.OldNames;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +71,8 @@ final class Renames extends Remapper {
   @Override
   public String mapMethodName(String owner, String name, String descriptor) {
     if (name.matches("[gs]et\\p{Lu}.*")
+        && old.hierarchy().resolveMethod(owner, name, descriptor) instanceof Method was
+        && KotlinSignatures.isAccessor(was)
         && next.hierarchy().resolveMethod(map(owner), name, mapMethodDesc(descriptor)) == null) {
       String property =
           mapFieldName(

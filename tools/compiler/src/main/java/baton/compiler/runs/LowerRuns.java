@@ -148,6 +148,11 @@ public final class LowerRuns {
             .toList();
     List<ClassNode> successors =
         users.stream().map(type -> WaitingCode.runOf(type, hierarchy).owner()).distinct().toList();
+    if (successors.size() > 1) {
+      successors.stream()
+          .filter(moves::containsKey)
+          .forEach(owner -> moves.get(owner).refuseForDividedClasses(kept));
+    }
     Moves migrations = successors.size() == 1 ? moves.get(successors.getFirst()) : null;
     Predicate<String> isMoved =
         wait -> migrations != null && !migrations.candidatesFor(wait, kept).isEmpty();

@@ -80,6 +80,16 @@ final class Moves {
             "Return a record, or a data class, of (%s)."
                 .formatted(RunMigration.declarationOf(needed)));
       }
+      needed.forEach(
+          (name, variable) -> {
+            if (variable.mayBeFolded()) {
+              refuse(
+                  migration,
+                  "%s sets %s, which is a constant at the wait \"%s\", so kotlinc may have left out tests of it"
+                      .formatted(migration.method(), name, migration.to()),
+                  "Take its value from a method that is not inline, or make it a property of the run.");
+            }
+          });
       WaitLayout next = waits.get(migration.to());
       for (String part : migration.partsOfResult(hierarchy)) {
         if (!next.variablesByName().containsKey(part)
@@ -104,6 +114,20 @@ final class Moves {
             .filter(each -> each.from().equals(wait) && each.number() > kept.newestMigration())
             .toList();
     return later.stream().filter(each -> each.number() == later.getFirst().number()).toList();
+  }
+
+  /** Kept code has one move for each wait, so all of its runs must go to the same {@code run()}. */
+  void refuseForDividedClasses(KeptRun kept) {
+    kept.waits().stream()
+        .flatMap(wait -> candidatesFor(wait.name(), kept).stream())
+        .distinct()
+        .forEach(
+            migration ->
+                refuse(
+                    migration,
+                    "%s would move runs of classes that shared one run(), and no longer do"
+                        .formatted(migration.method()),
+                    "Move the runs in one deploy, and override run() in a later one."));
   }
 
   /** Adds the move from a kept wait that has {@link #candidatesFor candidates}. */

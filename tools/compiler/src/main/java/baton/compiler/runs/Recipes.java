@@ -86,6 +86,15 @@ final class Recipes extends Interpreter<Recipe> {
         .orElse(null);
   }
 
+  /** Whether the slot holds a literal or null there, perhaps by way of other variables. */
+  boolean isConstantAt(AbstractInsnNode instruction, int slot) {
+    Recipe recipe = before(instruction).getLocal(slot);
+    return recipe.exists()
+        && (recipe.code().getFirst() instanceof VarInsnNode load
+            ? load.var != slot && isConstantAt(instruction, load.var)
+            : recipe.code().getFirst().getOpcode() <= LDC);
+  }
+
   @Override
   public Recipe newValue(Type type) {
     return Type.VOID_TYPE.equals(type) ? null : Recipe.none(type == null ? 1 : type.getSize());

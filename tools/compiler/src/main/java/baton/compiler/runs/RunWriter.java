@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
+import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LocalVariableNode;
@@ -210,8 +212,29 @@ final class RunWriter {
     return Stream.concat(callers.stream(), Stream.of(level)).toList();
   }
 
+  /** The class that the result is cast to, or null. Kotlin may first check a copy for null. */
+  private static String castAfter(MethodInsnNode call) {
+    AbstractInsnNode next = call.getNext();
+    while (next.getOpcode() < 0
+        || next.getOpcode() == DUP
+        || next.getOpcode() == LDC
+        || (next instanceof MethodInsnNode check && check.name.startsWith("checkNotNull"))) {
+      next = next.getNext();
+    }
+    return next instanceof TypeInsnNode cast && cast.getOpcode() == CHECKCAST ? cast.desc : null;
+  }
+
+  private boolean isGeneric(Type type) {
+    Type element = type.getSort() == Type.ARRAY ? type.getElementType() : type;
+    return element.getSort() == Type.OBJECT
+        && hierarchy.find(element.getInternalName()) instanceof ClassNode found
+        && found.signature != null
+        && found.signature.startsWith("<");
+  }
+
   private Code waitAt(Wait wait, List<Level> levels, MethodNode method) {
     Site site = wait.site();
+    String resultClass = castAfter(site.call());
     WaitLayout layout =
         new WaitLayout(
             run,
@@ -220,9 +243,8 @@ final class RunWriter {
             wait,
             Instructions.lineOf(site.call()),
             variablesOf(wait, levels),
-            site.call().getNext() instanceof TypeInsnNode cast && cast.getOpcode() == CHECKCAST
-                ? cast.desc
-                : null);
+            resultClass,
+            resultClass != null && isGeneric(Type.getObjectType(resultClass)));
     layouts.add(layout);
     Code code = new Code();
     int argumentIndex = wait.kind() == WaitKind.CONDITION ? -1 : site.pending().size() + 2;
@@ -294,7 +316,8 @@ final class RunWriter {
     for (Level level : levels) {
       String prefix = nameOf(level.method(), levels) + CompiledWait.SEPARATOR;
       for (Variable variable : level.site().variables()) {
-        variables.add(new Variable(prefix + variable.fieldName(), variable.node()));
+        variables.add(
+            new Variable(prefix + variable.fieldName(), variable.node(), variable.mayBeFolded()));
       }
     }
     if (wait.kind() == WaitKind.ANSWER) {

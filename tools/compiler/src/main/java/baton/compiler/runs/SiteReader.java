@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ISTORE;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.KotlinSignatures;
 import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.CallTarget;
@@ -164,7 +165,9 @@ final class SiteReader {
     List<Variable> variables = new ArrayList<>();
     for (int slot : slots.stream().toArray()) {
       if (recipes.variableAt(call, slot) instanceof LocalVariableNode variable) {
-        variables.add(new Variable(fieldNameOf(variable, call), variable));
+        boolean mayBeFolded =
+            recipes.isConstantAt(call, slot) && KotlinSignatures.isKotlin(method.owner());
+        variables.add(new Variable(fieldNameOf(variable, call), variable, mayBeFolded));
       } else {
         refuseUnnamed(
             call,

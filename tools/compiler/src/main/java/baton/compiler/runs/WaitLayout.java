@@ -16,6 +16,7 @@ import org.objectweb.asm.tree.ClassNode;
  *
  * @param number tells it from all other waits of the application
  * @param resultClass what the code casts the result of the wait to, or null
+ * @param isResultGeneric whether that class has type arguments, which a cast does not show
  */
 record WaitLayout(
     Method run,
@@ -24,7 +25,8 @@ record WaitLayout(
     Wait point,
     int line,
     List<Variable> variables,
-    String resultClass) {
+    String resultClass,
+    boolean isResultGeneric) {
   /** Of the class that declares the variables. It is in the package of their types. */
   String className() {
     return run.owner().name + "$" + WaitName.classSuffixOf(point.name(), version);
@@ -34,6 +36,7 @@ record WaitLayout(
   boolean takesAnswerOf(WaitLayout old) {
     return point.kind() == WaitKind.ANSWER
         && old.point.kind() == WaitKind.ANSWER
+        && !isResultGeneric
         && (resultClass == null || resultClass.equals(old.resultClass));
   }
 

@@ -18,8 +18,16 @@ import org.objectweb.asm.tree.MethodInsnNode;
  */
 record WaitingMethod(
     Method method, List<Wait> waits, List<Call> calls, Map<AbstractInsnNode, List<Type>> returns) {
-  /** A named variable. The name of its field is unique within its method at one site. */
-  record Variable(String fieldName, LocalVariableNode node) {
+  /**
+   * A named variable. The name of its field is unique within its method at one site.
+   *
+   * @param mayBeFolded whether kotlinc knew its value there, and so may have left out a test of it
+   */
+  record Variable(String fieldName, LocalVariableNode node, boolean mayBeFolded) {
+    Variable(String fieldName, LocalVariableNode node) {
+      this(fieldName, node, false);
+    }
+
     Type type() {
       return Type.getType(node.desc);
     }

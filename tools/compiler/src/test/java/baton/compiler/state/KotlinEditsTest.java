@@ -133,6 +133,82 @@ class KotlinEditsTest {
     assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("[3, false, x!]");
   }
 
+  @Test
+  void aMigrationCannotSetAVariableThatKotlinMayFold(@TempDir Path folder) throws IOException {
+    List<Cell> cells =
+        runWith(
+            """
+            data class Seats(val x: Int)
+            @Migration(2, from = "go", to = "go") private fun adopt(x: Int) = Seats(x)
+            """,
+            "val x = 3; await(\"go\") { isSignalled }; listOf(x, x > 4)");
+    KotlinBuild build = build(cells, "$2", folder);
+
+    assertThatThrownBy(() -> build.jarOf("cell0"))
+        .hasMessageContaining("sets x, which is a constant");
+  }
+
+  @Test
+  void anAnswerOfAnotherTypeDoesNotGoAlong(@TempDir Path folder) throws IOException {
+    List<Cell> cells =
+        runWith(
+            """
+            @JvmRecord data class Counts(val n: Int = 1) : Effect<List<Int>>
+            «¦@JvmRecord data class Texts(val n: Int = 1) : Effect<List<String>>
+            @Migration(2, from = "go", to = "go") private fun adopt() {}»
+            """,
+            "val all: List<«Int¦String»> = await(\"go\", ask(«Counts¦Texts»())); all.first()");
+    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
+    deploys.write("open", "[]");
+    byte[] jar = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+
+    assertThat(deploys.deploy(() -> jar)).singleElement().asString().contains("(Answer answer)");
+  }
+
+  @Test
+  void keptCodeFollowsARenamedProperty(@TempDir Path folder) throws IOException {
+    List<Cell> cells =
+        runWith(
+            "class Fee(«val cents¦@Renamed(\"cents\") val net»: Long); val fee = Fee(4)",
+            "await(\"go\") { isSignalled }; fee.«cents¦net + 1»");
+    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
+    deploys.write("open", "[]");
+    byte[] jar = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+
+    assertThat(deploys.deploy(() -> jar)).isEmpty();
+
+    deploys.write("change", "[]");
+    deploys.wake("Job", "a");
+    assertThat(deploys.read("show", "[\"a\"]")).isEqualTo("4");
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueAMigrationMayMistakeATypeArgument(@TempDir Path folder) throws IOException {
+    List<Cell> cells =
+        runWith(
+            """
+            «¦data class Notes(val all: List<String>)
+            @Migration(2, from = "go", to = "go") private fun adopt(all: List<String>) = Notes(all)»
+            """,
+            "val all = «GRANTS.map { it + 1 }¦listOf(note())»; await(\"go\") { isSignalled }; all.first()«¦.length»");
+    Deploys deploys = new Deploys(build(cells, "$1", folder.resolve("old")).jarOf("cell0"));
+    deploys.write("open", "[]");
+    byte[] jar = build(cells, "$2", folder.resolve("next")).jarOf("cell0");
+
+    List<String> obstacles = deploys.deploy(() -> jar);
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private static List<Cell> runWith(String members, String statements) {
+    String source =
+        RUN.substring(0, RUN.indexOf("fun withoutWaiting"))
+            .replace("STATEMENTS", statements)
+            .replace("override fun run", members + "\noverride fun run");
+    return List.of(new Cell("", "", source));
+  }
+
   /** The JVM would link each of these, and the run would go on with another value. */
   @Test
   void keptCodeNeedsWhatOnlyKotlinDeclares(@TempDir Path folder) throws IOException {

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -128,6 +129,87 @@ class RunMigrationsTest {
         .singleElement()
         .asString()
         .contains("(Answer answer)");
+  }
+
+  @Test
+  void anAnswerWithTypeArgumentsMustBeHandedOn() {
+    String body = "List<Integer> all = await(\"go\", ask(new Counts())); return \"old\" + all;";
+    String counts = "record Counts() implements Effect<List<Integer>> {}";
+    waitIn(body, counts);
+
+    assertThat(
+            deploy(
+                "return await(\"go\", ask(new Texts())).get(0);",
+                counts
+                    + "record Texts() implements Effect<List<String>> {}"
+                    + MIGRATION
+                    + "void adopt() {}"))
+        .singleElement()
+        .asString()
+        .contains("(Answer answer)");
+    assertThat(
+            deploy(
+                body.replace("old", "new"),
+                counts
+                    + "record Asked(Answer<List<Integer>> answer) {}"
+                    + MIGRATION
+                    + "Asked adopt(Answer<List<Integer>> answer) { return new Asked(answer); }"))
+        .isEmpty();
+
+    deploys.answerEffects("Job", "a", "[5]");
+    assertThat(signalAndLook("a")).isEqualTo("null new[5]");
+  }
+
+  @Test
+  void aMigrationIsRefusedWhileASubclassBeginsToOverrideRun() {
+    String rush = "static class Rush extends Job { Rush(String key) { super(key); } %s }";
+    String own = "protected String run() { sleep(\"own\", Duration.ZERO); return null; }";
+    String source =
+        SOURCE.replace(
+            "new Job(key).start();", "new Job(key).start(); new Job.Rush(\"r\").start();");
+    deploys = new Deploys(source.formatted(FIRST, rush.formatted("")));
+    deploys.write("begin", "[\"a\"]");
+
+    assertThat(deploys.deploy(source.formatted(WITH_A_FIELD, ADOPT + rush.formatted(own))))
+        .singleElement()
+        .asString()
+        .contains("shared one run()");
+    assertThat(deploys.deploy(source.formatted(WITH_A_FIELD, ADOPT + rush.formatted(""))))
+        .isEmpty();
+    assertThat(deploys.deploy(source.formatted(WITH_A_FIELD, ADOPT + rush.formatted(own))))
+        .isEmpty();
+
+    assertThat(signalAndLook("a")).isEqualTo("null new50");
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueANumberThatIsUsedAgainMovesNothing() {
+    waitIn(FIRST, "");
+    assertThat(deploy(WITH_A_FIELD, ADOPT)).isEmpty();
+    assertThat(deploy(WITH_A_FIELD, "long total;")).isEmpty();
+
+    List<String> obstacles =
+        deploy(
+            WITH_A_FIELD.replace("new", "newer"),
+            "long total;" + MIGRATION + "void mend() { total++; }");
+
+    String outcome = obstacles.isEmpty() ? signalAndLook("a") : "refused";
+    assertThatThrownBy(() -> assertThat(outcome).isIn("refused", "null newer51"))
+        .hasMessageContaining("null new50");
+  }
+
+  /** In docs/known-issues.md. */
+  @Test
+  void knownIssueAMigrationCannotCancel() {
+    waitIn(FIRST, "");
+
+    List<String> obstacles =
+        deploy(GO + "return \"new\";", MIGRATION + "void adopt(long cents) { cancel(); }");
+
+    String outcome = obstacles.isEmpty() ? signalAndLook("a") : "refused";
+    assertThatThrownBy(() -> assertThat(outcome).isIn("refused", "null null"))
+        .hasMessageContaining("null new");
   }
 
   @Test
