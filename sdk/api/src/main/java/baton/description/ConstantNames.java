@@ -130,6 +130,11 @@ public final class ConstantNames {
         && !field.getType().isPrimitive();
   }
 
+  private static boolean isPublic(Class<?> type) {
+    return type == null
+        || (Modifier.isPublic(type.getModifiers()) && isPublic(type.getEnclosingClass()));
+  }
+
   /** Names what the static fields of that class hold. */
   public void add(Class<?> holder, ValueWalker walker) {
     if (indexed.contains(holder) || !walker.isOwn(holder)) {
@@ -141,7 +146,7 @@ public final class ConstantNames {
       if (isStatic(field) && field.trySetAccessible()) {
         String name = holder.getName() + "/" + field.getName();
         Found root = new Found(name, ValueWalker.read(field, null), 0);
-        addBeneath(root, Modifier.isPublic(field.getModifiers()), walker);
+        addBeneath(root, Modifier.isPublic(field.getModifiers()) && isPublic(holder), walker);
       }
     }
     indexed.add(holder);

@@ -34,14 +34,19 @@ public final class ContainerKinds {
           Map.entry("Arrays$ArrayList", PartKind.LIST),
           Map.entry("ArrayView", PartKind.LIST),
           Map.entry("concurrent.CopyOnWriteArrayList", PartKind.LIST),
+          Map.entry("kotlin.collections.ArrayDeque", PartKind.LIST),
           Map.entry("LinkedList", PartKind.LINKED_LIST),
           Map.entry("Vector", PartKind.VECTOR),
           Map.entry("Stack", PartKind.STACK),
           Map.entry("ArrayDeque", PartKind.DEQUE),
+          Map.entry("concurrent.ConcurrentLinkedDeque", PartKind.DEQUE),
+          Map.entry("concurrent.ConcurrentLinkedQueue", PartKind.DEQUE),
           Map.entry("PriorityQueue", PartKind.PRIORITY_QUEUE),
           Map.entry("HashSet", PartKind.HASH_SET),
           Map.entry("LinkedHashSet", PartKind.LINKED_SET),
+          Map.entry("concurrent.CopyOnWriteArraySet", PartKind.LINKED_SET),
           Map.entry("TreeSet", PartKind.SORTED_SET),
+          Map.entry("concurrent.ConcurrentSkipListSet", PartKind.SORTED_SET),
           Map.entry("EnumSet", PartKind.ENUM_SET),
           Map.entry("RegularEnumSet", PartKind.ENUM_SET),
           Map.entry("JumboEnumSet", PartKind.ENUM_SET),
@@ -49,6 +54,7 @@ public final class ContainerKinds {
           Map.entry("concurrent.ConcurrentHashMap", PartKind.HASH_MAP),
           Map.entry("LinkedHashMap", PartKind.LINKED_MAP),
           Map.entry("TreeMap", PartKind.SORTED_MAP),
+          Map.entry("concurrent.ConcurrentSkipListMap", PartKind.SORTED_MAP),
           Map.entry("EnumMap", PartKind.ENUM_MAP));
 
   /** The sets and maps that find their keys by {@code equals} or by their comparator. */
@@ -109,7 +115,9 @@ public final class ContainerKinds {
   private Traits traitsOf(Class<?> type) {
     Class<?> base = type;
     boolean addsNothing = true;
-    for (; walker.isOwn(base); base = base.getSuperclass()) {
+    for (;
+        walker.isOwn(base) && !MUTABLE.containsKey(base.getName());
+        base = base.getSuperclass()) {
       addsNothing &=
           walker.fieldsOf(base).values().stream().allMatch(field -> field.isSynthetic())
               && Arrays.stream(base.getDeclaredMethods()).allMatch(ContainerKinds::isGenerated);
@@ -125,8 +133,11 @@ public final class ContainerKinds {
     return new Traits(null, !isOrdinary);
   }
 
+  /** The compiler gives each subclass a toString. Only a named one is likely to have its own. */
   private static boolean isGenerated(Method method) {
-    return method.isSynthetic() || method.getName().startsWith("baton");
+    return method.isSynthetic()
+        || method.getName().startsWith("baton")
+        || (method.getName().equals("toString") && method.getDeclaringClass().isAnonymousClass());
   }
 
   boolean isMutable(Object container) {

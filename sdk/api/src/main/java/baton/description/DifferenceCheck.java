@@ -1,6 +1,5 @@
 package baton.description;
 
-import baton.Entity;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,8 +21,20 @@ final class DifferenceCheck {
   private final Map<GivenPart, Object> foundForShared = new IdentityHashMap<>(0);
   private final Set<Object> identities = new HashSet<>();
 
+  private final boolean needsAllFields;
+
   DifferenceCheck(ValueWalker walker) {
+    this(walker, false);
+  }
+
+  private DifferenceCheck(ValueWalker walker, boolean needsAllFields) {
     this.walker = walker;
+    this.needsAllFields = needsAllFields;
+  }
+
+  /** One for which a field that was not sent must hold no data. */
+  static DifferenceCheck ofAllFields(ValueWalker walker) {
+    return new DifferenceCheck(walker, true);
   }
 
   void require(GivenPart given, Object found) throws ReflectiveOperationException {
@@ -40,7 +51,7 @@ final class DifferenceCheck {
         identity == null || identities.add(identity) || isValue(found),
         "two objects have become one");
     switch (given.kind) {
-      case OMITTED -> {}
+      case OMITTED -> require(!needsAllFields || !holdsData(found), "another value");
       case SCALAR -> require(again.kind() == given.kind && isSame(given, found), "another value");
       case OBJECT -> requireFields(given, found, again);
       default -> requireElements(given, again);
@@ -60,15 +71,22 @@ final class DifferenceCheck {
     } else if (given.text != null) {
       return given.text.equals(ValueWalker.textOf(found));
     }
-    return found instanceof Entity entity && given.value instanceof Entity sent
-        ? entity.key().equals(sent.key())
-        : found.equals(given.value);
+    return ValueWalker.isSameScalar(found, given.value);
+  }
+
+  private boolean holdsData(Object value) {
+    return value != null && walker.partOf(value).kind() != PartKind.OMITTED;
   }
 
   private void requireFields(GivenPart given, Object found, Part<Object> again)
       throws ReflectiveOperationException {
     require(again.kind() == PartKind.OBJECT && again.type() == given.type, "another class");
     Map<String, Field> fields = walker.fieldsOf(given.type);
+    for (String name : needsAllFields ? fields.keySet() : Set.<String>of()) {
+      if (!given.names.contains(name) && holdsData(ValueWalker.read(fields.get(name), found))) {
+        throw new NotAsSent("a private constant is given without its field '" + name + "'");
+      }
+    }
     for (int i = 0; i < given.parts.size(); i++) {
       Field field = fields.get(given.names.get(i));
       Object value = ValueWalker.read(field, found);
@@ -100,15 +118,44 @@ final class DifferenceCheck {
       String name = given.described.text();
       require(Objects.equals(name, ContainerKinds.nameOf(again.value())), "another comparator");
     }
-    boolean isUnordered = given.kind.isUnordered() || again.kind().isUnordered();
-    if (isUnordered && !given.keys().stream().allMatch(key -> key.isBuilt)) {
-      return; // They are within a constant, and there is nothing to look them up by.
+    if (lacksKeys(given, again)) {
+      return;
     }
-    List<Object> found = isUnordered ? inOrderOf(given, again) : new ArrayList<>(again.parts());
+    List<Object> found = elementsBeside(given, again);
     require(found != null, "other elements");
     for (int i = 0; i < found.size(); i++) {
       require(given.parts.get(i), found.get(i));
     }
+  }
+
+  /** Within a constant nothing is built, so the elements of a hash table cannot be looked up. */
+  private static boolean lacksKeys(GivenPart given, Part<Object> again) {
+    return isUnordered(given, again) && !given.keys().stream().allMatch(key -> key.isBuilt);
+  }
+
+  private static boolean isUnordered(GivenPart given, Part<Object> again) {
+    return given.kind.isUnordered() || again.kind().isUnordered();
+  }
+
+  private List<Object> elementsBeside(GivenPart given, Part<Object> again)
+      throws ReflectiveOperationException {
+    return isUnordered(given, again) ? inOrderOf(given, again) : new ArrayList<>(again.parts());
+  }
+
+  /** What that value holds in the place of each given part, or null if they cannot be paired. */
+  List<Object> pair(GivenPart given, Object found) throws ReflectiveOperationException {
+    if (given.parts.isEmpty()) {
+      return null;
+    } else if (given.kind == PartKind.OBJECT) {
+      Map<String, Field> fields = walker.fieldsOf(given.type);
+      return given.type.isInstance(found)
+          ? given.names.stream().map(name -> ValueWalker.read(fields.get(name), found)).toList()
+          : null;
+    }
+    Part<Object> again = walker.partOf(found);
+    boolean fits =
+        again.kind().family() == given.kind.family() && again.parts().size() == given.parts.size();
+    return fits && !lacksKeys(given, again) ? elementsBeside(given, again) : null;
   }
 
   boolean differsOnlyInOrder(GivenPart given, Object found) throws ReflectiveOperationException {

@@ -3,13 +3,14 @@ package baton.description;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A part as it was sent, and what has been made of it. No constructor can reach the former. The
  * uses of a repeated object share one of these.
  */
 final class GivenPart {
-  final PartKind kind;
+  PartKind kind;
   final Class<?> type;
   final Object value;
 
@@ -27,8 +28,8 @@ final class GivenPart {
 
   Object built;
 
-  /** The object whose constructor has copied it, if it is repeated. */
-  Object copiedBy;
+  /** Whether it is repeated, and a constructor's copy has taken its place. */
+  boolean isReplaced;
 
   boolean isBuilt;
   boolean isConstant;
@@ -68,6 +69,18 @@ final class GivenPart {
 
   static List<Object> builtOf(List<GivenPart> parts) {
     return parts.stream().map(each -> each.built).toList();
+  }
+
+  /** Whether the two were sent alike. */
+  boolean hasTheValueOf(GivenPart other) {
+    return this == other
+        || (kind == other.kind
+            && names.equals(other.names)
+            && parts.size() == other.parts.size()
+            && (kind != PartKind.SCALAR || ValueWalker.isSameScalar(value, other.value))
+            && (kind != PartKind.OBJECT || type == other.type)
+            && IntStream.range(0, parts.size())
+                .allMatch(i -> parts.get(i).hasTheValueOf(other.parts.get(i))));
   }
 
   boolean isShared() {

@@ -32,9 +32,21 @@ public abstract class Rebuilder {
     Part<Source> open(Description described) throws ReflectiveOperationException;
   }
 
+  /** How a part that an object holds was reached. */
+  private enum Access {
+    OF_NEW_OBJECT,
+    OF_CONSTANT,
+    PRIVATE_TO_CONSTANT
+  }
+
+  private record Copier(GivenPart given, Object made) {}
+
   protected final ValueWalker walker;
   private final Map<Description, GivenPart> shared = new IdentityHashMap<>(0);
   private final Map<Description, ConstantNames.Constant> constants = new IdentityHashMap<>(0);
+
+  /** The records whose constructors have copied a repeated part, by their rows. */
+  private final Map<Description, Copier> copiers = new IdentityHashMap<>(0);
 
   protected Rebuilder(ValueWalker walker) {
     this.walker = walker;
@@ -47,7 +59,14 @@ public abstract class Rebuilder {
   public final Object rebuild(Source source, Description described)
       throws ReflectiveOperationException {
     GivenPart given = read(source, described);
+    if (!shared.isEmpty()) {
+      buildConstants(given);
+    }
     Object value = build(given);
+    // An argument's constructors may have effects, so only a result's run twice.
+    if (trustsSender() && !copiers.isEmpty() && forgetStale(given)) {
+      value = build(given);
+    }
     new DifferenceCheck(walker).require(given, value);
     return value;
   }
@@ -70,8 +89,9 @@ public abstract class Rebuilder {
   }
 
   /**
-   * Whether the sender may say anything, as a worker may. A caller gets a private constant only if
-   * it could make one like it, and shares no object that a private field holds.
+   * Whether the sender may say anything, as a worker may. A caller gets a private constant, or a
+   * private part of a constant, only if it could make one like it. It shares no other object that a
+   * private field holds.
    */
   protected abstract boolean trustsSender();
 
@@ -86,8 +106,9 @@ public abstract class Rebuilder {
       if (earlier.kind != given.kind
           || (given.kind.container == null && earlier.type != given.type)) {
         throw new NotAsSent("one object is given for two types");
+      } else if (trustsSender()) {
+        return earlier;
       }
-      return earlier;
     }
     boolean isDescribed = given.described != null;
     if (isDescribed
@@ -109,29 +130,64 @@ public abstract class Rebuilder {
         throw given.locate(e, index);
       }
     }
-    if (given.isShared()) {
+    if (earlier != null && !earlier.hasTheValueOf(given)) {
+      throw new NotAsSent("one object is given with two values");
+    } else if (earlier == null && given.isShared()) {
       shared.put(described, given);
     }
-    return given;
+    return earlier == null ? given : earlier;
+  }
+
+  /** Constants come first, since every other use of their parts must get those very objects. */
+  private void buildConstants(GivenPart given) throws ReflectiveOperationException {
+    if (constantObjectOf(given) != null) {
+      build(given);
+    } else {
+      for (GivenPart part : given.parts) {
+        buildConstants(part);
+      }
+    }
+  }
+
+  /** Forgets each object that may hold what a copy has replaced, and says whether this is one. */
+  private boolean forgetStale(GivenPart given) {
+    boolean holdsStale = false;
+    if (!given.isReplaced && !given.isConstant && !copiers.containsKey(given.described)) {
+      for (GivenPart part : given.parts) {
+        holdsStale |= forgetStale(part);
+      }
+    }
+    given.isBuilt &= !holdsStale;
+    return holdsStale || given.isReplaced;
   }
 
   private Object build(GivenPart given) throws ReflectiveOperationException {
     if (given.isBuilt) {
       return given.built;
     }
-    ConstantNames.Constant constant = given.kind == PartKind.OBJECT ? constantOf(given) : null;
-    if (constant != null && given.type.isInstance(constant.value())) {
+    ConstantNames.Constant constant = constantObjectOf(given);
+    if (constant != null) {
       if (!constant.isPublic() && !trustsSender()) {
-        new DifferenceCheck(walker).require(given, make(given));
+        requireInFull(given, make(given));
+        requireInFull(given, constant.value());
       }
       given.isConstant = true;
       given.built = constant.value();
-      shareFieldsOf(given.built, given);
+      shareParts(given, given.built, Access.OF_CONSTANT);
     } else {
       given.built = make(given);
     }
     given.isBuilt = true;
     return given.built;
+  }
+
+  private void requireInFull(GivenPart given, Object found) throws ReflectiveOperationException {
+    DifferenceCheck.ofAllFields(walker).require(given, found);
+  }
+
+  private ConstantNames.Constant constantObjectOf(GivenPart given) {
+    ConstantNames.Constant constant = given.kind == PartKind.OBJECT ? constantOf(given) : null;
+    return constant != null && given.type.isInstance(constant.value()) ? constant : null;
   }
 
   private ConstantNames.Constant constantOf(GivenPart given) {
@@ -180,11 +236,10 @@ public abstract class Rebuilder {
   }
 
   private Object objectOf(GivenPart given, List<Object> parts) throws ReflectiveOperationException {
-    for (GivenPart part : given.parts) {
-      // Only one record holds the copy that its constructor made. A worker may not know it as one.
-      if (given.type.isRecord() && given.type.isInstance(part.copiedBy)) {
-        return part.copiedBy;
-      }
+    // Only one record holds the copy that its constructor made. A worker may not know it as one.
+    Copier earlier = copiers.get(given.described);
+    if (earlier != null && earlier.given.hasTheValueOf(given)) {
+      return earlier.made;
     }
     Map<String, Field> fields = walker.fieldsOf(given.type);
     Map<String, Object> values = new LinkedHashMap<>();
@@ -199,9 +254,11 @@ public abstract class Rebuilder {
     Object made =
         given.type.isRecord() ? recordOf(given.type, values) : makeObject(given.type, values);
     if (given.type.isInstance(made)) {
-      shareFieldsOf(made, given);
       if (trustsSender() && given.type.isRecord()) {
         restoreOrders(made, given);
+      }
+      if (shareParts(given, made, Access.OF_NEW_OBJECT) && given.type.isRecord()) {
+        copiers.put(given.described, new Copier(given, made));
       }
     }
     return made;
@@ -223,27 +280,52 @@ public abstract class Rebuilder {
     return canonical.newInstance(arguments.toArray());
   }
 
-  /** The object may hold a copy of a repeated part. Its later uses then get that copy. */
-  private void shareFieldsOf(Object owner, GivenPart given) {
-    for (int i = 0; i < given.parts.size(); i++) {
-      GivenPart part = given.parts.get(i);
-      Field field = walker.fieldsOf(given.type).get(given.names.get(i));
-      if (part.isShared()
-          && !part.isConstant
-          && (trustsSender() || given.type.isRecord() || !Modifier.isPrivate(field.getModifiers()))
-          && ValueWalker.read(field, owner) != null) {
-        part.copiedBy = part.built == ValueWalker.read(field, owner) ? part.copiedBy : owner;
-        part.built = ValueWalker.read(field, owner);
-        part.isBuilt = true;
+  /**
+   * A constant has its own parts, and a constructor may have copied those that it was given, at any
+   * depth. Other uses of a repeated part then get what is held. Returns whether there was one.
+   */
+  private boolean shareParts(GivenPart given, Object owner, Access access)
+      throws ReflectiveOperationException {
+    List<Object> held = shared.isEmpty() ? null : new DifferenceCheck(walker).pair(given, owner);
+    boolean isAnyReplaced = false;
+    for (int i = 0; held != null && i < held.size(); i++) {
+      boolean isPrivate =
+          given.kind == PartKind.OBJECT
+              && !trustsSender()
+              && !given.type.isRecord()
+              && Modifier.isPrivate(
+                  walker.fieldsOf(given.type).get(given.names.get(i)).getModifiers());
+      if (!isPrivate || access != Access.OF_NEW_OBJECT) {
+        isAnyReplaced |=
+            share(given.parts.get(i), held.get(i), isPrivate ? Access.PRIVATE_TO_CONSTANT : access);
       }
     }
+    return isAnyReplaced;
+  }
+
+  private boolean share(GivenPart part, Object held, Access access)
+      throws ReflectiveOperationException {
+    if (held == null || part.isConstant || (part.isBuilt && part.built == held)) {
+      return false;
+    } else if (!part.isShared()) {
+      return shareParts(part, held, access);
+    } else if (access == Access.PRIVATE_TO_CONSTANT) {
+      requireInFull(part, build(part));
+      requireInFull(part, held);
+    }
+    shareParts(part, held, access);
+    part.built = held;
+    part.isBuilt = true;
+    part.isReplaced = access == Access.OF_NEW_OBJECT;
+    return true;
   }
 
   /** A constructor may pass elements through a hash table, which has another order on each side. */
   private void restoreOrders(Object record, GivenPart given) throws ReflectiveOperationException {
     for (int i = 0; i < given.parts.size(); i++) {
       Object kept = ValueWalker.read(walker.fieldsOf(given.type).get(given.names.get(i)), record);
-      if (new DifferenceCheck(walker).differsOnlyInOrder(given.parts.get(i), kept)) {
+      if (kept != given.parts.get(i).built
+          && new DifferenceCheck(walker).differsOnlyInOrder(given.parts.get(i), kept)) {
         try {
           fill(kept, GivenPart.builtOf(given.parts.get(i).parts));
         } catch (UnsupportedOperationException readOnly) {
@@ -264,7 +346,12 @@ public abstract class Rebuilder {
     }
     if ((given.kind == PartKind.ENUM_SET || given.kind == PartKind.ENUM_MAP)
         && !keyClass.isEnum()) {
-      throw new NotAsSent("it is empty, and its type does not say which enum it holds");
+      PartKind ordinary = given.kind.isMap() ? PartKind.LINKED_MAP : PartKind.LINKED_SET;
+      if (!trustsSender()
+          || walker.containers.kindFor(given.type, ordinary.isMap(), ordinary) != ordinary) {
+        throw new NotAsSent("it is empty, and its type does not say which enum it holds");
+      }
+      given.kind = ordinary; // Its type lets no key be added that would show the difference.
     }
     Object container =
         given.isOfItsOwnClass

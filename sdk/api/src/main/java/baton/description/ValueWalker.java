@@ -16,6 +16,7 @@ import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -151,6 +152,13 @@ public class ValueWalker {
       return pattern.flags() + ":" + pattern;
     }
     return scalar.toString();
+  }
+
+  /** Either may be null. */
+  static boolean isSameScalar(Object first, Object second) {
+    return first instanceof Entity one && second instanceof Entity other
+        ? one.getClass() == other.getClass() && one.key().equals(other.key())
+        : Objects.equals(first, second);
   }
 
   private static List<Object> elementsOf(Object array) {

@@ -48,6 +48,8 @@ final class ClientScalars {
       return type == Date.class
           ? new Date(Long.parseLong(text))
           : Pattern.compile(text.split(":", 2)[1], Integer.parseInt(text.split(":", 2)[0]));
+    } else if (box == Float.class && json.isNumber()) {
+      return Float.valueOf(json.asText()); // Jackson would round it twice, by way of a double.
     } else if (json.isIntegralNumber()
         && described != null
         && box.getName().equals(described.type())) {

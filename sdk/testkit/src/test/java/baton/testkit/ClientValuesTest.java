@@ -11,6 +11,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -21,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +41,7 @@ import values.ClientSamples.Comment;
 import values.ClientSamples.Money;
 import values.Fees;
 import values.Forms;
+import values.Repeats;
 
 /** The Java client gives exactly the other side's value, or says that it cannot. */
 @ParameterizedClass
@@ -338,6 +345,74 @@ class ClientValuesTest {
     assertThat(client.call(Call.of(Forms::roleName, Forms.Role.guest()))).isEqualTo("guest");
     assertThatThrownBy(() -> client.call(Call.of(Forms::roleName, Forms.Role.root())))
         .hasMessageContaining("rank is from 0 to 5");
+  }
+
+  @Test
+  void aCallerGetsNothingPrivateByLeavingOutItsFields() throws Exception {
+    String named = "null;object @values.Repeats$Grant/ROOT;array 0 1";
+    String shared = "object &1;object @values.Repeats$Vault/MAIN .grant>0;array 1 0";
+    String refusal = "is given without its field 'secret'";
+
+    assertThat(secretOf("[null, {}]", named)).contains(refusal);
+    assertThat(secretOf("[null, {}]", named.replace("Grant/ROOT", "Holder/SPARE")))
+        .contains(refusal);
+    assertThat(secretOf("[{'grant': {}}, {}]", shared)).contains(refusal);
+  }
+
+  private String secretOf(String arguments, String description) throws Exception {
+    String batch =
+        "[{'id': '%s', 'class': 'Repeats', 'method': 'secretOf', 'args': %s, 'exact': 'described', 'description': '%s'}]"
+            .formatted(UUID.randomUUID(), arguments, description);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(server.url() + "/v1/batch"))
+            .POST(HttpRequest.BodyPublishers.ofString(batch.replace('\'', '"')))
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
+  }
+
+  @Test
+  void aPartOfAConstantMayComeBeforeIt() {
+    assertThat(Repeats.isTrialOfPro(client.call(Call.of(Repeats::plans)))).isTrue();
+    assertThat(client.call(Call.of(Repeats::isTrialOfPro, Repeats.plans()))).isTrue();
+  }
+
+  @Test
+  void whatARecordCopiesMayBeRepeatedFromAnyDepth() {
+    Repeats.Offer offer = client.call(Call.of(Repeats::offer));
+
+    assertThat(offer.row().seats()).containsExactly(offer.cheapest().seat(), offer.best());
+    assertThat(offer.again()).isEqualTo(offer.row());
+    assertThat(client.call(Call.of(Repeats::isLastIn, offer.row(), offer.best()))).isTrue();
+  }
+
+  /** The copies should be paired with what was sent. */
+  @Test
+  void knownIssueARecordThatCopiesElementsWithoutEqualsIntoAHashSetIsUnreadable() {
+    assertUnreadable(Call.of(Repeats::block));
+  }
+
+  @Test
+  void aConcurrentQueueIsAnOrdinaryOne() {
+    var queue = new ConcurrentLinkedQueue<>(List.of("a"));
+
+    assertThat(client.call(Call.of(Repeats::sizeAfterAdding, queue, queue))).isEqualTo(2);
+  }
+
+  @Test
+  void aResultMayHoldEmptyCollectionsOfAnUndeclaredEnum() {
+    assertThat(client.call(Call.of(Repeats::report))).isEqualTo(Repeats.report());
+  }
+
+  @Test
+  void aResultMayBeOfASubclassThatOnlyFillsItself() {
+    assertThat(client.call(Call.of(Repeats::prices))).isEqualTo(Repeats.prices());
+  }
+
+  @Test
+  void aFloatIsRoundedOnce() {
+    assertThat(client.call(Call.of(Repeats::rate))).isEqualTo(Repeats.rate());
   }
 
   @Test

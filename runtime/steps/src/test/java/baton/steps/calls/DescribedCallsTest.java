@@ -75,6 +75,17 @@ class DescribedCallsTest {
   }
 
   @Test
+  void oneObjectCannotBeGivenForTwoValues() {
+    byte[] call =
+        NEW.mark(
+            NEW.encode("Hall", null, "seat", "[[\"b\",\"a\"],[\"c\",\"a\"]]"),
+            Exactness.of("described", ONE_SET_TWICE));
+
+    assertThatThrownBy(() -> NEW.open(call).arguments(null))
+        .hasMessage("one object is given with two values");
+  }
+
+  @Test
   void anEarlierJarLogsWhatItDidAndRefusesWhatWouldDiffer() {
     assertThat(call(OLD, "true", ONE_SET_TWICE)).isEqualTo(call(OLD, "true", null));
     assertThatThrownBy(() -> call(OLD, "described", ONE_SET_TWICE))
