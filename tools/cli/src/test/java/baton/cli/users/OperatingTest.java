@@ -103,8 +103,9 @@ class OperatingTest {
   @Test
   void aStoredFieldIsNotDroppedUnlessNamedNorByADryRun() throws Exception {
     for (Tutorial.Source source : GuardedBank.sources()) {
-      new Tutorial.Source(source.path(), source.text().replace("cents", "pennies"))
-          .writeUnder(folder.resolve("renamed"));
+      // A new field that a constructor assigns would need a migration, even with the drop.
+      String text = source.text().replace("this.cents = cents;", "").replace("cents", "pennies");
+      new Tutorial.Source(source.path(), text).writeUnder(folder.resolve("renamed"));
     }
     String before = bank.getJson("/v1/admin/status").get("codeHash").asText();
     Terminal.Output refused = bank.terminal.run("baton deploy renamed");
