@@ -25,7 +25,7 @@ A form that the newest code no longer reads, because a migration replaced it two
 
 **Memory.** An export merges on disk, but a worker should not leave a copy of the state in a temporary folder, where no purge finds it. So the search holds only the deltas' keys, 16 MB of them, and takes as many passes as that needs.
 
-**Silence.** `baton feed` leaves a stream that is silent for 10 s, as proxies do, and would then begin the search again for ever. A blank line would break readers that parse each line. So the search repeats its last line, after a fixed amount of work.
+**Silence.** `baton feed` leaves a stream that is silent for 10 s, as proxies do, and would then begin the search again for ever. A blank line would break readers that parse each line. So the search repeats its last line after a second. It first did so after a fixed amount of work, which was wrong: on starved cores that work outlasted a reader of the recording check, which then never got past the deploy. The table below is from that first version.
 
 **Cost.** One run of `baton dev` on three cores of a busy host, with a million small entities and about 900 calls a second offered. An export took 5.6 s.
 

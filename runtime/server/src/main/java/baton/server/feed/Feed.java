@@ -35,10 +35,7 @@ public final class Feed {
   private static final int WRITE_BYTES = 64 << 10;
   private static final long MOST_KEY_BYTES = 16 << 20;
 
-  /** About a second of reading, where comparing an entity counts as a kilobyte. */
-  private static final long MOST_SILENT_BYTES = 128 << 20;
-
-  private static final int BYTES_PER_COMPARISON = 1 << 10;
+  private static final long MOST_SILENT_NANOS = 1_000_000_000;
 
   /** What a reader may ask for. Marks are always sent. */
   public enum Kind {
@@ -175,7 +172,7 @@ public final class Feed {
     private final LargeValues.Turn turn;
     private final FeedLines lines;
     private Change lastRedeployed;
-    private long silentBytes;
+    private long sentAtNanos = System.nanoTime();
 
     Stretch(
         LogHead head,
@@ -233,7 +230,7 @@ public final class Feed {
               MOST_KEY_BYTES,
               (index, part, visitor) -> {
                 read(index, part, visitor);
-                countSilence(part.plainBytes());
+                endLongSilence();
               })
           .forEach(partitions, change -> writeIfShownOtherwise(change, before));
     }
@@ -248,16 +245,15 @@ public final class Feed {
         lines.change(name, stored, out);
         lastRedeployed = change;
       }
-      countSilence(BYTES_PER_COMPARISON);
+      endLongSilence();
     }
 
     /**
      * Readers and proxies give up on a silent stream, and would then never get past a deploy. So a
      * long search repeats the last line, which means the same to them a second time.
      */
-    private void countSilence(long bytes) throws IOException {
-      silentBytes += bytes;
-      if (silentBytes < MOST_SILENT_BYTES) {
+    private void endLongSilence() throws IOException {
+      if (System.nanoTime() - sentAtNanos < MOST_SILENT_NANOS) {
         return;
       }
       if (out.size() == 0 && lastRedeployed != null) {
@@ -270,7 +266,7 @@ public final class Feed {
 
     private void send() throws IOException {
       flush(output);
-      silentBytes = 0;
+      sentAtNanos = System.nanoTime();
     }
 
     /** The turn is held for the whole of a large part, and otherwise for each large entity. */
