@@ -5,6 +5,7 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 
 ## The bugs of 0.3.1
 
+- [A float in a result was rounded twice, and other finds in the walker of values](../results/test-of-client-values.md)
 - [Log nodes ran out of memory on a TLS alert](old-port.md)
 
 ## The bugs of 0.3.0, and those that their fixes caused
