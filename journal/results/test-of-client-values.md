@@ -13,7 +13,7 @@ A case is one new value, as an argument or as a result. A probe of its contents,
 | the first 372, by the new client from code that 0.3.1 compiled | 91 | 264 | 17 |
 
 "Refused" includes two results that arrived and then threw when used: one whose lock was null, and a map's entry that was read-only. Both did so in 0.3.1.
-The one that still differs is a read-only view beside its list, which arrives as a copy, as the manual says. Of the last row's 17, 16 differed with the old client too.
+The one that still differs is a read-only view beside its list, which arrives as a copy, as the manual says. Of the last row's 17, 16 differed with the old client too. That row repeated the old client's IDs, so what had committed gave its first reply.
 
 - Under `baton dev`, each case also ran as a retry, a read, a watch and a batch's entry, and each result after it was stored: 2,079 outcomes before the fixes, and 2,147 after. They agreed with the single call, but for three clear refusals: two values that cannot be stored, and a watch's argument that is too long for its headers. Only one run's result was tried, and it was exact.
 - Each call was repeated under its ID by the other version's client, in both directions. None got a 409.
@@ -38,7 +38,7 @@ The one that still differs is a read-only view beside its list, which arrives as
 | A deploy that edits a constant's fields makes each result with it unreadable for clients that have the old class (by reading; `ClientJsonTest` asserts it) | intended, and now in the manual and the changelog |
 | A `YearMonth` past 9999 is unreadable, as in 0.3.1. The testkit's server rejects a result whose key is half of a surrogate pair | open, with no test |
 
-After the fixes, 19 cases that gave the plain call's answer in 0.3.1 are refused. Five are results: the hash set above, an anonymous `AbstractSet`, a map that evicts, a reversed deque, and Kotlin's `withDefault`.
+After the fixes, 18 cases that gave the plain call's answer in 0.3.1 are refused. Five are results: the hash set above, an anonymous `AbstractSet`, a map that evicts, a reversed deque, and Kotlin's `withDefault`.
 A private constant with no secret in its fields is still given to whoever can make one like it. The manual now says that `==` is no check of access.
 
 ## The loosened rule for retries
