@@ -9,11 +9,14 @@ import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
@@ -34,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -127,7 +131,7 @@ final class SignatureCheck {
       if (!(hierarchy.resolve(access) instanceof Field now
           && now.is(ACC_STATIC) == was.is(ACC_STATIC)
           && !(isWrite && now.is(ACC_FINAL))
-          && !isRemade(was, now)
+          && !isRemade(now.owner(), was.node().name)
           && Objects.equals(was.node().signature, now.node().signature)
           && keepsKotlinType(was.owner(), now.owner(), access.name, access.desc)
           && canAccess(user, now.owner(), now.node().access))) {
@@ -162,6 +166,7 @@ final class SignatureCheck {
             && newMigrationOf(was.owner(), now.owner()).isPresent()
             && !placesIn(was).equals(placesIn(now)))
         && !isOnlyAMigration(now, was)
+        && !passesRemadeField(now)
         && takesNullAsBefore(was, now)
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
         && Objects.equals(was.node().signature, now.node().signature)
@@ -183,9 +188,31 @@ final class SignatureCheck {
                 call -> call.name.equals("<init>") && call.owner.equals(now.owner().superName));
   }
 
-  /** A field that a migration takes may have another meaning afterwards, such as another unit. */
-  private boolean isRemade(Field was, Field now) {
-    return hierarchy.subtypes(now.owner().name).stream()
+  /**
+   * A constructor or an accessor passes a field's value as it is. A migration takes the old one.
+   */
+  private boolean passesRemadeField(Method now) {
+    if (MigrationMarks.latestOf(now.owner()).filter(SignatureCheck::computes).isEmpty()) {
+      return false;
+    }
+    boolean isConstructor = now.isConstructor() && !MigrationMarks.isOn(now.node());
+    return now.owner().fields.stream()
+        .filter(field -> (field.access & ACC_STATIC) == 0)
+        .map(field -> field.name)
+        .filter(
+            name ->
+                isConstructor
+                    ? placesIn(now).contains(name)
+                    : now.node().name.matches("(?i)([gs]et)?" + Pattern.quote(name)))
+        .anyMatch(name -> isRemade(now.owner(), name));
+  }
+
+  /**
+   * A field that a migration takes or reads may have another meaning afterwards, such as another
+   * unit.
+   */
+  private boolean isRemade(ClassNode owner, String field) {
+    return hierarchy.subtypes(owner.name).stream()
         .flatMap(
             type ->
                 old.find(type.name) instanceof ClassNode before
@@ -193,7 +220,25 @@ final class SignatureCheck {
                     : Stream.empty())
         .anyMatch(
             migration ->
-                MigrationMarks.fieldsTakenBy(migration, hierarchy).contains(was.node().name));
+                MigrationMarks.fieldsTakenBy(migration, hierarchy).contains(field)
+                    || reads(migration, owner, field));
+  }
+
+  /** One that only passes parameters and constants on, as for a new component, rescales nothing. */
+  private static boolean computes(Method migration) {
+    return Stream.of(migration.node().instructions.toArray())
+        .map(AbstractInsnNode::getOpcode)
+        .anyMatch(opcode -> opcode > ALOAD && opcode != INVOKESPECIAL && opcode != RETURN);
+  }
+
+  private boolean reads(Method method, ClassNode owner, String field) {
+    return Stream.of(method.node().instructions.toArray())
+        .anyMatch(
+            each ->
+                each instanceof FieldInsnNode access
+                    && access.getOpcode() == GETFIELD
+                    && access.name.equals(field)
+                    && hierarchy.isSubtype(access.owner, owner.name));
   }
 
   private static Optional<Method> newMigrationOf(ClassNode was, ClassNode now) {

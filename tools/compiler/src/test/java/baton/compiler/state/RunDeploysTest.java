@@ -187,6 +187,9 @@ class RunDeploysTest {
           new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ new Job.Sum(long) is gone
           new Pot(5).due ~ static class Pot { long due; «long bonus;¦long gifts;» Pot(long opening«¦, String unit») { due = opening; } «¦@Migration(2) Pot(long bonus) { this(0, "EUR"); gifts = bonus; }» } ~ new Job.Pot(long) is gone
           new Fee().getCents() ~ static class Fee { «long cents¦@Renamed("cents") long net»; long «getCents() { return cents + 1; }¦getNet() { return net; }» } ~ Job.Fee.getCents() is gone
+          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ Job.Sum.price() is gone
+          new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ new Job.Sum(long) is gone
+          price         ~ long price; «¦@Migration(2) Job(String key, Migration m) { super(key); price *= 100; }» ~ the field Job.price is gone, is migrated
           Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(
