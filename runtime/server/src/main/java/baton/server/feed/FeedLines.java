@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 /** Writes the lines of the feed and of an export, each one JSON object. */
 final class FeedLines {
   private final Program.StateWriter states;
+  private final Program.StateTest isAtADroppedWait;
   private final Map<String, EntityType> types = new HashMap<>();
 
   private final Supplier<Optional<Program>> earlier;
@@ -29,11 +30,13 @@ final class FeedLines {
 
   /**
    * The earlier code is for stored forms that migrations have replaced so long ago that the program
-   * no longer reads them. The migration's own change follows such a line.
+   * no longer reads them, and for runs at a wait that it no longer has, which were not cancelled at
+   * the time. A later change of that entity follows such a line.
    */
   FeedLines(Program program, Supplier<Optional<Program>> earlier) {
     this.earlier = earlier;
     states = program.newStateWriter();
+    isAtADroppedWait = program.newDroppedWaitTest();
     program.entityTypes().forEach(type -> types.put(type.name(), type));
   }
 
@@ -76,11 +79,19 @@ final class FeedLines {
   /** The fields as this code shows them. Empty if it cannot decode them. */
   Optional<String> fieldsOf(StateKey entity, byte[] stored) {
     try {
-      return Optional.ofNullable(types.get(entity.typeName()))
-          .map(type -> states.json(type, entity.key(), stored));
+      Optional<String> fields =
+          Optional.ofNullable(types.get(entity.typeName()))
+              .map(type -> states.json(type, entity.key(), stored));
+      return fields.isPresent() && isAtADroppedWait.test(entity.typeName(), entity.key(), stored)
+          ? earlierFieldsOf(entity, stored).or(() -> fields)
+          : fields;
     } catch (UnreadableState _) {
-      return earlier.get().flatMap(code -> new FeedLines(code).fieldsOf(entity, stored));
+      return earlierFieldsOf(entity, stored);
     }
+  }
+
+  private Optional<String> earlierFieldsOf(StateKey entity, byte[] stored) {
+    return earlier.get().flatMap(code -> new FeedLines(code).fieldsOf(entity, stored));
   }
 
   /**

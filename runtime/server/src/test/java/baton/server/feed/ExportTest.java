@@ -83,6 +83,39 @@ class ExportTest {
   }
 
   @Test
+  void aRunAtAWaitThatWasDroppedLaterIsShownByTheCodeOfItsTime() {
+    StateKey run = new StateKey("Till", "run");
+    Program newest = new ShowingRunsAs("cancelled");
+    Program earlier = new ShowingRunsAs("waiting");
+
+    assertThat(new FeedLines(newest, () -> Optional.of(earlier)).fieldsOf(run, new byte[1]))
+        .contains("waiting");
+    assertThat(new FeedLines(newest).fieldsOf(run, new byte[1])).contains("cancelled");
+  }
+
+  private record ShowingRunsAs(String state) implements Program {
+    @Override
+    public List<EntityType> entityTypes() {
+      return TILLS.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public String stateJson(EntityType type, String key, byte[] stored) {
+      return state;
+    }
+
+    @Override
+    public StateTest newDroppedWaitTest() {
+      return (_, _, _) -> state.equals("cancelled");
+    }
+  }
+
+  @Test
   void anExportNamesItAndFailsUnlessItMayListItApart() throws IOException {
     try (HashDisk store = HashDisk.open(storeFolder, 16 << 20)) {
       store.write(

@@ -256,6 +256,18 @@ public final class CompiledProgram implements Program {
   }
 
   @Override
+  public StateTest newDroppedWaitTest() {
+    if (!hasDroppedWaits()) {
+      return Program.super.newDroppedWaitTest();
+    }
+    StepRunner reader = new StepRunner(this, null);
+    Map<String, EntityType> types = typesByName();
+    return (typeName, key, state) ->
+        types.get(typeName).hasPending()
+            && reader.isAtADroppedWait(types.get(typeName), key, state);
+  }
+
+  @Override
   public Optional<StateTest> newDroppedValueTest() {
     if (codecs.retired().counts().isEmpty()
         && !hasDroppedWaits()

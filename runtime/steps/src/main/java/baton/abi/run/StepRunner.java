@@ -470,11 +470,14 @@ final class StepRunner implements Runner {
     return HiddenIndex.levelOf(decode(nodes, key, state, null)) > 0;
   }
 
-  boolean holdsDroppedValues(EntityType type, String key, byte[] state) {
+  boolean isAtADroppedWait(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
     Entity entity = decode(type, key, state, null);
-    return execution.values.hasDecodedDroppedValues()
-        || HiddenRun.of(entity).filter(HiddenRun::isAtADroppedWait).isPresent();
+    return HiddenRun.of(entity).filter(HiddenRun::isAtADroppedWait).isPresent();
+  }
+
+  boolean holdsDroppedValues(EntityType type, String key, byte[] state) {
+    return isAtADroppedWait(type, key, state) || execution.values.hasDecodedDroppedValues();
   }
 
   /** Whether a pending effect's body has a member of one of those names that it would now lack. */

@@ -86,6 +86,11 @@ public interface Program {
     return false;
   }
 
+  /** Finds the runs at a wait that this version no longer has, which it shows as cancelled. */
+  default StateTest newDroppedWaitTest() {
+    return (_, _, _) -> false;
+  }
+
   /**
    * Whether a deploy has left entities to be stored anew, in a cluster that has stored those kinds.
    * They are among those that {@link #newDroppedValueTest} finds.
