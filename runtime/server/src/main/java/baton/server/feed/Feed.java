@@ -164,7 +164,7 @@ public final class Feed {
   }
 
   /** Writes the lines between two marks. */
-  private final class Stretch {
+  private final class Stretch implements UntouchedEntities.PartReader {
     private final LogHead head;
     private final RetainedSnapshots snapshots;
     private final Snapshot next;
@@ -224,14 +224,7 @@ public final class Feed {
       // If its base is gone, the latest snapshot has the entities for which no line will follow.
       boolean isKept = next.base().number() >= head.snapshot().oldestKeptNumber();
       new UntouchedEntities(
-              snapshots,
-              isKept ? next : head.snapshot(),
-              next.number(),
-              MOST_KEY_BYTES,
-              (index, part, visitor) -> {
-                read(index, part, visitor);
-                endLongSilence();
-              })
+              snapshots, isKept ? next : head.snapshot(), next.number(), MOST_KEY_BYTES, this)
           .forEach(partitions, change -> writeIfShownOtherwise(change, before));
     }
 
@@ -245,14 +238,15 @@ public final class Feed {
         lines.change(name, stored, out);
         lastRedeployed = change;
       }
-      endLongSilence();
+      advanced();
     }
 
     /**
      * Readers and proxies give up on a silent stream, and would then never get past a deploy. So a
      * long search repeats the last line, which means the same to them a second time.
      */
-    private void endLongSilence() throws IOException {
+    @Override
+    public void advanced() throws IOException {
       if (System.nanoTime() - sentAtNanos < MOST_SILENT_NANOS) {
         return;
       }
@@ -270,7 +264,8 @@ public final class Feed {
     }
 
     /** The turn is held for the whole of a large part, and otherwise for each large entity. */
-    private void read(SnapshotIndex index, SnapshotPart part, UntouchedEntities.Visitor visitor)
+    @Override
+    public void read(SnapshotIndex index, SnapshotPart part, UntouchedEntities.Visitor visitor)
         throws IOException {
       boolean isLarge = part.plainBytes() >= LargeValues.MIN_BYTES;
       if (isLarge) {

@@ -23,9 +23,12 @@ import java.util.TreeMap;
 final class UntouchedEntities {
   private static final int OVERHEAD_BYTES_PER_KEY = 160;
 
-  /** Takes the work of reading one part, so that a caller can give it a turn, and count it. */
+  /** Takes the work of reading one part, so that a caller can give it a turn. */
   interface PartReader {
     void read(SnapshotIndex index, SnapshotPart part, Visitor visitor) throws IOException;
+
+    /** Follows each index and each part that was read, since any read of the log may be slow. */
+    default void advanced() throws IOException {}
   }
 
   interface Visitor {
@@ -117,6 +120,7 @@ final class UntouchedEntities {
   }
 
   private void read(SnapshotIndex index, BitSet pass, Visitor visitor) throws IOException {
+    parts.advanced();
     for (SnapshotPart part : index.parts()) {
       if (part.partitions().intersects(pass)) {
         parts.read(
@@ -129,6 +133,7 @@ final class UntouchedEntities {
                 visitor.visit(change);
               }
             });
+        parts.advanced();
       }
     }
   }
