@@ -35,6 +35,7 @@ The first plan was to run the constructor, and then put back each field that sta
 
 So the stored values go in *between* what new objects run too and the migration's own body. The boundary is the call of `this(...)`, or else where the constructor first differs from the class's others. The initialiser of a field that stays is skipped, unless shared code reads that field and could change it. Then that code gets a fresh value, so `Arrays.fill(seats, -1)` cannot wipe stored seats.
 An independent tester then found silent losses in the first version of this, all where the shared part's result was replaced, or stood, by a field's name alone. So `SharedPart` now follows the data. What is made of constants gives way to the stored value. What is made of parameters stands if it is plainly assigned to a field that is a parameter, and is otherwise refused. The journal catches shared code that changes another stored object, as `parent.children.add(this)` does. A migration may neither call another nor be the only constructor, since its body could then not be told from shared code.
+That missed branches: `this(!on)` compiles to a choice between two constants, and was thrown away. Telling constants from choices was itself the guess. Now every argument counts as a choice, and so does all code under a condition that depends on one. A choice stands or is refused. Only a zero, null or empty text that no field takes as it is still gives way, since a Kotlin migration must pass the primary constructor something. The price is that a Kotlin migration can no longer leave out the argument for a property that stays.
 
 Parts are migrated before their holders. The order of reading would not do, since the reader puts off whatever lies over 32 deep, so `OldObjects` notes the graph.
 

@@ -164,7 +164,7 @@ final class ClassMigration {
     for (String name : migration.unclear()) {
       if (keptAs.containsValue(name)) {
         obstacles.add(
-            "The migration of %s hands an old field to a constructor that may change %s with it, and nothing shows whether that or the stored value is meant. Make %2$s a parameter and pass it for a plain assignment. Or pass a constant, or call super(), and do the rest in the body."
+            "The migration of %s calls a constructor that may set %s from an argument or its default, and nothing shows whether that or the stored value is meant. Make %2$s a parameter and pass it for a plain assignment, and change it in the body if you must. Or call super(), and do the rest in the body. An argument that no field takes as it is may also be 0, null or \"\", which leaves the fields that are not parameters as stored."
                 .formatted(className, name));
       }
     }

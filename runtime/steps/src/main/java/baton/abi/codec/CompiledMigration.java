@@ -26,7 +26,7 @@ public @interface CompiledMigration {
    */
   String[] passed();
 
-  /** The other fields that the shared part may change by what the parameters hold. */
+  /** The other fields that the shared part may change by what the migration passes. */
   String[] unclear();
 
   /** The mutable fields that the shared part reads. It must not change the stored values. */

@@ -1,7 +1,14 @@
 package baton.compiler.state;
 
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.DCONST_0;
+import static org.objectweb.asm.Opcodes.FCONST_0;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import baton.abi.codec.CompiledMigration;
@@ -24,16 +31,20 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * What the shared part of a migration does to each field, for its {@link CompiledMigration}.
  *
- * <p>What that part makes of constants is what a new object would get, and gives way to the stored
- * value. What it makes of the migration's parameters is its author's choice. That stands only if it
- * is plainly meant for the field. Anything between the two is unclear, and a deploy refuses it.
+ * <p>What that part does by itself is what a new object would get, and gives way to the stored
+ * value. What it makes of the migration's arguments is the author's choice, and never gives way. It
+ * stands if it is plainly meant for the field. Otherwise it is unclear, and a deploy refuses it.
  */
 final class SharedPart {
+  private static final Set<Integer> ZEROS =
+      Set.of(ACONST_NULL, ICONST_0, LCONST_0, FCONST_0, DCONST_0);
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final List<Constructor> chain;
@@ -105,7 +116,7 @@ final class SharedPart {
         "parameters", parameters,
         "passed", namesOf(this::isPassed),
         "withheld", namesOf(isWithheld),
-        "unclear", namesOf(field -> !isPassed(field) && !chosenChangesOf(field).isEmpty()),
+        "unclear", namesOf(field -> !isPassed(field) && isChosen(field)),
         "derived", derived,
         "readInBody",
             namesOf(
@@ -118,31 +129,92 @@ final class SharedPart {
         "problems", problems());
   }
 
-  /** Those that depend on an old field. */
-  private List<AbstractInsnNode> chosenChangesOf(Field field) {
-    return changes.getOrDefault(field, Set.of()).stream()
-        .filter(change -> !Collections.disjoint(flow.sourcesOf(change), taken.values()))
-        .toList();
+  /** Whether anything that the migration's author wrote may have a say in its value. */
+  private boolean isChosen(Field field) {
+    for (AbstractInsnNode change : changes.getOrDefault(field, Set.of())) {
+      Set<AbstractInsnNode> sources = flow.sourcesOf(change);
+      boolean allowsPlaceholder =
+          parameterOf(field) == null && flow.argumentsStoredBy(change).isEmpty();
+      if (isInPrologue(change)
+          || usesAnOldField(change)
+          || flow.arguments().stream()
+              .filter(argument -> sources.contains(argument) && !isKeyOrMarker(argument))
+              .anyMatch(argument -> !(allowsPlaceholder && isPlaceholder(argument)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Java lets a constructor assign fields before its first call. */
+  private boolean isInPrologue(AbstractInsnNode change) {
+    Constructor migration = chain.getFirst();
+    return migration.flow.instructions().stream()
+        .takeWhile(each -> each != migration.firstCall)
+        .anyMatch(each -> each == change);
+  }
+
+  private boolean usesAnOldField(AbstractInsnNode node) {
+    return !Collections.disjoint(flow.sourcesOf(node), taken.values());
+  }
+
+  private boolean isKeyOrMarker(AbstractInsnNode argument) {
+    return flow.parameters.getFirst().containsAll(flow.valuesOf(argument))
+        && !usesAnOldField(argument);
+  }
+
+  /** Kotlin makes a migration call the primary constructor, even with nothing to tell it. */
+  private boolean isPlaceholder(AbstractInsnNode argument) {
+    return flow.valuesOf(argument).stream()
+            .allMatch(
+                each ->
+                    ZEROS.contains(each.getOpcode())
+                        || (each instanceof LdcInsnNode literal && literal.cst.equals("")))
+        && !usesAnOldField(argument);
+  }
+
+  /** It is a parameter, and is always assigned what the migration passes for it. */
+  private boolean isPassed(Field field) {
+    return parameterOf(field) != null
+        && (callsCanonicalConstructor()
+            || chain.stream()
+                .anyMatch(
+                    constructor ->
+                        constructor.assignments.stream()
+                            .filter(each -> each.field().equals(field))
+                            .filter(each -> includes(constructor, each.write()))
+                            .filter(each -> constructor.alwaysPasses(each.start()))
+                            .anyMatch(this::isPlain)));
+  }
+
+  /** That has one argument for each field. */
+  private boolean callsCanonicalConstructor() {
+    return chain.size() == 2 && "java/lang/Record".equals(chain.get(1).method.owner().superName);
+  }
+
+  /** It assigns something made of the field itself, or an argument that is for this field alone. */
+  private boolean isPlain(Assignment assignment) {
+    Field field = assignment.field();
+    List<AbstractInsnNode> arguments = flow.argumentsStoredBy(assignment.write());
+    if (!arguments.stream().allMatch(each -> usesAnOldField(each) || takesAConstant(field))) {
+      return false;
+    }
+    return flow.dataOf(assignment.write()).contains(parameterOf(field))
+        || (assignment.value().size() == 1
+            && !arguments.isEmpty()
+            && fields.stream()
+                .filter(other -> !other.equals(field) && parameterOf(other) != null)
+                .flatMap(other -> changes.getOrDefault(other, Set.of()).stream())
+                .allMatch(write -> Collections.disjoint(flow.argumentsStoredBy(write), arguments)));
   }
 
   /**
-   * It is a parameter, and is always assigned an argument as it is, or something made of itself.
+   * A constant may be a mere placeholder, so it stands only where the body could not assign it.
+   * Kotlin itself passes one for each argument that is left out, to a synthetic constructor.
    */
-  private boolean isPassed(Field field) {
-    if (!(parameterOf(field) instanceof AbstractInsnNode own)) {
-      return false;
-    }
-    List<AbstractInsnNode> chosen = chosenChangesOf(field);
-    return chain.stream()
-        .anyMatch(
-            constructor ->
-                constructor.assignments.stream()
-                    .filter(each -> each.field().equals(field) && chosen.contains(each.write()))
-                    .filter(each -> constructor.alwaysPasses(each.start()))
-                    .anyMatch(
-                        each ->
-                            each.value().size() == 1
-                                || flow.sourcesOf(each.write()).contains(own)));
+  private boolean takesAConstant(Field field) {
+    return (field.node().access & ACC_FINAL) != 0
+        && chain.stream().noneMatch(each -> each.method.is(ACC_SYNTHETIC));
   }
 
   private AbstractInsnNode parameterOf(Field field) {
@@ -166,7 +238,7 @@ final class SharedPart {
         }
       }
     }
-    standIns.retainAll(chain.size() == 1 ? List.of() : flow.parameters.get(1));
+    standIns.retainAll(flow.arguments());
     standIns.removeIf(
         argument -> !Collections.disjoint(flow.sourcesOf(argument), flow.parameters.getFirst()));
     for (AbstractInsnNode change : changes.getOrDefault(field, Set.of())) {

@@ -37,8 +37,11 @@ class KotlinMigrationsTest {
   @TempDir Path folder;
 
   private byte[] jarOf(String side, String line, String account) throws IOException {
-    String source =
-        SOURCE.replaceAll(EditMatrix.EDIT, side).replace("LINE", line).replace("ACCOUNT", account);
+    return jarOf(
+        SOURCE.replaceAll(EditMatrix.EDIT, side).replace("LINE", line).replace("ACCOUNT", account));
+  }
+
+  private byte[] jarOf(String source) throws IOException {
     return new KotlinBuild(
             folder.resolve(Integer.toHexString(source.hashCode())), Map.of("shop", source))
         .jarOf("shop");
@@ -51,6 +54,31 @@ class KotlinMigrationsTest {
             .findAny()
             .orElseThrow();
     return advice.substring(advice.indexOf("@Migration"));
+  }
+
+  @Test
+  void aDefaultReplacesNoStoredValueAndWhatIsPassedStands() throws IOException {
+    String source =
+        """
+        data class Range(val on: Boolean, val low: Long, val high: Long = low«¦, val width: Long») {
+          «¦@Migration(2) private constructor(on: Boolean, low: Long, high: Long) : this(ARGUMENTS, width = high - low)»
+        }
+        class Account(key: String) : Entity(key) { val range = Range(true, 5, 9«¦, 4») }
+        object Main {
+          @JvmStatic @Workflow fun open() { Account("a") }
+          @JvmStatic @Workflow fun show() = "" + Entity.get(Account::class.java, "a").range
+        }
+        """;
+    Deploys deploys = new Deploys(jarOf(source.replaceAll(EditMatrix.EDIT, "$1")));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    String next = source.replaceAll(EditMatrix.EDIT, "$2");
+
+    byte[] leftOut = jarOf(next.replace("ARGUMENTS", "!on, low"));
+    assertThat(deploys.deploy(() -> leftOut)).anyMatch(each -> each.contains("may set high"));
+
+    byte[] passed = jarOf(next.replace("ARGUMENTS", "!on, low, high"));
+    assertThat(deploys.deploy(() -> passed)).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("Range(on=false, low=5, high=9, width=4)");
   }
 
   @Test

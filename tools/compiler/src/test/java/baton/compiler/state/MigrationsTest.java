@@ -374,7 +374,16 @@ class MigrationsTest {
       delimiter = '|',
       value = {
         "balance = opening; | long balance, long tip | this(balance + tip, null); | -45[a]0",
-        "balance = opening; | long balance, long tip | this(0, null); fee = balance; | -50[a]-50",
+        "balance = opening; | long balance, long tip | this(0, null); fee = balance; | !nothing shows whether",
+        "balance = opening; | long balance, long tip | this(balance, null); fee = balance; | -50[a]-50",
+        "balance = opening; | long balance, long tip | this(balance < 0 ? 1 : 2, null); | 1[a]0",
+        "balance = opening; | long tip | this(tip > 0 ? 1 : 2, null); | !nothing shows whether",
+        "balance = opening; | long tip | this(0, null); | !nothing shows whether",
+        "if (opening > 0) balance = 100; | long tip | this(tip, null); | !nothing shows whether",
+        "if (opening > 0) reset(); | long tip | this(tip, null); | !nothing shows whether",
+        "balance = opening * 2; | long tip | this(7, null); | !nothing shows whether",
+        "balance = opening * 2; | long tip | this(0, null); | -50[a]0",
+        "balance = opening; unused = opening; | long balance, long tip, long unused | this(balance, null); | !nothing shows whether",
         "reset(); fee = opening; | long balance, long tip | this(balance, null); | -50[a]-50",
         "balance++; | long tip | this(0, null); | -50[a]0",
         "if (opening > 0) balance = opening; | long balance, long tip | this(balance, null); | !nothing shows whether",
@@ -405,6 +414,31 @@ class MigrationsTest {
     } else {
       assertMigrates(source, result);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "!on, level # false 9",
+        "!on || level > 5, level > 5 ? 2 : 1 # true 2",
+        "on, switch (level) { case 9 -> 3; default -> 4; } # true 3",
+        "false, 0 # false 0"
+      })
+  void whatARecordIsPassedStands(String arguments, String expected) {
+    assertMigrates(
+        """
+        record Flag(boolean on, int level) {
+          «¦@Migration(2) Flag(boolean on, int level, Migration marker) { this(%s); }»
+        }
+        class Account extends Entity {
+          final Flag flag = new Flag(true, 9);
+          Account(String key) { super(key); }
+          String show() { return flag.on() + " " + flag.level(); }
+        }
+        """
+            .formatted(arguments),
+        expected);
   }
 
   @Test
