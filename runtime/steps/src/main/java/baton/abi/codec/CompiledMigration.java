@@ -41,6 +41,12 @@ public @interface CompiledMigration {
   /** The mutable fields among the parameters that the body reads, and never assigns. */
   String[] readInBody();
 
+  /** The fields of other classes that it may read. Each is a class, a space, and a field. */
+  String[] readOfOthers();
+
+  /** Whether it may do more with a collection than copy it. */
+  boolean searches();
+
   /** Why no deploy may run it. Each ends a sentence that begins with the migration. */
   String[] problems();
 }

@@ -71,9 +71,10 @@ public final class KindCensus {
    * notes those that they have made. A copy of a sorted collection may have kept its order.
    *
    * @param remaining by identity, all that the migrated entity holds
+   * @param wereSearched whether the migrations may have searched them, so that they still count
    */
-  public void afterMigrations(Set<Object> remaining) {
-    collections.values().removeIf(each -> !remaining.contains(each));
+  public void afterMigrations(Set<Object> remaining, boolean wereSearched) {
+    collections.values().removeIf(each -> !wereSearched && !remaining.contains(each));
     Set<Object> known = Collections.newSetFromMap(new IdentityHashMap<>());
     known.addAll(collections.values());
     remaining.stream()

@@ -6,6 +6,8 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
@@ -14,7 +16,7 @@ import java.util.function.Predicate;
  * that all references lead to. The migration fills that one, so sharing and cycles survive.
  */
 public final class OldObject {
-  private final ReplacedCodec layout;
+  final ReplacedCodec layout;
   private final Object object;
 
   /** By name. A field that was added later, with no initialiser, has no entry. */
@@ -27,6 +29,7 @@ public final class OldObject {
   private Predicate<String> isHidden = _ -> false;
 
   private Runnable afterSharedPart;
+  private String readTooEarly;
 
   OldObject(ReplacedCodec layout, Object object, Map<String, Object> values, long frozenName) {
     this.layout = layout;
@@ -39,6 +42,24 @@ public final class OldObject {
 
   public Object object() {
     return object;
+  }
+
+  public boolean maySearchCollections() {
+    return layout.migration.searches();
+  }
+
+  /** A field that its migration may read, and that the later migration of a holder fills. */
+  public Optional<String> fieldReadTooEarly() {
+    return Optional.ofNullable(readTooEarly);
+  }
+
+  /** Those objects hold this one, and so are migrated after it. */
+  void noteHolders(Set<ReplacedCodec> holders) {
+    for (String field : layout.migration.readOfOthers()) {
+      if (holders.stream().anyMatch(holder -> holder.unfilled.contains(field))) {
+        readTooEarly = field.replace(' ', '.');
+      }
+    }
   }
 
   /** Runs the migration, during which the fields that pass the test are empty. */

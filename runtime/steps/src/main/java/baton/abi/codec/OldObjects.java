@@ -3,6 +3,7 @@ package baton.abi.codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,12 @@ public final class OldObjects {
   public List<OldObject> partsFirst() {
     List<OldObject> order = new ArrayList<>();
     Deque<Node> path = new ArrayDeque<>(List.of(entity));
+    Map<ReplacedCodec, Integer> countsOnPath = new HashMap<>();
     while (path.peek() instanceof Node node) {
+      if (!node.isVisited && node.old != null) {
+        node.old.noteHolders(countsOnPath.keySet());
+        countsOnPath.merge(node.old.layout, 1, Integer::sum);
+      }
       node.isVisited = true;
       if (node.visitedParts < node.parts.size()) {
         Node part = node.parts.get(node.visitedParts++);
@@ -75,6 +81,7 @@ public final class OldObjects {
           path.push(part);
         }
       } else if (path.pop().old != null) {
+        countsOnPath.compute(node.old.layout, (_, count) -> count == 1 ? null : count - 1);
         order.add(node.old);
       }
     }

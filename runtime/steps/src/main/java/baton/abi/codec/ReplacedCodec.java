@@ -2,6 +2,7 @@ package baton.abi.codec;
 
 import baton.abi.codec.TypeDescription.Member;
 import baton.abi.codec.TypeDictionary.InitialValue;
+import baton.steps.calls.HiddenMembers;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ final class ReplacedCodec extends ClassCodec {
   /** The names of the old fields that are kept, or are parameters. */
   private final Set<String> wanted = new HashSet<>();
 
+  /** The present fields that only the migration fills, as in {@code readOfOthers}. */
+  final Set<String> unfilled = new HashSet<>();
+
   /** These two are null once the migration has ended. */
   final CompiledMigration migration;
 
@@ -41,6 +45,10 @@ final class ReplacedCodec extends ClassCodec {
     if (migration != null) {
       Map<String, Field> fields = StoredClasses.fieldsOf(type);
       entry.replacement().keptAs().forEach((was, now) -> kept.put(was, fields.get(now)));
+      fields.values().stream()
+          .filter(field -> !kept.containsValue(field) && !HiddenMembers.isField(field.getName()))
+          .forEach(
+              field -> unfilled.add(field.getDeclaringClass().getName() + " " + field.getName()));
       wanted.addAll(kept.keySet());
       Arrays.stream(migration.parameters()).filter(name -> !name.isEmpty()).forEach(wanted::add);
     }

@@ -122,7 +122,7 @@ final class Migrator {
       throw new MigrationFailed("the result cannot be stored: " + problem.getMessage(), problem);
     }
     if (census != null) {
-      census.afterMigrations(remaining);
+      census.afterMigrations(remaining, parts.stream().anyMatch(OldObject::maySearchCollections));
     }
     return out.toByteArray();
   }
@@ -148,6 +148,11 @@ final class Migrator {
     attempt(
         object,
         () -> {
+          if (old.fieldReadTooEarly().orElse(null) instanceof String field) {
+            throw execution.meter.unsupported(
+                "a read of %s, which is empty until its holder is migrated. Migrate the holder in an earlier deploy"
+                    .formatted(field));
+          }
           old.migrate(Migrator::isHidden, () -> requireUnchanged(stored, savepoint));
           if (object instanceof Entity entity
               && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {

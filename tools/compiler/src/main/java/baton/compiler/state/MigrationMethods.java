@@ -144,7 +144,8 @@ public final class MigrationMethods {
     SharedPart shared = new SharedPart(application, chain, body);
     AnnotationNode mark =
         (AnnotationNode) type.visitAnnotation(Type.getDescriptor(CompiledMigration.class), true);
-    mark.values = shared.describe();
+    mark.values = new ArrayList<>(shared.describe());
+    mark.values.addAll(MigrationReach.describe(application, chain, fields));
     for (int i = 0; i < chain.size(); i++) {
       copy(i, shared);
     }

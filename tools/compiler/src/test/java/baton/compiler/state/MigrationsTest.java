@@ -514,6 +514,82 @@ class MigrationsTest {
   }
 
   @Test
+  void aSearchOfACollectionWhoseOrderChangesIsRefused() {
+    String source =
+        """
+        «¦@Migration(2)» enum Size { «S, M, L¦L, M, S» }
+        class Account extends Entity {
+          «Set<Size> sizes = new TreeSet<>(List.of(Size.values()));¦boolean small;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) Account(String key, Set<Size> sizes) { super(key); small = sizes.contains(Size.S); }»
+          String show() { return ""; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("no longer in order");
+  }
+
+  @Test
+  void aPartMayNotReadWhatItsHoldersMigrationFills() {
+    String source =
+        """
+        class Line {
+          Cart cart;
+          «¦long total;»
+          Line(Cart cart) { this.cart = cart; }
+          «¦@Migration(2) Line(Migration marker) { total = cart.FIELD; }»
+        }
+        class Cart {
+          long fee = 3;
+          Line line = new Line(this);
+          «¦long basis;»
+          Cart() {}
+          «¦@Migration(2) Cart(Migration marker) { basis = 500 + line.total; }»
+        }
+        class Account extends Entity {
+          final Cart cart = new Cart();
+          Account(String key) { super(key); }
+          String show() { return ""«¦ + cart.basis»; }
+        }
+        """;
+    assertThat(refusalOf(source.replace("FIELD", "basis"))).contains("Cart.basis, which is empty");
+    assertMigrates(source.replace("FIELD", "fee"), "503");
+  }
+
+  /** It should show 7, or be refused. */
+  @Test
+  void knownIssueAPartReadsZeroFromAHolderOfItsOwnClass() {
+    assertMigrates(
+        """
+        class Link {
+          Link other;
+          «¦int own; int seen;»
+          Link() {}
+          «¦@Migration(2) Link(Migration marker) { own = 7; seen = other.own; }»
+        }
+        class Account extends Entity {
+          final Link first = new Link();
+          Account(String key) { super(key); first.other = new Link(); first.other.other = first; }
+          String show() { return ""«¦ + first.other.seen»; }
+        }
+        """,
+        "0");
+  }
+
+  /** It should show 10, or be refused. */
+  @Test
+  void knownIssueAStatementThatConstructorsShareOnOneLineCountsAsAnInitialiser() {
+    assertMigrates(
+        """
+        class Account extends Entity {
+          int credits;
+          Account(String key) { super(key); credits = «1¦10»; } «¦@Migration(2) Account(String key, Migration marker) { super(key); credits = 10; }»
+          String show() { return "" + credits; }
+        }
+        """,
+        "1");
+  }
+
+  @Test
   void aCopyThatKeepsTheOldOrderIsRefused() {
     String source =
         """
