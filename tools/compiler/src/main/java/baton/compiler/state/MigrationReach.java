@@ -20,7 +20,7 @@ final class MigrationReach {
   /** These copy or count the elements, and so miss none in a collection that is out of order. */
   private static final Set<String> COPYING =
       Set.of(
-          "<init> add addAll copyOf entrySet forEach isEmpty iterator keySet of put putAll size stream toArray values"
+          "<init> add addAll copyOf entrySet forEach isEmpty iterator keySet merge of put putAll size stream toArray values"
               .split(" "));
 
   private MigrationReach() {}
