@@ -18,7 +18,7 @@ import tools
 from harness import host
 
 SCENARIOS = ["brief", "dev-power", "arcade", "town", "log-trouble", "holds", "runs", "requests", "probes", "hostile", "outages", "restarts",
-             "replay", "pending-speed", "runs-and-indexes", "refunds", "upgrade"]
+             "replay", "pending-speed", "runs-and-indexes", "refunds", "upgrade", "upgrade-runs"]
 
 
 def parse():

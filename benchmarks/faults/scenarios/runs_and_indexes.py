@@ -39,12 +39,16 @@ MIGRATIONS = """
 """
 
 
-def compile_version(folder: Path, is_edited: bool, migrations: str = "") -> Path:
+def write_version(folder: Path, is_edited: bool, migrations: str = "") -> Path:
     (folder / "hostel").mkdir(parents=True)
     for source in (HOME / "benchmarks/faults/hostel/app/hostel").iterdir():
         text = source.read_text().replace("IS_EDITED", str(is_edited).lower()).replace("/* MIGRATIONS */", migrations)
         (folder / "hostel" / source.name).write_text(text)
-    return Path(compiled(folder / "hostel", folder))
+    return folder / "hostel"
+
+
+def compile_version(folder: Path, is_edited: bool, migrations: str = "") -> Path:
+    return Path(compiled(write_version(folder, is_edited, migrations), folder))
 
 
 def in_background(task: Callable[[], None]) -> Future[None]:
@@ -115,12 +119,8 @@ class Trial:
             self.cluster.settle()
             time.sleep(REST_SECONDS)
 
-    def run(self, forgetful: Path, edited: Path) -> None:
-        rng, traffic = random.Random(self.flags.seed), self.traffic
-        traffic.populate()
-        lanes = [*(in_background(partial(traffic.send_batches, lane)) for lane in range(self.flags.lanes)),
-                 *(in_background(partial(traffic.use_routes, lane)) for lane in range(3))]
-        time.sleep(10)
+    def deploy_under_faults(self, forgetful: Path, edited: Path) -> None:
+        rng = random.Random(self.flags.seed)
         refusal = self.command("deploy", forgetful)
         self.cluster.expect(refusal.returncode and "int price" in refusal.stderr, "a deploy that loses a variable was not refused")
         names = rng.sample(self.flags.faults, len(self.flags.faults))
@@ -128,6 +128,14 @@ class Trial:
         operator = in_background(partial(self.operate, edited))
         self.harm(rng, names[len(names) // 2:])
         operator.result()
+
+    def run(self, schedule: Callable[["Trial"], None]) -> None:
+        traffic = self.traffic
+        traffic.populate()
+        lanes = [*(in_background(partial(traffic.send_batches, lane)) for lane in range(self.flags.lanes)),
+                 *(in_background(partial(traffic.use_routes, lane)) for lane in range(3))]
+        time.sleep(10)
+        schedule(self)
         traffic.must_stop.set()
         for lane in lanes:
             lane.result(STUCK_SECONDS)
@@ -151,14 +159,19 @@ def main(flags: argparse.Namespace) -> bool:
     forgetful = compile_version(flags.dir / "forgetful", True, MIGRATIONS.replace("int price) { return new Kept(opened, quote, price)",
                                                                                   "int cost) { return new Kept(opened, quote, 0)"))
     edited = compile_version(flags.dir / "edited", True, MIGRATIONS)
+    return run_hostel(flags, first, lambda trial: trial.deploy_under_faults(forgetful, edited))
+
+
+def run_hostel(flags: argparse.Namespace, first: Path, schedule: Callable[[Trial], None], baton: Path = BATON) -> bool:
+    """The cluster begins on that release. The schedule runs under load, and its last deploy must be that of `Trial.operate`."""
     record, port = Record(flags.dir / "record.ndjson"), flags.port + 900
     receive_effects(record, port)
     worker_flags = ["--set=keepFeedSeconds=3600", *(f"--effect={kind}=http://127.0.0.1:{port}/" for kind in ("Quote", "Charge", "Undo"))]
     with ExitStack() as cleanup:
         cluster = Cluster(flags, cleanup, first, WORKERS, sized_like_cluster_up(WORKERS, WORKER_MEGABYTES),
-                          worker_flags=worker_flags, disks="own")
+                          worker_flags=worker_flags, disks="own", baton=baton)
         cluster.open()
-        Trial(flags, cluster, record).run(forgetful, edited)
+        Trial(flags, cluster, record).run(schedule)
     return bool(verdict(cluster, judge.passes(flags.dir)))
 
 

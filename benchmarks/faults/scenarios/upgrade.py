@@ -95,9 +95,13 @@ def launcher(text: str) -> Path:
     return found
 
 
-def add_flags(parser: argparse.ArgumentParser) -> None:
+def add_upgrade_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("earlier", type=launcher, help="the folder of the earlier release, unpacked or built")
-    add_load_flags(parser)
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=["forward", "back", "forward", "raise"],
                         help="a crash kills every node at once, and starts them all from the other release")
+
+
+def add_flags(parser: argparse.ArgumentParser) -> None:
+    add_upgrade_flags(parser)
+    add_load_flags(parser)
     parser.add_argument("--count", type=int, help=f"requests of a profile; by default {LOAD_SECONDS_FOR_EACH_STEP} s for each step")
