@@ -69,6 +69,7 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 - [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)
 - [438. What a purge left](438-what-a-purge-left.md)
 - [444. Upper-case IDs still do not expire](444-upper-case-ids.md)
+- [460. Checking migrations and the upgrade](460-checking-migrations-and-the-upgrade.md)
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)
