@@ -9,6 +9,7 @@ import baton.simulator.cluster.Fault;
 import baton.simulator.cluster.FaultSimulation;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -75,17 +76,9 @@ class FaultCampaignTest {
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void thePromisesHoldUnderEveryFault() {
-    CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
+    CampaignResults<String> report =
+        passAndMeet(FaultCampaign::new, List.of(RARE_PATHS.strip().split("\\s+")));
 
-    assertThat(report.failures()).isEmpty();
-    // Some paths are met only a few times in 2,000 seeds, and any new message draws them anew.
-    List<String> unmet = unmetIn(report, List.of(RARE_PATHS.strip().split("\\s+")));
-    for (int first = 2_000; !unmet.isEmpty() && first < 12_000; first += 500) {
-      CampaignResults<String> more = new FaultCampaign().run(Seeds.from(first, 500));
-      assertThat(more.failures()).isEmpty();
-      unmet = unmetIn(more, unmet);
-    }
-    assertThat(unmet).isEmpty();
     for (Fault fault : Fault.values()) {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
@@ -109,10 +102,7 @@ class FaultCampaignTest {
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void thePromisesHoldWhenAReplaySplitsABatch() {
-    CampaignResults<String> report = new FaultCampaign().withIndexes().run(Seeds.first(2_000));
-
-    assertThat(report.failures()).isEmpty();
-    assertThat(report.totals().get("replay_slices_within_batches")).isPositive();
+    passAndMeet(() -> new FaultCampaign().withIndexes(), List.of("replay_slices_within_batches"));
   }
 
   @Test
@@ -174,6 +164,26 @@ class FaultCampaignTest {
   @Test
   void timersThatWaitForAClockThatStandsStillKeepNoWorkerFromJoining() {
     assertThat(new FaultCampaign().withPending().run(Seeds.only(989)).failures()).isEmpty();
+  }
+
+  /**
+   * Runs 2,000 seeds, and more until each path has been met. All must pass. Some paths are met only
+   * a few times in that many seeds, and any new message draws them anew.
+   *
+   * @return the results of the first 2,000
+   */
+  private static CampaignResults<String> passAndMeet(
+      Supplier<FaultCampaign> campaign, List<String> paths) {
+    CampaignResults<String> report = campaign.get().run(Seeds.first(2_000));
+    assertThat(report.failures()).isEmpty();
+    List<String> unmet = unmetIn(report, paths);
+    for (int first = 2_000; !unmet.isEmpty() && first < 12_000; first += 500) {
+      CampaignResults<String> more = campaign.get().run(Seeds.from(first, 500));
+      assertThat(more.failures()).isEmpty();
+      unmet = unmetIn(more, unmet);
+    }
+    assertThat(unmet).isEmpty();
+    return report;
   }
 
   private static List<String> unmetIn(CampaignResults<String> report, List<String> paths) {
