@@ -42,34 +42,36 @@ Each fixed bug has [a page in `bugs/`](bugs/README.md). Two pages list every cha
 
 ## Decisions of 0.4.0
 
+- [419. One meaning for each word](419-one-meaning-for-each-word.md)
+- [420. Migrations instead of inference](420-migrations.md)
+- [421. One sweep for each migration](421-one-sweep-for-each-migration.md)
+- [422. A schema in each jar](422-a-schema-in-each-jar.md)
 - [425. Waiting runs keep their code](425-kept-code.md)
 - [426. Migrations of waiting runs](426-migrations-of-runs.md)
-- [Migrations instead of inference](420-migrations.md)
-- [One sweep for each migration](421-one-sweep-for-each-migration.md)
-- [A schema in each jar](422-a-schema-in-each-jar.md)
+- [430. One walker for the Java client's values](430-one-walker-for-values.md)
+- [435. An offset counts only with the epoch that gave it](435-an-offset-counts-only-with-its-epoch.md)
+- [436. The log's ID is pinned on each host](436-pinning-the-log.md)
+- [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)
+- [438. What a purge left](438-what-a-purge-left.md)
+- [440. A secret for changes, and the owner for reads](440-a-secret-for-changes.md)
+- [441. Both ends of a connection on loopback](441-both-ends-on-loopback.md)
+- [442. Slips, tunnels, pages and late deploys](442-slips-and-tunnels.md)
+- [443. Renewed certificates](443-renewed-certificates.md)
+- [444. Upper-case IDs still do not expire](444-upper-case-ids.md)
+- [445. Standbys on another machine](445-standbys-on-another-machine.md)
+- [446. A winner that fails before its roster](446-a-winner-that-fails.md)
+- [447. Output that nobody reads](447-output-that-nobody-reads.md)
+- [448. Names that fail, and names with several addresses](448-names.md)
+- [449. Updates on Kubernetes, proxies, and the heap's guard](449-kubernetes-proxies-and-the-heap.md)
 - [450. The feed follows deploys](450-the-feed-follows-deploys.md)
 - [451. Libraries' collections without their transient fields](451-collections-without-transient-fields.md)
 - [452. Sources are UTF-8](452-sources-are-utf-8.md)
 - [453. Pages that say only what they know](453-pages-say-what-they-know.md)
 - [455. Measuring the opening, noise and floods](455-measuring-the-opening.md)
-- [Standbys on another machine](445-standbys-on-another-machine.md)
-- [A winner that fails before its roster](446-a-winner-that-fails.md)
-- [Output that nobody reads](447-output-that-nobody-reads.md)
-- [Names that fail, and names with several addresses](448-names.md)
-- [Updates on Kubernetes, proxies, and the heap's guard](449-kubernetes-proxies-and-the-heap.md)
-
-- [440. A secret for changes, and the owner for reads](440-a-secret-for-changes.md)
-- [441. Both ends of a connection on loopback](441-both-ends-on-loopback.md)
-- [442. Slips, tunnels, pages and late deploys](442-slips-and-tunnels.md)
-- [443. Renewed certificates](443-renewed-certificates.md)
-- [430. One walker for the Java client's values](430-one-walker-for-values.md)
-
-- [435. An offset counts only with the epoch that gave it](435-an-offset-counts-only-with-its-epoch.md)
-- [436. The log's ID is pinned on each host](436-pinning-the-log.md)
-- [437. Which known losses and wrong answers are limits](437-limits-are-not-bugs.md)
-- [438. What a purge left](438-what-a-purge-left.md)
-- [444. Upper-case IDs still do not expire](444-upper-case-ids.md)
 - [460. Checking migrations and the upgrade](460-checking-migrations-and-the-upgrade.md)
+
+What these changes came to is in [the results](results/wrong-answers-0.4.0.md).
+
 ## Decisions of 0.3.1
 
 - [Digests of writes](310-digests-of-writes.md)
