@@ -27,17 +27,20 @@ No limit of time, and no fault of an older plan, has changed. **Nobody else has 
 | `reopen --earlier BATON` | Opens what the earlier release stored after a stop and after a power loss, and restores its backup. |
 
 The twin migrates everything at the switch, so any trace of Baton's laziness would show. Every plan now also checks that the feed's changes add up to the state at the first mark after a deploy, and to the last export.
-`benchmarks/faults/run.py upgrade-runs EARLIER` is the repository's own upgrade with waiting runs and migrations.
+`benchmarks/faults/run.py upgrade-runs EARLIER` is the repository's own upgrade with waiting runs and migrations. **Its judge has not been reached yet,** since its one run met the fault of the feed below.
 
 ## What it found
 
-Both faults were in the feed, and both needed a reader that lags, which no test of one deploy has.
+No reply was wrong. Two faults were in the feed, and are mended. Both needed a slow or lagging reader.
 
 - **A waiting run was shown as cancelled.** The feed shows old changes by the newest code. Once a deploy had dropped a version of `run()`, that code read the version's waits as dropped ones.
 - **A reader never got past a deploy.** The search after a deploy repeated a line after a fixed amount of work, and a read of the log counted only by its bytes. On busy cores the stream was silent for longer than the reader's 6 s, and each new connection began the search again. It took only 35,000 entities and some hundred deltas.
 
+**The sweep is slow, which is open.** It sends a logged rewrite for every old version of an entity in the base and the deltas, and a deposed leader goes on sweeping beside the new one. About 10,000 busy entities took over 100,000 positions, and the next deploy waited for five minutes and more.
+
 ## Wrong guesses
 
-- We took a deploy that lasted five minutes for a sweep that had hung. The threads showed that the sweep had ended. The host's load was 400, and the deploy ended once that fell.
+- We blamed the first deploy that waited five minutes on the host's load of 400, since no thread was sweeping. We had looked just after the sweep's end. The second time, two workers were at it.
+- Our twin let a run pass a migrated wait in its old code if the condition already held. Baton moves it as it arrives, which is [the design](426-migrations-of-runs.md), and one reading of "or get there later" in runs.md. So `reopen` first broke P2. We changed the twin, and judged the same record again.
 - The first `migrating` booked its long runs once, before the deploy. That took two minutes, so only eight runs were left to move. They are now booked until the deploy ends.
 - One control moves the end of the record back by 40 s, to before a watch's last change. After the longer wait that was no error, and the judge rightly passed it. It now moves by 110 s.
