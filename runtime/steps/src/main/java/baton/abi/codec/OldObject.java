@@ -54,9 +54,10 @@ public final class OldObject {
   }
 
   /** Those objects hold this one, and so are migrated after it. */
-  void noteHolders(Set<ReplacedCodec> holders) {
+  void noteHolders(Set<ReplacedCodec> holders, Predicate<String> isBatonsField) {
     for (String field : layout.migration.readOfOthers()) {
-      if (holders.stream().anyMatch(holder -> holder.unfilled.contains(field))) {
+      if (!isBatonsField.test(field.substring(field.indexOf(' ') + 1))
+          && holders.stream().anyMatch(holder -> holder.unfilled.contains(field))) {
         readTooEarly = field.replace(' ', '.');
       }
     }

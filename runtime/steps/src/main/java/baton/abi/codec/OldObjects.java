@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Notes which value of one stored form holds which, as a {@link ValueReader} meets them. The order
@@ -65,13 +66,13 @@ public final class OldObjects {
   }
 
   /** Each comes after those that it holds, unless they hold it too. The entity is the last. */
-  public List<OldObject> partsFirst() {
+  public List<OldObject> partsFirst(Predicate<String> isBatonsField) {
     List<OldObject> order = new ArrayList<>();
     Deque<Node> path = new ArrayDeque<>(List.of(entity));
     Map<ReplacedCodec, Integer> countsOnPath = new HashMap<>();
     while (path.peek() instanceof Node node) {
       if (!node.isVisited && node.old != null) {
-        node.old.noteHolders(countsOnPath.keySet());
+        node.old.noteHolders(countsOnPath.keySet(), isBatonsField);
         countsOnPath.merge(node.old.layout, 1, Integer::sum);
       }
       node.isVisited = true;

@@ -2,7 +2,6 @@ package baton.abi.codec;
 
 import baton.abi.codec.TypeDescription.Member;
 import baton.abi.codec.TypeDictionary.InitialValue;
-import baton.steps.calls.HiddenMembers;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -46,7 +45,7 @@ final class ReplacedCodec extends ClassCodec {
       Map<String, Field> fields = StoredClasses.fieldsOf(type);
       entry.replacement().keptAs().forEach((was, now) -> kept.put(was, fields.get(now)));
       fields.values().stream()
-          .filter(field -> !kept.containsValue(field) && !HiddenMembers.isField(field.getName()))
+          .filter(field -> !kept.containsValue(field))
           .forEach(
               field -> unfilled.add(field.getDeclaringClass().getName() + " " + field.getName()));
       wanted.addAll(kept.keySet());

@@ -91,7 +91,7 @@ final class Migrator {
     Limits limits = limitsFor(found.sizeBytes());
     execution.meter.begin(limits);
     execution.meter.limitDepth(program.depthLimit());
-    List<OldObject> parts = found.partsFirst();
+    List<OldObject> parts = found.partsFirst(HiddenMembers::isField);
     if (parts.isEmpty() && execution.awaitsMove(cell.entity)) {
       execution.cell = cell;
       execution.isMovingARun = true;
