@@ -12,10 +12,13 @@ export interface ClientSettings {
 export interface JsonResponse {
   readonly status: number;
   readonly headers: Headers;
+  /** Undefined if the body came in lines. */
   readonly json: unknown;
+  readonly hasLines: boolean;
 }
 
 export const REST_MILLIS = 1_000;
+const JSON_LINES = "application/x-ndjson";
 
 /** Sends requests to a cluster's workers, and chooses among them. */
 export class Cluster {
@@ -47,16 +50,34 @@ export class Cluster {
     this.#restingUntil.set(worker, performance.now() + millis);
   }
 
-  /** A request with a body is a POST. */
+  /** A request with a body is the POST of a batch. */
   open(url: string, signal: AbortSignal, body?: string): Promise<Response> {
-    const headers = { ...this.#authorization, ...(body !== undefined && { "Content-Type": "application/json" }) };
+    const ofBatch = { "Content-Type": "application/json", Accept: `${JSON_LINES}, application/json` };
+    const headers = { ...this.#authorization, ...(body !== undefined && ofBatch) };
     return fetch(url, { headers, signal, cache: "no-store", ...(body !== undefined && { method: "POST", body }) });
   }
 
-  /** The timeout covers the whole body too. */
-  async exchange(url: string, timeoutMillis: number, body?: string): Promise<JsonResponse> {
+  /** The timeout covers the whole body too. If that is a value on each line, `onLine` gets them as they come. */
+  async exchange(
+    url: string,
+    timeoutMillis: number,
+    body?: string,
+    onLine: (json: unknown) => void = () => {},
+  ): Promise<JsonResponse> {
     const response = await this.open(url, AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMillis))), body);
-    return { status: response.status, headers: response.headers, json: parseExactly(await response.text()) };
+    const { status, headers } = response;
+    if (status !== 200 || response.body === null || !headers.get("Content-Type")?.startsWith(JSON_LINES)) {
+      return { status, headers, json: parseExactly(await response.text()), hasLines: false };
+    }
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    let unfinished = "";
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      const lines = chunk.value.split("\n");
+      lines[0] = unfinished + lines[0];
+      unfinished = lines.pop() ?? "";
+      for (const line of lines) onLine(parseExactly(line));
+    }
+    return { status, headers, json: undefined, hasLines: true };
   }
 }
 

@@ -86,12 +86,18 @@ export class Dispatcher {
     const timeoutMillis = Math.min(Math.max(leastTimeoutMillis, 4 * this.#usualWaitMillis), millisLeft());
     const body = `[${batch.map(({ id, members }) => `{"id":${JSON.stringify(id.text)},${members}}`).join()}]`;
     const start = performance.now();
+    // A call leaves this once it is answered, or belongs to its next attempt.
+    const open = new Map(batch.entries());
+    const receiveLine = (line: unknown): void => {
+      const { entry, reply } = envelopeOf(line);
+      this.#receiveReply(open, Number(entry), worker, 200, reply);
+    };
     try {
-      this.#receive(batch, worker, await this.#cluster.exchange(`${worker}/v1/batch`, timeoutMillis, body));
+      this.#receive(open, worker, await this.#cluster.exchange(`${worker}/v1/batch`, timeoutMillis, body, receiveLine));
     } catch (failure) {
       const waitedMillis = performance.now() - start;
       this.#cluster.rest(worker, REST_MILLIS + 4 * waitedMillis);
-      for (const delivery of batch) {
+      for (const delivery of open.values()) {
         delivery.leastTimeoutMillis *= waitedMillis > delivery.leastTimeoutMillis / 2 ? 2 : 1;
         void this.#retry(delivery, `${worker}: ${describe(failure)}`, !isRefusal(failure));
       }
@@ -116,15 +122,23 @@ export class Dispatcher {
     }
   }
 
-  #receive(batch: Delivery[], worker: string, { status, headers, json }: JsonResponse): void {
-    if (!Array.isArray(json)) {
+  /** Settles the calls that had no line. */
+  #receive(open: Map<number, Delivery>, worker: string, { status, headers, json, hasLines }: JsonResponse): void {
+    if (!Array.isArray(json) && !hasLines) {
       const seconds = headers.get("Retry-After") ?? "";
       this.#cluster.rest(worker, /^\d{1,4}$/.test(seconds) ? 1_000 * Number(seconds) : REST_MILLIS);
     }
-    for (const [index, delivery] of batch.entries()) {
-      const reply = envelopeOf(Array.isArray(json) ? json[index] : json);
-      if (!settle(delivery, reply, status)) void this.#retry(delivery, `${worker}: ${problemIn(reply, status)}`, true);
+    for (const index of open.keys()) {
+      this.#receiveReply(open, index, worker, status, Array.isArray(json) ? json[index] : json);
     }
+  }
+
+  #receiveReply(open: Map<number, Delivery>, index: number, worker: string, status: number, json: unknown): void {
+    const delivery = open.get(index);
+    if (delivery === undefined) return;
+    const reply = envelopeOf(json);
+    if (!settle(delivery, reply, status)) void this.#retry(delivery, `${worker}: ${problemIn(reply, status)}`, true);
+    open.delete(index);
   }
 
   async #retry(delivery: Delivery, problem: string, mayHaveArrived: boolean): Promise<void> {

@@ -38,6 +38,31 @@ test("calls that are made together share batches", async (context) => {
   assert.equal(new Set(batches.flat()).size, 2_500);
 });
 
+test("a line answers its call at once, and only the calls without one are sent again", async (context) => {
+  const batches: string[][] = [];
+  let hangUp = () => {};
+  const server = createServer(async (request, response) => {
+    if (request.method !== "POST") return response.writeHead(410).end('{"horizon":0}');
+    const ids = ((await json(request)) as { id: string }[]).map(({ id }) => id);
+    const reply = { id: ids.at(-1), status: "committed", position: 1, time: 2, result: batches.push(ids) };
+    const line = `${JSON.stringify({ entry: ids.length - 1, reply })}\n`;
+    response.writeHead(200, { "Content-Type": "application/x-ndjson" }).write(line.slice(0, 20));
+    setTimeout(() => (ids.length > 1 ? response.write(line.slice(20)) : response.end(line.slice(20))), 5);
+    hangUp = () => response.destroy();
+    return response;
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const baton = new BatonClient({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] });
+  const [slow, quick] = [add(), add()];
+  const slowResult = baton.call(slow);
+
+  assert.equal(await baton.call(quick), 1n);
+  hangUp();
+  assert.equal(await slowResult, 2n);
+  assert.deepEqual(batches, [[slow.id, quick.id], [slow.id]]);
+});
+
 test("whatever is no final answer is retried under the same ID", async (context) => {
   const { urls, batches } = await fakeWorker(context, [
     [0, ""],

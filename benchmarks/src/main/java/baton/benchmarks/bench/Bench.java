@@ -6,6 +6,7 @@ import baton.benchmarks.cluster.HttpGets;
 import baton.benchmarks.cluster.Metrics;
 import baton.benchmarks.cluster.TargetCluster;
 import baton.benchmarks.drive.Driver;
+import baton.benchmarks.drive.Protocol;
 import baton.benchmarks.report.BenchReport;
 import baton.benchmarks.report.BenchSettings;
 import baton.benchmarks.report.BenchSettings.Opening;
@@ -97,7 +98,10 @@ final class Bench {
   }
 
   private Driver newDriver() {
-    return new Driver(urls, settings.driver().threads(), settings.driver().usesHttp2());
+    return new Driver(
+        urls,
+        settings.driver().threads(),
+        new Protocol(settings.driver().usesHttp2(), settings.driver().streams()));
   }
 
   private double load(SetupCalls setupCalls) throws InterruptedException {

@@ -116,6 +116,11 @@ public final class BenchCommand implements Callable<Integer> {
   boolean usesHttp2;
 
   @Option(
+      names = "--whole-posts",
+      description = "Have each batch answered as one array, and not reply by reply.")
+  boolean waitsForWholePosts;
+
+  @Option(
       names = "--fault",
       paramLabel = "WHAT:WHOM@S",
       description =
@@ -257,7 +262,8 @@ public final class BenchCommand implements Callable<Integer> {
         fault,
         opening,
         share.count(),
-        new BenchSettings.Driver(threads, inFlight, bulk, loadWindow, datesIds, usesHttp2));
+        new BenchSettings.Driver(
+            threads, inFlight, bulk, loadWindow, datesIds, usesHttp2, !waitsForWholePosts));
   }
 
   /** Null if none was asked for. */

@@ -93,6 +93,6 @@ public final class DemoCommand implements Callable<Integer> {
         cluster ? "kill:hot@" + chosenSeconds / 2 : null,
         null,
         1,
-        new BenchSettings.Driver(1, 100_000, WorkloadSize.USUAL_BULK, 1_000, false, false));
+        new BenchSettings.Driver(1, 100_000, WorkloadSize.USUAL_BULK, 1_000, false, false, true));
   }
 }

@@ -46,7 +46,8 @@ final class DriverWarmUp {
                 driver.bulk(),
                 0,
                 driver.datesIds(),
-                driver.usesHttp2()));
+                driver.usesHttp2(),
+                driver.streams()));
     LoadSchedule schedule = new LoadSchedule(small, DriverShare.WHOLE);
     Path home = BatonCommand.home();
     Path app = BatonCommand.example(schedule.workload().application());

@@ -56,13 +56,15 @@ public final class BatchClient implements AutoCloseable {
     DriverConnection connection =
         pool.idle.isEmpty() ? new DriverConnection(pool.loop, pool.worker) : pool.idle.pop();
     connection.send(
-        HttpEncoding.batchRequest(body),
+        HttpEncoding.batchRequest(body, false),
         new CallCarrier.Listener() {
           @Override
-          public void responded(int status, ByteBuf content) {
-            pool.idle.push(connection);
-            response.complete(
-                new Response(status, ByteBufUtil.getBytes(content), System.nanoTime()));
+          public void received(CallCarrier.Head head, ByteBuf content, boolean isLast) {
+            if (isLast) {
+              pool.idle.push(connection);
+              response.complete(
+                  new Response(head.status(), ByteBufUtil.getBytes(content), System.nanoTime()));
+            }
           }
 
           @Override

@@ -24,16 +24,15 @@ public final class Driver implements AutoCloseable {
   private final List<SendLoop> senders = new ArrayList<>();
 
   public Driver(List<URI> workers, int threads) {
-    this(workers, threads, false);
+    this(workers, threads, Protocol.USUAL);
   }
 
-  public Driver(List<URI> workers, int threads, boolean usesHttp2) {
-    int maxCalls = usesHttp2 ? MAX_STREAMS_IN_A_SENDER : MAX_CONNECTIONS / threads;
+  public Driver(List<URI> workers, int threads, Protocol protocol) {
+    int maxCalls = protocol.usesHttp2() ? MAX_STREAMS_IN_A_SENDER : MAX_CONNECTIONS / threads;
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var daemons = new DefaultThreadFactory("sender", true);
     loops = new MultiThreadIoEventLoopGroup(threads, daemons, NioIoHandler.newFactory());
-    loops.forEach(
-        loop -> senders.add(new SendLoop((EventLoop) loop, workers, maxCalls, usesHttp2)));
+    loops.forEach(loop -> senders.add(new SendLoop((EventLoop) loop, workers, maxCalls, protocol)));
   }
 
   public int senderCount() {

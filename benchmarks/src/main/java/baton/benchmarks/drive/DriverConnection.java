@@ -1,6 +1,8 @@
 package baton.benchmarks.drive;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -10,10 +12,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
@@ -22,15 +28,20 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 
 /** An HTTP/1.1 connection with at most one call on it. */
-final class DriverConnection extends SimpleChannelInboundHandler<FullHttpResponse>
+final class DriverConnection extends SimpleChannelInboundHandler<HttpObject>
     implements CallCarrier {
-  private static final int LARGEST_RESPONSE_BYTES = 256 << 20;
+  private static final int MAX_PART_BYTES = 1 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
   private final ChannelFuture connected;
   private final EventLoop loop;
   private final URI url;
   private Listener listener;
+
+  // Of the response that is arriving.
+  private Head head;
+  private boolean keepsAlive;
+  private ByteBuf unread;
 
   DriverConnection(EventLoop loop, URI url) {
     this.loop = loop;
@@ -40,8 +51,7 @@ final class DriverConnection extends SimpleChannelInboundHandler<FullHttpRespons
             loop,
             url,
             null,
-            new HttpResponseDecoder(),
-            new HttpObjectAggregator(LARGEST_RESPONSE_BYTES),
+            new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_PART_BYTES)),
             this);
   }
 
@@ -111,14 +121,26 @@ final class DriverConnection extends SimpleChannelInboundHandler<FullHttpRespons
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-    if (listener == null || response.decoderResult().isFailure()) {
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (listener == null || part.decoderResult().isFailure()) {
       abort();
       return;
     }
-    takeListener().responded(response.status().code(), response.content());
-    if (!HttpUtil.isKeepAlive(response)) {
-      abort();
+    if (part instanceof HttpResponse response) {
+      head =
+          new Head(response.status().code(), response.headers().get(HttpHeaderNames.CONTENT_TYPE));
+      keepsAlive = HttpUtil.isKeepAlive(response);
+      unread = Unpooled.buffer(0);
+    }
+    if (part instanceof LastHttpContent last) {
+      ByteBuf body = unread.writeBytes(last.content());
+      unread = null;
+      takeListener().received(head, body, true);
+      if (!keepsAlive) {
+        abort();
+      }
+    } else if (part instanceof HttpContent content) {
+      listener.received(head, unread.discardReadBytes().writeBytes(content.content()), false);
     }
   }
 

@@ -16,7 +16,7 @@ record HttpBatch(List<DriverRequest> requests, boolean single, byte[] body, int 
   }
 
   HttpBatch only(List<DriverRequest> some) {
-    return some.size() == requests.size()
+    return some.equals(requests)
         ? this
         : new HttpBatch(some, single, HttpEncoding.body(some, single), attempts);
   }

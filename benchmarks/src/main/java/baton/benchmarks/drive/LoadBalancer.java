@@ -1,7 +1,9 @@
 package baton.benchmarks.drive;
 
+import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,9 +19,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class LoadBalancer {
   interface Listener {
-    /** Returns whether any reply was final. */
-    boolean replied(HttpBatch batch, int status, ByteBuf body);
+    /** That many requests have had their final replies. */
+    void answered(int count, long nowNanos);
 
+    /** Returns whether a worker that refuses should be left out. */
+    boolean avoidsRefusers();
+
+    /** Its requests were refused, or their connection broke. */
     void lost(HttpBatch batch);
 
     void failed(Throwable failure);
@@ -33,7 +39,7 @@ final class LoadBalancer {
 
   private final EventLoop loop;
   private final int maxCalls;
-  private final boolean usesHttp2;
+  private final Protocol protocol;
   private final Listener listener;
   private final List<Worker> all;
   private final List<Worker> healthy;
@@ -43,8 +49,8 @@ final class LoadBalancer {
   private long newestAnsweredSentNanos = System.nanoTime();
   private long newestAnsweredWaitNanos;
 
-  LoadBalancer(EventLoop loop, List<URI> urls, int maxCalls, boolean usesHttp2, Listener listener) {
-    this.usesHttp2 = usesHttp2;
+  LoadBalancer(EventLoop loop, List<URI> urls, int maxCalls, Protocol protocol, Listener listener) {
+    this.protocol = protocol;
     this.loop = loop;
     this.maxCalls = maxCalls;
     this.listener = listener;
@@ -60,7 +66,7 @@ final class LoadBalancer {
   void send(HttpBatch batch, long now) {
     turn = (turn + 1) % healthy.size();
     Worker worker = healthy.get(turn);
-    new Exchange(worker, batch, now).send(HttpEncoding.request(batch));
+    new Exchange(worker, batch, now).send(HttpEncoding.request(batch, protocol.streams()));
   }
 
   void watch(long now) {
@@ -125,7 +131,7 @@ final class LoadBalancer {
     }
 
     CallCarrier connection() {
-      if (usesHttp2) {
+      if (protocol.usesHttp2()) {
         if (multiplexed == null || !multiplexed.isOpen()) {
           multiplexed = new MultiplexedCarrier(loop, url);
         }
@@ -155,12 +161,20 @@ final class LoadBalancer {
     final HttpBatch batch;
     final long sentNanos;
     final CallCarrier connection;
+    private final ResponseParser parser;
+    private List<DriverRequest> refused = new ArrayList<>();
+    private int answeredCount;
+    private long receivedNanos;
 
     Exchange(Worker worker, HttpBatch batch, long sentNanos) {
       this.worker = worker;
       this.batch = batch;
       this.sentNanos = sentNanos;
       connection = worker.connection();
+      parser =
+          batch == null
+              ? null
+              : new ResponseParser(batch.requests().size(), batch.single(), this::read);
     }
 
     void send(HttpEncoding.Request request) {
@@ -170,28 +184,64 @@ final class LoadBalancer {
     }
 
     @Override
-    public void responded(int status, ByteBuf body) {
-      end();
-      if (!usesHttp2) {
-        worker.keepOrClose(connection);
+    public void received(CallCarrier.Head head, ByteBuf body, boolean isLast) {
+      if (isLast) {
+        end();
+        if (!protocol.usesHttp2()) {
+          worker.keepOrClose(connection);
+        }
       }
       if (batch == null) {
-        worker.exclude(status != 200);
+        worker.exclude(head.status() != 200);
         return;
       }
       try {
-        if (listener.replied(batch, status, body)) {
-          worker.answeredNanos = System.nanoTime();
-          if (sentNanos - newestAnsweredSentNanos > 0) {
-            newestAnsweredSentNanos = sentNanos;
-            newestAnsweredWaitNanos = worker.answeredNanos - sentNanos;
-          }
-          worker.exclude(false);
-        } else {
-          worker.exclude(true);
-        }
+        deliver(head, body, isLast);
       } catch (RuntimeException | Error failure) {
         listener.failed(failure);
+      }
+    }
+
+    private void deliver(CallCarrier.Head head, ByteBuf body, boolean isLast) {
+      int answeredBefore = answeredCount;
+      receivedNanos = System.nanoTime();
+      parser.received(head, body, isLast);
+      if (answeredCount > answeredBefore) {
+        listener.answered(answeredCount - answeredBefore, receivedNanos);
+      }
+      boolean isProgress = answeredCount > answeredBefore || (isLast && !listener.avoidsRefusers());
+      if (isProgress) {
+        worker.answeredNanos = receivedNanos;
+        if (sentNanos - newestAnsweredSentNanos >= 0) {
+          newestAnsweredSentNanos = sentNanos;
+          newestAnsweredWaitNanos = receivedNanos - sentNanos;
+        }
+      }
+      if (isLast) {
+        worker.exclude(answeredCount == 0 && listener.avoidsRefusers());
+      }
+      handBack(isLast);
+    }
+
+    private void read(int entry, JsonParser json) throws IOException {
+      DriverRequest request = batch.requests().get(entry);
+      if (request.read(json, receivedNanos)) {
+        answeredCount++;
+      } else {
+        refused.add(request);
+      }
+    }
+
+    /** Reports what was refused, and at the end also what has had no reply. */
+    private void handBack(boolean hasEnded) {
+      for (int entry = 0; hasEnded && entry < batch.requests().size(); entry++) {
+        if (!parser.hasSeen(entry)) {
+          refused.add(batch.requests().get(entry));
+        }
+      }
+      if (!refused.isEmpty()) {
+        listener.lost(batch.only(refused));
+        refused = new ArrayList<>();
       }
     }
 
@@ -200,7 +250,7 @@ final class LoadBalancer {
       end();
       worker.exclude(true);
       if (batch != null) {
-        listener.lost(batch);
+        handBack(true);
       }
     }
 

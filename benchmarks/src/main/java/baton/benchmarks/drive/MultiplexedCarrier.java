@@ -36,7 +36,7 @@ final class MultiplexedCarrier extends Http2EventAdapter implements CallCarrier 
     final HttpEncoding.Request request;
     final Listener listener;
     final ByteBuf body = Unpooled.buffer(0);
-    int status;
+    Head head;
 
     OpenCall(HttpEncoding.Request request, Listener listener) {
       this.request = request;
@@ -120,6 +120,9 @@ final class MultiplexedCarrier extends Http2EventAdapter implements CallCarrier 
       Http2Headers headers = new DefaultHttp2Headers(false, 8);
       headers.method(request.method()).scheme(scheme).authority(authority).path(request.path());
       headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+      if (request.asksForLines()) {
+        headers.add(HttpHeaderNames.ACCEPT, HttpEncoding.JSON_LINES);
+      }
       if (request.id() != null) {
         headers.add(ID_HEADER, request.id());
       }
@@ -174,7 +177,10 @@ final class MultiplexedCarrier extends Http2EventAdapter implements CallCarrier 
       int padding,
       boolean isLast) {
     if (sent.get(id) instanceof OpenCall call && headers.status() != null) {
-      call.status = AsciiString.of(headers.status()).parseInt();
+      call.head =
+          new Head(
+              AsciiString.of(headers.status()).parseInt(),
+              headers.get(HttpHeaderNames.CONTENT_TYPE));
     }
     onDataRead(context, id, Unpooled.EMPTY_BUFFER, 0, isLast);
   }
@@ -184,10 +190,7 @@ final class MultiplexedCarrier extends Http2EventAdapter implements CallCarrier 
       ChannelHandlerContext ignored, int id, ByteBuf data, int padding, boolean isLast) {
     int consumedBytes = data.readableBytes() + padding;
     if ((isLast ? sent.remove(id) : sent.get(id)) instanceof OpenCall call) {
-      call.body.writeBytes(data);
-      if (isLast) {
-        call.listener.responded(call.status, call.body);
-      }
+      call.listener.received(call.head, call.body.discardReadBytes().writeBytes(data), isLast);
     }
     return consumedBytes;
   }

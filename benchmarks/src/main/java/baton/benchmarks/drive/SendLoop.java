@@ -1,6 +1,5 @@
 package baton.benchmarks.drive;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.ArrayList;
@@ -33,9 +32,9 @@ final class SendLoop implements LoadBalancer.Listener {
   private Future<?> ticker;
   private CompletableFuture<Long> done;
 
-  SendLoop(EventLoop loop, List<URI> urls, int maxCalls, boolean usesHttp2) {
+  SendLoop(EventLoop loop, List<URI> urls, int maxCalls, Protocol protocol) {
     this.loop = loop;
-    workers = new LoadBalancer(loop, urls, maxCalls, usesHttp2, this);
+    workers = new LoadBalancer(loop, urls, maxCalls, protocol, this);
   }
 
   CompletableFuture<Long> start(RequestSource newSource, SendOptions newOptions) {
@@ -93,18 +92,14 @@ final class SendLoop implements LoadBalancer.Listener {
   }
 
   @Override
-  public boolean replied(HttpBatch batch, int status, ByteBuf body) {
-    long now = System.nanoTime();
-    List<DriverRequest> refused = HttpEncoding.deliver(batch, status, body, now);
-    int answered = batch.requests().size() - refused.size();
-    inFlight -= answered;
-    if (answered > 0) {
-      progressNanos = now;
-    }
-    if (!refused.isEmpty()) {
-      lost(batch.only(refused));
-    }
-    return answered > 0 || !options.retries();
+  public void answered(int count, long nowNanos) {
+    inFlight -= count;
+    progressNanos = nowNanos;
+  }
+
+  @Override
+  public boolean avoidsRefusers() {
+    return options.retries();
   }
 
   @Override

@@ -19,7 +19,13 @@ public record BenchSettings(
     int shares,
     Driver driver) {
   public record Driver(
-      int threads, int inFlight, int bulk, int loadWindow, boolean datesIds, boolean usesHttp2) {}
+      int threads,
+      int inFlight,
+      int bulk,
+      int loadWindow,
+      boolean datesIds,
+      boolean usesHttp2,
+      boolean streams) {}
 
   /**
    * The first run is a step from quiet to its rate.

@@ -36,7 +36,7 @@ class LoadScheduleTest {
   }
 
   private static LoadSchedule schedule(String fault, Opening opening) {
-    var driver = new BenchSettings.Driver(1, 100, 20, 0, false, false);
+    var driver = new BenchSettings.Driver(1, 100, 20, 0, false, false, true);
     return new LoadSchedule(
         new BenchSettings(
             Profile.CHECKOUT,

@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Gathers calls into batches, and sends each until it is answered. No call is delayed to fill a
@@ -121,7 +122,8 @@ final class CallDispatcher {
   private boolean asksForHorizon(URI worker, long timeoutMillis) {
     try {
       HttpRequest lookUp = settings.request(worker, "/v1/requests/" + OLDEST_ID).build();
-      RequestId.noteHorizon(parse(exchange(lookUp, timeoutMillis).body()).path("horizon").asLong());
+      RequestId.noteHorizon(
+          parse(exchange(lookUp, timeoutMillis, line -> {}).body()).path("horizon").asLong());
       return true;
     } catch (RuntimeException unanswered) {
       return false;
@@ -150,22 +152,33 @@ final class CallDispatcher {
     long least = batch.stream().mapToLong(InFlightCall::leastTimeoutMillis).max().orElseThrow();
     long timeout = Math.max(least, 4 * usualWaitMillis.get());
     long startNanos = System.nanoTime();
+    // A call leaves its place once it is answered, or belongs to its next attempt.
+    InFlightCall[] open = batch.toArray(InFlightCall[]::new);
     try {
       HttpRequest.Builder request =
           settings
               .request(worker, "/v1/batch")
               .header("Content-Type", "application/json")
+              .header("Accept", ReplyLines.TYPE + ", application/json")
               .POST(HttpRequest.BodyPublishers.ofByteArray(body(batch)));
       batch.get(0).traceHeaders.forEach(request::header);
-      receive(batch, worker, exchange(request.build(), Math.max(1, Math.min(timeout, millisLeft))));
+      long timeoutMillis = Math.max(1, Math.min(timeout, millisLeft));
+      receive(
+          open,
+          worker,
+          exchange(request.build(), timeoutMillis, line -> receiveLine(open, worker, line)));
     } catch (RuntimeException e) {
       Throwable cause = e instanceof CompletionException ? e.getCause() : e;
       Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
       rotation.rest(worker, REST.plus(waited.multipliedBy(4)));
-      batch.forEach(delivery -> delivery.noteUnansweredFor(waited.toMillis()));
       String obstacle = obstacleToConnecting(cause, worker);
       String problem = obstacle != null ? obstacle : worker + ": " + cause;
-      batch.forEach(delivery -> retry(delivery, problem, obstacle == null));
+      for (InFlightCall delivery : open) {
+        if (delivery != null) {
+          delivery.noteUnansweredFor(waited.toMillis());
+          retry(delivery, problem, obstacle == null);
+        }
+      }
     }
     long waitMillis = (System.nanoTime() - startNanos) / 1_000_000;
     usualWaitMillis.updateAndGet(usual -> usual + (waitMillis - usual) / 8);
@@ -185,11 +198,21 @@ final class CallDispatcher {
   }
 
   /** The HTTP client's own timeout would not cover a body that stops half-way. */
-  private HttpResponse<byte[]> exchange(HttpRequest request, long timeoutMillis) {
+  private HttpResponse<byte[]> exchange(
+      HttpRequest request, long timeoutMillis, Consumer<String> onLine) {
     HttpClient client = http;
-    var response = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    ReplyLines lines = new ReplyLines();
+    var response = client.sendAsync(request, lines);
     try {
-      return response.copy().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).join();
+      var ended =
+          response
+              .copy()
+              .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+              .whenComplete((whole, failure) -> lines.end());
+      for (String line; (line = lines.next()) != null; ) {
+        onLine.accept(line);
+      }
+      return ended.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof TimeoutException) {
         dropConnections(client);
@@ -211,19 +234,36 @@ final class CallDispatcher {
     }
   }
 
-  private void receive(List<InFlightCall> batch, URI worker, HttpResponse<byte[]> response) {
+  private void receiveLine(InFlightCall[] open, URI worker, String line) {
+    JsonNode json = parse(line.getBytes(StandardCharsets.UTF_8));
+    int index = json.path("entry").asInt(-1);
+    if (index >= 0 && index < open.length) {
+      settle(open, index, worker, 200, json.path("reply"));
+    }
+  }
+
+  /** Settles the calls that had no line. */
+  private void receive(InFlightCall[] open, URI worker, HttpResponse<byte[]> response) {
     JsonNode json = parse(response.body());
-    if (!json.isArray()) {
+    if (!json.isArray() && !ReplyLines.areIn(response.statusCode(), response.headers())) {
       String seconds = response.headers().firstValue("Retry-After").orElse("");
       boolean isGiven = seconds.matches("\\d{1,4}");
       rotation.rest(worker, isGiven ? Duration.ofSeconds(Long.parseLong(seconds)) : REST);
     }
-    for (int i = 0; i < batch.size(); i++) {
-      JsonNode reply = json.isArray() ? json.path(i) : json;
-      if (response.statusCode() == 408 || !batch.get(i).accept(reply)) {
-        String problem = reply.at("/error/message").asText("HTTP " + response.statusCode());
-        retry(batch.get(i), worker + ": " + problem, true);
-      }
+    for (int i = 0; i < open.length; i++) {
+      settle(open, i, worker, response.statusCode(), json.isArray() ? json.path(i) : json);
+    }
+  }
+
+  private void settle(InFlightCall[] open, int index, URI worker, int status, JsonNode reply) {
+    InFlightCall delivery = open[index];
+    if (delivery == null) {
+      return;
+    }
+    boolean isFinal = status != 408 && delivery.accept(reply);
+    open[index] = null;
+    if (!isFinal) {
+      retry(delivery, worker + ": " + reply.at("/error/message").asText("HTTP " + status), true);
     }
   }
 

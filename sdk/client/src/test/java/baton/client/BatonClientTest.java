@@ -210,6 +210,20 @@ class BatonClientTest {
   }
 
   @Test
+  void aLineAnswersItsCallBeforeTheResponseEndsAndCallsWithoutOneAreSentAgain() {
+    worker.gate = new CountDownLatch(1);
+    List<CompletableFuture<Integer>> results =
+        IntStream.range(0, 100).mapToObj(i -> client.submit(Call.of(Shop::count, i))).toList();
+    worker.afterLine = number -> results.get(number).join();
+    worker.gate.countDown();
+
+    for (int i = 0; i < results.size(); i++) {
+      assertThat(results.get(i).join()).isEqualTo(i);
+    }
+    assertThat(worker.batches).anyMatch(batch -> batch.size() > 1);
+  }
+
+  @Test
   void aCallThatPilesUpWithOthersKeepsItsTraceToItself() {
     String sampled = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
     ThreadLocal<Map<String, String>> context = ThreadLocal.withInitial(Map::of);

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntConsumer;
 
 /** Gives each batch the next scripted response, and once those run out, echoes first arguments. */
 final class FakeWorker implements AutoCloseable {
@@ -28,6 +29,10 @@ final class FakeWorker implements AutoCloseable {
   volatile String authorization;
   volatile String watched;
   volatile long horizonMillis;
+
+  /** Unless null, half of each batch is answered in lines, and this is given each line's result. */
+  volatile IntConsumer afterLine;
+
   private final HttpServer server;
 
   FakeWorker() throws IOException {
@@ -52,6 +57,10 @@ final class FakeWorker implements AutoCloseable {
       if (traceparent != null) {
         batch.forEach(
             entry -> traceparentsByArgument.put(entry.at("/args/0").asInt(), traceparent));
+      }
+      if (afterLine != null) {
+        echoHalfInLines(exchange, batch);
+        return;
       }
       Scripted next = script.isEmpty() ? new Scripted(200, echo(batch)) : script.remove();
       if (next.status() != 0) {
@@ -86,11 +95,25 @@ final class FakeWorker implements AutoCloseable {
   private static String echo(JsonNode batch) {
     StringJoiner replies = new StringJoiner(",", "[", "]");
     for (JsonNode entry : batch) {
-      replies.add(
-          "{\"id\":%s,\"status\":\"committed\",\"position\":1,\"time\":2,\"result\":%s}"
-              .formatted(entry.get("id"), entry.get("args").get(0)));
+      replies.add(replyTo(entry));
     }
     return replies.toString();
+  }
+
+  private void echoHalfInLines(HttpExchange exchange, JsonNode batch) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", ReplyLines.TYPE);
+    exchange.sendResponseHeaders(200, 0);
+    for (int i = batch.size() - 1; i >= batch.size() / 2; i--) {
+      String line = "{\"entry\":%d,\"reply\":%s}\n".formatted(i, replyTo(batch.get(i)));
+      exchange.getResponseBody().write(line.getBytes(StandardCharsets.UTF_8));
+      exchange.getResponseBody().flush();
+      afterLine.accept(batch.get(i).at("/args/0").asInt());
+    }
+  }
+
+  private static String replyTo(JsonNode entry) {
+    return "{\"id\":%s,\"status\":\"committed\",\"position\":1,\"time\":2,\"result\":%s}"
+        .formatted(entry.get("id"), entry.get("args").get(0));
   }
 
   @Override

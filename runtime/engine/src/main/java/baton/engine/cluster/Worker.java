@@ -3,6 +3,7 @@ package baton.engine.cluster;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.admission.AdmissionQueue;
+import baton.engine.cluster.admission.ReplyListener;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.code.Deployer;
@@ -190,28 +191,37 @@ public final class Worker {
    */
   public void submit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> replies) {
-    submit(client, submissions, null, replies, () -> true);
+    submit(
+        client,
+        submissions,
+        null,
+        ReplyListener.gathering(submissions.size(), replies),
+        () -> true);
   }
 
   /**
-   * The same for calls that a catalogue has read. One whose workflow a deploy changes is refused.
-   * Once {@code isAwaited} is false, those that have not begun may be handed back.
+   * The same in parts, for calls that a catalogue has read. One whose workflow a deploy changes is
+   * refused. Once {@code isAwaited} is false, those that have not begun may be handed back.
    */
   public void submit(
       long client,
       List<Submission> submissions,
       Catalogue readWith,
-      Consumer<SubmissionReply[]> replies,
+      ReplyListener listener,
       BooleanSupplier isAwaited) {
     if (room() <= 0 || submissions.isEmpty()) {
       telemetry.count("submissions_refused", submissions.size());
-      replies.accept(new SubmissionReply[submissions.size()]);
+      listener.refuseAll(submissions.size());
     } else if (admission.shedsLoad(submissions.size())) {
       telemetry.count("submissions_refused", submissions.size());
-      admission.shed(submissions.size(), replies, isAwaited);
+      admission.shed(submissions.size(), listener, isAwaited);
     } else {
       admission.admit(
-          client, submissions, readWith, answers -> replyGate.pass(answers, replies), isAwaited);
+          client,
+          submissions,
+          readWith,
+          (indexes, part) -> replyGate.pass(part, passed -> listener.answered(indexes, passed)),
+          isAwaited);
     }
   }
 

@@ -5,6 +5,8 @@ import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import baton.server.http.exchange.ResponseWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,7 +103,7 @@ final class ClientConnection implements ConnectionTable.Member {
     return tls == null && shared.allowsH2cUpgrade();
   }
 
-  HttpExchange newExchange(HttpRequest head, Consumer<HttpExchange> onResponse) {
+  HttpExchange newExchange(HttpRequest head, ResponseWriter writer) {
     return new HttpExchange(
         head,
         number,
@@ -110,7 +111,7 @@ final class ClientConnection implements ConnectionTable.Member {
         shared.parsers(),
         shared.budget(),
         shared.table(),
-        onResponse);
+        writer);
   }
 
   /** Counts a request, and returns whether the client may send another after it. */
@@ -147,9 +148,11 @@ final class ClientConnection implements ConnectionTable.Member {
   }
 
   static long memoryOf(HttpExchange answered) {
-    return RESPONSE_OVERHEAD_BYTES
-        + answered.head.uri().length()
-        + (long) answered.response().length();
+    return answered.head.uri().length() + memoryOf(answered.response());
+  }
+
+  static long memoryOf(Response response) {
+    return RESPONSE_OVERHEAD_BYTES + (long) response.length();
   }
 
   void progressed() {

@@ -14,6 +14,8 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Translates HTTP/2's headers, so that the router sees the same request in either version. */
 final class Http2Heads {
@@ -56,9 +58,18 @@ final class Http2Heads {
   }
 
   static Http2Headers of(Response response) {
+    return of(response.status(), response::forEachHeader);
+  }
+
+  static Http2Headers ofParts(Response first) {
+    return of(first.status(), first::forEachHeaderOfParts);
+  }
+
+  private static Http2Headers of(
+      int status, Consumer<BiConsumer<CharSequence, CharSequence>> source) {
     Http2Headers headers = new DefaultHttp2Headers(false, 4);
-    headers.status(HttpResponseStatus.valueOf(response.status()).codeAsText());
-    response.forEachHeader((name, value) -> headers.add(AsciiString.of(name).toLowerCase(), value));
+    headers.status(HttpResponseStatus.valueOf(status).codeAsText());
+    source.accept((name, value) -> headers.add(AsciiString.of(name).toLowerCase(), value));
     return headers;
   }
 }

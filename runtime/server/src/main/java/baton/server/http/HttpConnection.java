@@ -8,6 +8,9 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_SETTINGS_
 
 import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import baton.server.http.exchange.ResponseWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,6 +22,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -43,7 +47,7 @@ import java.util.List;
  * on one that is too slow.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
-    implements ClientConnection.Protocol {
+    implements ClientConnection.Protocol, ResponseWriter {
   private static final int MAX_PIPELINED = 128;
 
   private final ClientConnection client;
@@ -57,7 +61,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private FullHttpRequest upgradeRequest;
 
   /** Null before an upgrade. It then writes the last request's response in HTTP/2. */
-  private Runnable upgradedWriter;
+  private ResponseWriter upgradedWriter;
 
   /** The request whose body is arriving, or null. */
   private HttpExchange arriving;
@@ -112,7 +116,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   protected void channelRead0(ChannelHandlerContext ignored, HttpObject part) {
     hasJustDecoded = true;
     if (part instanceof HttpRequest head && takesRequests) {
-      arriving = client.newExchange(head, this::responded);
+      arriving = client.newExchange(head, this);
       unanswered.add(arriving);
       awaitRestOfRequest();
     }
@@ -248,13 +252,49 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     readDeadlineNanos = System.nanoTime() + limits.timeout().toNanos();
   }
 
-  private void responded(HttpExchange exchange) {
+  @Override
+  public void responded(HttpExchange exchange) {
     if (upgradedWriter != null) {
-      upgradedWriter.run();
+      upgradedWriter.responded(exchange);
       return;
     }
     responseBytes += memoryOf(exchange);
     writeResponses();
+  }
+
+  /** HTTP/1.0 has no chunks, and a pipelined request must wait for the responses before it. */
+  @Override
+  public boolean takesPart(HttpExchange exchange) {
+    if (upgradedWriter != null) {
+      return upgradedWriter.takesPart(exchange);
+    }
+    return unanswered.peek() == exchange
+        && unsentResponses == 0
+        && !isStreaming
+        && exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+  }
+
+  @Override
+  public void writePart(HttpExchange exchange, Response part) {
+    if (upgradedWriter != null) {
+      upgradedWriter.writePart(exchange, part);
+      return;
+    }
+    if (!exchange.hasSentPart()) {
+      var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+      part.forEachHeaderOfParts(head.headers()::set);
+      HttpUtil.setKeepAlive(head, takesRequests || unanswered.size() > 1);
+      HttpUtil.setTransferEncodingChunked(head, true);
+      context.write(head);
+    }
+    responseBytes += memoryOf(part);
+    send(new DefaultHttpContent(bodyOf(part)), part.length(), memoryOf(part));
+    context.flush();
+    report();
+  }
+
+  private static ByteBuf bodyOf(Response response) {
+    return Unpooled.wrappedBuffer(response.body(), 0, response.length());
   }
 
   private void writeResponses() {
@@ -285,17 +325,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       return;
     }
     int length = exchange.response().length();
+    if (exchange.hasSentPart()) {
+      send(new DefaultLastHttpContent(bodyOf(exchange.response())), length, memoryOf(exchange));
+      return;
+    }
     boolean isHead = HttpMethod.HEAD.equals(exchange.head.method());
     FullHttpResponse response = exchange.response().toNetty(!isHead);
     boolean keepsAlive = takesRequests || !unanswered.isEmpty();
     HttpUtil.setKeepAlive(response.headers(), exchange.head.protocolVersion(), keepsAlive);
+    send(response, length, memoryOf(exchange));
+  }
+
+  /** The message's memory must have been added to {@link #responseBytes}. */
+  private void send(HttpObject message, int length, long memoryBytes) {
     if (unsentResponses++ == 0) {
       writeDeadlineNanos = System.nanoTime() + limits.timeout().toNanos();
     }
     writeDeadlineNanos += NANOS_PER_BYTE * length;
-    long memoryBytes = memoryOf(exchange);
     context
-        .write(response)
+        .write(message)
         .addListener(
             _ -> {
               unsentResponses--;

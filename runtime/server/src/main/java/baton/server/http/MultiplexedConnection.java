@@ -7,6 +7,7 @@ import baton.server.http.exchange.HttpExchange;
 import baton.server.http.exchange.HttpRoute;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
+import baton.server.http.exchange.ResponseWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -98,13 +99,13 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
   /**
    * Makes a stream of the request that asked for the upgrade, and returns what writes its response.
    */
-  Runnable adopt(HttpExchange exchange) {
+  ResponseWriter adopt(HttpExchange exchange) {
     RequestStream stream = new RequestStream(Http2CodecUtil.HTTP_UPGRADE_STREAM_ID);
     stream.exchange = exchange;
     stream.isArriving = false;
     streams.put(stream.id, stream);
     stream.recount();
-    return stream::write;
+    return stream;
   }
 
   @Override
@@ -298,7 +299,7 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
   }
 
   /** One request and its response. */
-  private final class RequestStream {
+  private final class RequestStream implements ResponseWriter {
     final int id;
     HttpExchange exchange;
     boolean isArriving = true;
@@ -316,7 +317,7 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
     }
 
     void begin(Http2Headers headers) {
-      exchange = client.newExchange(Http2Heads.blankRequest(), _ -> write());
+      exchange = client.newExchange(Http2Heads.blankRequest(), this);
       exchange.begin(_ -> admit(headers));
       if (exchange.response() == null
           && headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
@@ -372,14 +373,15 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
     }
 
     void shed() {
-      if (exchange.response() == null) {
+      if (exchange.response() == null && !exchange.hasSentPart()) {
         exchange.refuse(Refusal.unavailable("this worker is overloaded"));
       } else {
         reset(Http2Error.CANCEL);
       }
     }
 
-    void write() {
+    @Override
+    public void responded(HttpExchange answered) {
       Response response = exchange.response();
       if (response.streamer() != null) {
         writeHeaders(Http2Heads.of(response));
@@ -397,25 +399,45 @@ final class MultiplexedConnection extends Http2EventAdapter implements ClientCon
       }
     }
 
+    @Override
+    public boolean takesPart(HttpExchange asker) {
+      return isOpen && responseBytes == 0;
+    }
+
+    @Override
+    public void writePart(HttpExchange sender, Response part) {
+      if (!exchange.hasSentPart()) {
+        writeHeaders(Http2Heads.ofParts(part));
+      }
+      writeBody(part, ClientConnection.memoryOf(part), /* isLast= */ false);
+    }
+
     private void writeWhole(Response response) {
+      if (!exchange.hasSentPart()) {
+        writeHeaders(Http2Heads.of(response));
+      }
+      writeBody(response, ClientConnection.memoryOf(exchange), /* isLast= */ true);
+    }
+
+    private void writeBody(Response response, long memoryBytes, boolean isLast) {
       int length = HttpMethod.HEAD.equals(exchange.head.method()) ? 0 : response.length();
       if (unsentResponses++ == 0) {
         writeDeadlineNanos = System.nanoTime() + timeoutNanos;
       }
       writeDeadlineNanos += NANOS_PER_BYTE * length;
-      responseBytes = ClientConnection.memoryOf(exchange);
+      responseBytes += memoryBytes;
       recount();
-      writeHeaders(Http2Heads.of(response));
       ByteBuf body = Unpooled.wrappedBuffer(response.body(), 0, length);
       http2
           .encoder()
-          .writeData(context, id, body, 0, true, context.newPromise())
-          .addListener(_ -> written());
+          .writeData(context, id, body, 0, isLast, context.newPromise())
+          .addListener(_ -> written(memoryBytes));
+      flushSoon();
     }
 
-    private void written() {
+    private void written(long memoryBytes) {
       unsentResponses--;
-      responseBytes = 0;
+      responseBytes -= memoryBytes;
       recount();
       client.progressed();
       // A busy connection always has some response unsent, so each that leaves renews the time.

@@ -5,7 +5,6 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.WorkerStatus;
-import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;
@@ -56,9 +55,6 @@ final class EngineThread {
 
   /** When the worker last served, or null if it has not since it joined. */
   private volatile Long servedNanos;
-
-  private volatile long repliedNanos = System.nanoTime();
-  private long repliedCount;
 
   EngineThread(Settings settings) {
     delays = new DelayReporter(settings.process().delayMillis());
@@ -129,11 +125,6 @@ final class EngineThread {
   /** Whether the worker is a member, and has served within that time. */
   boolean hasServedWithin(Duration time) {
     return servedNanos instanceof Long nanos && System.nanoTime() - nanos < time.toNanos();
-  }
-
-  /** When a call last got its reply, even if the rest of its post has none yet. */
-  long repliedNanos() {
-    return repliedNanos;
   }
 
   List<ClusterMember> members() {
@@ -207,11 +198,6 @@ final class EngineThread {
   private void tick(Worker worker) {
     worker.tick();
     status = worker.status();
-    long count = status.counters().getOrDefault(AdmissionQueue.ANSWERED, 0L);
-    if (count != repliedCount) {
-      repliedCount = count;
-      repliedNanos = System.nanoTime();
-    }
     if (status.phase() != WorkerStatus.Phase.RECOVERING) {
       servedNanos = status.ready() ? Long.valueOf(System.nanoTime()) : null;
     }

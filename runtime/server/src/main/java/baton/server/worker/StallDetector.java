@@ -13,24 +13,18 @@ final class StallDetector {
   private int waitingCount;
   private long progressNanos;
 
-  synchronized void submitted(long nowNanos) {
-    if (waitingCount++ == 0) {
+  synchronized void submitted(int count, long nowNanos) {
+    if (waitingCount == 0) {
       progressNanos = nowNanos;
     }
+    waitingCount += count;
   }
 
   /** {@code hasReply} is false if the client was only told to retry. */
-  synchronized void answered(boolean hasReply, long nowNanos) {
-    waitingCount--;
+  synchronized void answered(int count, boolean hasReply, long nowNanos) {
+    waitingCount -= count;
     if (hasReply) {
       progressNanos = nowNanos;
-    }
-  }
-
-  /** One call of a post got its reply at that time, which may be long ago. */
-  synchronized void progressedAt(long nanos) {
-    if (nanos - progressNanos > 0) {
-      progressNanos = nanos;
     }
   }
 

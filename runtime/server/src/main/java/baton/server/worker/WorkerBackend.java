@@ -13,9 +13,7 @@ import baton.server.spans.Spans;
 import baton.steps.calls.Catalogue;
 import baton.steps.program.Program;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -81,7 +79,6 @@ final class WorkerBackend implements Backend {
 
   @Override
   public boolean isReady() {
-    stalls.progressedAt(engine.repliedNanos());
     return engine.hasServedWithin(LONGEST_READY_PAUSE)
         && !isDraining()
         && !stalls.isStalled(System.nanoTime());
@@ -116,7 +113,7 @@ final class WorkerBackend implements Backend {
     }
     int count = callGroup.submissions().size();
     inInbox.addAndGet(count);
-    stalls.submitted(System.nanoTime());
+    stalls.submitted(count, System.nanoTime());
     engine.post(
         worker -> {
           inInbox.addAndGet(-count);
@@ -124,7 +121,7 @@ final class WorkerBackend implements Backend {
               callGroup.client(),
               callGroup.submissions(),
               callGroup.readWith(),
-              replies -> answer(callGroup, replies),
+              (indexes, replies) -> answer(callGroup, indexes, replies),
               callGroup::isAwaited);
         });
     return true;
@@ -157,14 +154,12 @@ final class WorkerBackend implements Backend {
         .toList();
   }
 
-  private void answer(CallGroup callGroup, SubmissionReply[] replies) {
-    stalls.answered(Arrays.stream(replies).anyMatch(Objects::nonNull), System.nanoTime());
-    for (int i = 0; i < replies.length; i++) {
-      if (replies[i] == null) {
-        callGroup.retry(i);
-      } else {
-        callGroup.answer(i, replies[i]);
-      }
+  private void answer(CallGroup callGroup, int[] indexes, SubmissionReply[] replies) {
+    boolean hasReply = false;
+    for (int i = 0; i < replies.length && !hasReply; i++) {
+      hasReply = replies[i] != null;
     }
+    stalls.answered(replies.length, hasReply, System.nanoTime());
+    callGroup.answer(indexes, replies);
   }
 }

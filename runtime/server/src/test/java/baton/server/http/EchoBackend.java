@@ -163,13 +163,17 @@ class EchoBackend implements Backend, Admin, Program {
 
   static void answer(CallGroup callGroup) {
     for (int i = 0; i < callGroup.submissions().size(); i++) {
-      boolean isCall = callGroup.submissions().get(i) instanceof Submission.Call;
-      callGroup.answer(
-          i,
-          isCall
-              ? run((Submission.Call) callGroup.submissions().get(i))
-              : new SubmissionReply(SubmissionReply.Status.UNKNOWN, 0, 0, new byte[0]));
+      answerOne(callGroup, i);
     }
+  }
+
+  static void answerOne(CallGroup callGroup, int i) {
+    boolean isCall = callGroup.submissions().get(i) instanceof Submission.Call;
+    callGroup.answer(
+        i,
+        isCall
+            ? run((Submission.Call) callGroup.submissions().get(i))
+            : new SubmissionReply(SubmissionReply.Status.UNKNOWN, 0, 0, new byte[0]));
   }
 
   private static SubmissionReply run(Submission.Call submission) {

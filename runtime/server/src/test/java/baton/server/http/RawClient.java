@@ -72,6 +72,13 @@ final class RawClient implements AutoCloseable {
     return new Answer(status, headers, new String(in.readNBytes(length), UTF_8));
   }
 
+  /** The next chunk of a body that has no length. It is empty at the end. */
+  String readChunk() throws IOException {
+    String chunk = new String(in.readNBytes(Integer.parseInt(line(in), 16)), UTF_8);
+    line(in);
+    return chunk;
+  }
+
   boolean isHungUp() throws IOException {
     return in.read() < 0;
   }

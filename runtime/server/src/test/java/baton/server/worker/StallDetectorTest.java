@@ -11,10 +11,9 @@ class StallDetectorTest {
 
   @Test
   void aPostWhoseCallsGetRepliesOneByOneIsNoStall() {
-    detector.submitted(100 * SECOND);
-    detector.progressedAt(50 * SECOND);
+    detector.submitted(2, 100 * SECOND);
     assertThat(detector.isStalled(104 * SECOND)).isFalse();
-    detector.progressedAt(119 * SECOND);
+    detector.answered(1, true, 119 * SECOND);
     assertThat(detector.isStalled(120 * SECOND)).isFalse();
     assertThat(detector.isStalled(125 * SECOND)).isTrue();
   }
@@ -22,14 +21,14 @@ class StallDetectorTest {
   @Test
   void onlyAReplyOrAnEmptyQueueEndsAStall() {
     for (int second = 100; second < 103; second++) {
-      detector.submitted(second * SECOND);
+      detector.submitted(1, second * SECOND);
     }
     assertThat(detector.isStalled(104 * SECOND)).isFalse();
-    detector.answered(false, 105 * SECOND);
+    detector.answered(1, false, 105 * SECOND);
     assertThat(detector.isStalled(106 * SECOND)).isTrue();
-    detector.answered(true, 107 * SECOND);
+    detector.answered(1, true, 107 * SECOND);
     assertThat(detector.isStalled(108 * SECOND)).isFalse();
-    detector.answered(false, 120 * SECOND);
+    detector.answered(1, false, 120 * SECOND);
     assertThat(detector.isStalled(200 * SECOND)).isFalse();
   }
 }

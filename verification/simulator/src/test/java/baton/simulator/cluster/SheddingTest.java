@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.admission.ReplyListener;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +67,12 @@ class SheddingTest extends ClusterFixture {
 
   private void post(Consumer<SubmissionReply[]> replies, BooleanSupplier awaited) {
     long own = client++;
-    cluster.processes().getFirst().post(worker -> worker.submit(own, POST, null, replies, awaited));
+    cluster
+        .processes()
+        .getFirst()
+        .post(
+            worker ->
+                worker.submit(
+                    own, POST, null, ReplyListener.gathering(POST.size(), replies), awaited));
   }
 }

@@ -35,7 +35,7 @@ public final class AdmissionQueue {
 
   /**
    * How many submissions a client may add to a batch in one turn. An HTTP batch of the usual size
-   * then goes in whole, which suits it, since it is answered only as a whole.
+   * then goes in whole, and so does not wait behind the others twice.
    */
   private static final int TURN_COUNT = 128;
 
@@ -69,6 +69,9 @@ public final class AdmissionQueue {
   /** The client whose turn is next comes first. No queue is empty. */
   private final LinkedHashMap<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> queues =
       new LinkedHashMap<>();
+
+  /** Those with answers that their listeners have not heard. It is empty between calls. */
+  private final ArrayDeque<SubmissionGroup> untold = new ArrayDeque<>();
 
   private final ArrayDeque<LateRefusal> lateRefusals = new ArrayDeque<>();
   private final DrainRate drainRate = new DrainRate();
@@ -165,8 +168,8 @@ public final class AdmissionQueue {
    * queued. Or else a client that resends at once has it parsed again and again, by the processors
    * that should be working off the backlog.
    */
-  public void shed(int count, Consumer<SubmissionReply[]> callback, BooleanSupplier isAwaited) {
-    Runnable answer = () -> callback.accept(new SubmissionReply[count]);
+  public void shed(int count, ReplyListener listener, BooleanSupplier isAwaited) {
+    Runnable answer = () -> listener.refuseAll(count);
     if (count > TURN_COUNT && lateRefusals.size() < MAX_LATE_REFUSALS) {
       lateRefusals.add(
           new LateRefusal(clock.realMillis() + settings.maxQueueMillis(), isAwaited, answer));
@@ -187,22 +190,29 @@ public final class AdmissionQueue {
       List<Submission> submissions,
       Catalogue readWith,
       Consumer<SubmissionReply[]> callback) {
-    admit(client, submissions, readWith, callback, () -> true);
+    admit(
+        client,
+        submissions,
+        readWith,
+        ReplyListener.gathering(submissions.size(), callback),
+        () -> true);
   }
 
-  /** Likewise. What has not begun is dropped once {@code isAwaited} is false. */
+  /**
+   * Likewise, but answered in parts. What has not begun is dropped once {@code isAwaited} is false.
+   */
   public void admit(
       long client,
       List<Submission> submissions,
       Catalogue readWith,
-      Consumer<SubmissionReply[]> callback,
+      ReplyListener listener,
       BooleanSupplier isAwaited) {
     SubmissionGroup group =
         new SubmissionGroup(
             client,
             submissions,
             readWith,
-            callback,
+            listener,
             isAwaited,
             clock.realMillis(),
             isInternal(client) ? Long.MAX_VALUE : settings.maxQueueMillis());
@@ -378,6 +388,7 @@ public final class AdmissionQueue {
       telemetry.count("sub_batches_capped", 1);
     }
     drainRate.took(count, wantedCount, !queues.isEmpty(), nowMillis);
+    tellListeners();
     return interleave(turns, count);
   }
 
@@ -421,6 +432,7 @@ public final class AdmissionQueue {
     if (handedBackCount > 0) {
       telemetry.count("submissions_handed_back", handedBackCount);
     }
+    tellListeners();
   }
 
   /**
@@ -570,6 +582,7 @@ public final class AdmissionQueue {
     if (!lines.isEmpty()) {
       telemetry.count("submissions_handed_back", lines.size());
       lines.forEach(queued -> resolve(queued, null));
+      tellListeners();
     }
   }
 
@@ -577,13 +590,22 @@ public final class AdmissionQueue {
     SubmissionGroup group = queued.group();
     heldCount--;
     replyBytes += reply == null ? 0 : reply.body().length;
+    if (!group.hasUntoldAnswers()) {
+      untold.add(group);
+    }
     if (group.resolve(queued, reply)) {
       groups.remove(group);
       singleCount -= group.size() == 1 ? 1 : 0;
       heldBytes -= group.bytes();
       replyBytes -= group.replyBytes();
       noteWait(WaitStage.POST, group, clock.realMillis(), group.size());
-      group.callBack();
+    }
+  }
+
+  /** Answers that became known together make one part for each group. */
+  private void tellListeners() {
+    while (untold.poll() instanceof SubmissionGroup group) {
+      group.tellListener();
     }
   }
 

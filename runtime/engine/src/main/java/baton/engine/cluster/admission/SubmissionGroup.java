@@ -4,11 +4,12 @@ import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.calls.Catalogue;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Submissions that came together and are answered together, though maybe not in one batch. */
+/** Submissions that came together. They may run in several batches, and are answered in parts. */
 final class SubmissionGroup {
   /** One of a group's submissions. */
   record QueuedSubmission(SubmissionGroup group, int index, Submission submission)
@@ -35,9 +36,14 @@ final class SubmissionGroup {
   private final long admittedMillis;
   private final long maxWaitMillis;
   private final Catalogue readWith;
-  private final Consumer<SubmissionReply[]> callback;
+  private final ReplyListener listener;
   private final BooleanSupplier isAwaited;
+
+  // What has been resolved, in that order. The listener has heard the first toldCount.
+  private final int[] resolvedIndexes;
   private final SubmissionReply[] replies;
+  private int resolvedCount;
+  private int toldCount;
 
   /** Null for each that has been resolved. */
   private final QueuedSubmission[] lines;
@@ -45,7 +51,6 @@ final class SubmissionGroup {
   private final long bytes;
   private long lastTurnMillis;
   private long replyBytes;
-  private int unresolvedCount;
   private boolean hasHadTurn;
   private boolean isFull;
 
@@ -53,7 +58,7 @@ final class SubmissionGroup {
       long client,
       List<Submission> submissions,
       Catalogue readWith,
-      Consumer<SubmissionReply[]> callback,
+      ReplyListener listener,
       BooleanSupplier isAwaited,
       long admittedMillis,
       long maxWaitMillis) {
@@ -61,12 +66,12 @@ final class SubmissionGroup {
     this.isAwaited = isAwaited;
     this.client = client;
     this.readWith = readWith;
-    this.callback = callback;
+    this.listener = listener;
     this.admittedMillis = admittedMillis;
     lastTurnMillis = admittedMillis;
     replies = new SubmissionReply[submissions.size()];
     lines = new QueuedSubmission[submissions.size()];
-    unresolvedCount = lines.length;
+    resolvedIndexes = new int[submissions.size()];
     long total = 0;
     for (int i = 0; i < lines.length; i++) {
       lines[i] = new QueuedSubmission(this, i, submissions.get(i));
@@ -155,17 +160,26 @@ final class SubmissionGroup {
     if (reply != null) {
       boolean wantsBody =
           !(queued.submission instanceof Submission.Lookup lookup) || lookup.wantsBody();
-      replies[queued.index] =
+      replies[resolvedCount] =
           wantsBody
               ? reply
               : new SubmissionReply(
                   reply.status(), reply.position(), reply.timeMillis(), new byte[0]);
-      replyBytes += replies[queued.index].body().length;
+      replyBytes += replies[resolvedCount].body().length;
     }
-    return --unresolvedCount == 0;
+    resolvedIndexes[resolvedCount++] = queued.index;
+    return resolvedCount == lines.length;
   }
 
-  void callBack() {
-    callback.accept(replies);
+  boolean hasUntoldAnswers() {
+    return toldCount < resolvedCount;
+  }
+
+  void tellListener() {
+    int from = toldCount;
+    toldCount = resolvedCount;
+    listener.answered(
+        Arrays.copyOfRange(resolvedIndexes, from, toldCount),
+        Arrays.copyOfRange(replies, from, toldCount));
   }
 }

@@ -179,6 +179,21 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void answersThatComeTogetherAreOnePartWhateverElseIsUnanswered() {
+    List<int[]> parts = new ArrayList<>();
+    List<Submission> post = Collections.nCopies(4, new Submission.Lookup("id"));
+    admission.admit(0, post, null, (indexes, _) -> parts.add(indexes), () -> true);
+    List<RequestAnswer> answers =
+        admission.take(4).stream().map(each -> new RequestAnswer(each, null)).toList();
+
+    admission.answer(List.of(answers.get(3), answers.get(1)));
+    admission.generationEnded();
+    admission.handBackAll();
+
+    assertThat(parts).containsExactly(new int[] {3, 1}, new int[] {0, 2});
+  }
+
+  @Test
   void oneLargeCallIsSpreadOverBatches() {
     admit(3 * SHARE);
     assertThat(admission.take(admission.maxSubBatchSize())).hasSize(2 * SHARE);
@@ -211,9 +226,9 @@ class AdmissionQueueTest {
   void aLongPostThatIsShedHearsSoOnlyAfterAPause() {
     List<Integer> refused = new ArrayList<>();
     admit(250);
-    admission.shed(1_500, replies -> refused.add(replies.length), () -> true);
-    admission.shed(1, replies -> refused.add(replies.length), () -> true);
-    admission.shed(100, replies -> refused.add(replies.length), () -> true);
+    admission.shed(1_500, (_, replies) -> refused.add(replies.length), () -> true);
+    admission.shed(1, (_, replies) -> refused.add(replies.length), () -> true);
+    admission.shed(100, (_, replies) -> refused.add(replies.length), () -> true);
 
     nanos += (settings.admission().maxQueueMillis() - 1) * 1_000_000L;
     admission.tick();
@@ -228,14 +243,14 @@ class AdmissionQueueTest {
   void thePauseEndsWithTheBacklogOrWithTheWorker() {
     List<SubmissionReply[]> refusals = new ArrayList<>();
     admit(250);
-    admission.shed(200, refusals::add, () -> true);
+    admission.shed(200, ReplyListener.gathering(200, refusals::add), () -> true);
     assertThat(refusals).isEmpty();
     admission.take(250);
     admission.tick();
     assertThat(refusals).hasSize(1);
 
     admit(250);
-    admission.shed(200, refusals::add, () -> true);
+    admission.shed(200, ReplyListener.gathering(200, refusals::add), () -> true);
     admission.handBackAll();
     assertThat(refusals).hasSize(2);
     assertThat(refusals.getLast()).hasSize(200).containsOnlyNulls();
@@ -274,7 +289,7 @@ class AdmissionQueueTest {
   @Test
   void callsThatNobodyWaitsForAreDroppedUnlessTheyHaveBegun() {
     List<Submission> calls = Collections.nCopies(100, new Submission.Lookup("gone"));
-    admission.admit(nextClient++, calls, null, _ -> {}, () -> false);
+    admission.admit(nextClient++, calls, null, (_, _) -> {}, () -> false);
     admit(7);
     admission.take(10);
     admission.tick();
@@ -290,7 +305,7 @@ class AdmissionQueueTest {
   void lookUpsThatWantNoBodiesAreAllAnsweredHoweverLongTheReplies() {
     List<SubmissionReply> replies = new ArrayList<>();
     List<Submission> lookups = Collections.nCopies(100, new Submission.Lookup("id", false));
-    admission.admit(0, lookups, null, all -> Collections.addAll(replies, all), () -> true);
+    admission.admit(0, lookups, null, (_, part) -> Collections.addAll(replies, part), () -> true);
     var reply = new SubmissionReply(SubmissionReply.Status.COMMITTED, 1, 1, new byte[3 << 20]);
 
     admission.answer(

@@ -6,6 +6,7 @@ import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ public final class CallGroup {
 
   /** Null once it has run, since it leads to the response, and the worker may hold this longer. */
   private Consumer<CallGroup> onComplete;
+
+  private final AtomicReference<Runnable> onNextPart = new AtomicReference<>();
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
   public CallGroup(
@@ -60,23 +63,52 @@ public final class CallGroup {
   }
 
   public void answer(int index, SubmissionReply reply) {
-    fill(index, reply);
+    filled(fill(index, reply));
+  }
+
+  /** Answers some at once. A null reply stands for {@link #retry}. */
+  public void answer(int[] indexes, SubmissionReply[] replies) {
+    int count = 0;
+    for (int i = 0; i < indexes.length; i++) {
+      count += fill(indexes[i], replies[i] == null ? RETRY : replies[i]);
+    }
+    filled(count);
   }
 
   /** Tells the client that the submission may or may not run, and should be sent again. */
   public void retry(int index) {
-    fill(index, RETRY);
+    filled(fill(index, RETRY));
   }
 
   public void retryRest() {
+    int count = 0;
     for (int i = 0; i < answers.length(); i++) {
-      retry(i);
+      count += fill(i, RETRY);
     }
+    filled(count);
+  }
+
+  /**
+   * Runs that once, on the thread that next gives answers, unless those are the last. Look for
+   * earlier answers after this call, so that none is missed.
+   */
+  public void onNextPart(Runnable listener) {
+    onNextPart.set(listener);
+  }
+
+  public int unansweredCount() {
+    return unanswered.get();
+  }
+
+  /** Whether it has a reply, or must be retried. */
+  public boolean isAnswered(int index) {
+    return answers.get(index) != null;
   }
 
   /** Its request has had a response, or its client has closed the connection. */
   public void abandon() {
     isAbandoned = true;
+    onNextPart.set(null);
   }
 
   /** Whether an answer could still reach the client. */
@@ -105,11 +137,23 @@ public final class CallGroup {
     return bodies;
   }
 
-  private void fill(int index, Object answer) {
-    if (answers.compareAndSet(index, null, answer) && unanswered.decrementAndGet() == 0) {
+  /** Returns how many places that filled. */
+  private int fill(int index, Object answer) {
+    return answers.compareAndSet(index, null, answer) ? 1 : 0;
+  }
+
+  private void filled(int count) {
+    if (count == 0) {
+      return;
+    }
+    boolean isComplete = unanswered.addAndGet(-count) == 0;
+    Runnable partListener = onNextPart.getAndSet(null);
+    if (isComplete) {
       Consumer<CallGroup> once = onComplete;
       onComplete = null;
       once.accept(this);
+    } else if (partListener != null) {
+      partListener.run();
     }
   }
 }

@@ -55,6 +55,10 @@ record CallEntry(
     return new CallEntry(id, null, Refusal.of(reason), true, null);
   }
 
+  boolean isRead() {
+    return call != null && call.isRead();
+  }
+
   /** Whether the same code could yet find it to be a retry, after a refusal or a conflict. */
   boolean mayMatchWhenReread() {
     return callIfTaken != null && (call == null || CallBytes.hasCollection(call.call()));

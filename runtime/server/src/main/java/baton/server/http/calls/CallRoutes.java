@@ -25,14 +25,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** The routes that run workflows and look up their replies. */
 public final class CallRoutes {
   public static final int MAX_CALL_BYTES = 1 << 20;
   public static final int MAX_BATCH_BYTES = 16 << 20;
-
-  /** Replies past this size are left for a retry, so that a batch's response has a bound. */
-  private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
   /** A stored reply does not say which workflow gave it, so a limited token may look up none. */
   static final Refusal NO_LOOKUPS =
@@ -96,10 +94,11 @@ public final class CallRoutes {
                     catalogue,
                     exchange,
                     () -> encoder.apply(catalogue, unordered.apply(UnorderedArrays.NONE)))),
-        (entries, replies) ->
-            entries[0].call() == null
-                ? Response.refusing(exchange.id, entries[0].refusal())
-                : responder.apply(entries[0].call(), replies[0]));
+        entries ->
+            replies ->
+                entries[0].call() == null
+                    ? Response.refusing(exchange.id, entries[0].refusal())
+                    : responder.apply(entries[0].call(), replies[0]));
   }
 
   public void lookUp(HttpExchange exchange, String id) {
@@ -157,7 +156,7 @@ public final class CallRoutes {
         this::requireRoom, // It may have waited for a parser behind posts that took the room.
         (catalogue, unordered, isWanted) ->
             BatchReader.read(catalogue, exchange, unordered, isWanted),
-        CallRoutes::array);
+        entries -> new BatchAnswer(exchange, entries));
   }
 
   /** Reads a batch, runs none of it, and lists the entries that fit no workflow. */
@@ -223,12 +222,11 @@ public final class CallRoutes {
     }
   }
 
-  /** The responder gets a place for a reply beside each entry. */
   private void run(
       HttpExchange exchange,
       Runnable beforeParsing,
       CallEntry.Reader reader,
-      BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
+      Function<CallEntry[], CallsAnswer> newAnswer) {
     Program program = runnableProgram();
     exchange.parse(
         () -> {
@@ -237,7 +235,7 @@ public final class CallRoutes {
               .read(program.catalogue(), UnaryOperator.identity(), _ -> true)
               .toArray(CallEntry[]::new);
         },
-        entries -> runParsed(exchange, program, entries, reader, responder));
+        entries -> runParsed(exchange, program, entries, reader, newAnswer.apply(entries)));
   }
 
   private void runParsed(
@@ -245,7 +243,7 @@ public final class CallRoutes {
       Program program,
       CallEntry[] entries,
       CallEntry.Reader reader,
-      BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
+      CallsAnswer answer) {
     if (backend.hasRunOtherCode()
         || Arrays.stream(entries)
             .anyMatch(entry -> entry.isMismatch() || entry.mayMatchWhenReread())) {
@@ -254,7 +252,7 @@ public final class CallRoutes {
     SubmissionReply[] replies = new SubmissionReply[entries.length];
     Runnable respond =
         () -> {
-          Response response = responder.apply(entries, replies);
+          Response response = answer.response(replies);
           // An entry with an ID has had a look-up of its own.
           if (Arrays.stream(entries).anyMatch(entry -> entry.id() == null && isUnknown(entry))) {
             respondIfCodeIsCurrent(exchange, program, response);
@@ -276,21 +274,29 @@ public final class CallRoutes {
       return;
     }
     List<Consumer<SubmissionReply>> spans = beginSpans(exchange, calls, program);
-    hand(
-        exchange,
-        calls,
-        program.catalogue(),
+    Consumer<CallGroup> finish =
         callGroup -> {
           metrics.answered(callGroup, exchange.arrivedNanos());
           workflows.answered(callGroup, program, exchange.arrivedNanos());
           for (int i = 0; i < spans.size(); i++) {
-            spans.get(i).accept(callGroup.reply(i));
+            endSpan(spans, i, callGroup.reply(i));
           }
           for (int i = 0, next = 0; i < entries.length; i++) {
             replies[i] = entries[i].call() == null ? null : callGroup.reply(next++);
           }
           retriesAcrossDeploys.reconsider(reader);
-        });
+        };
+    CallGroup callGroup =
+        new CallGroup(
+            exchange.client,
+            calls,
+            program.catalogue(),
+            all ->
+                exchange.continueWithRoom(
+                    () -> answer.unsentBodies(all), () -> finish.accept(all)));
+    answer.sendAhead(
+        callGroup, retriesAcrossDeploys::isFinal, (reply, index) -> endSpan(spans, index, reply));
+    hand(exchange, callGroup);
     exchange.noteMayHaveRun();
   }
 
@@ -305,7 +311,15 @@ public final class CallRoutes {
     return calls.stream()
         .map(Submission.Call.class::cast)
         .map(call -> backend.spans().arrived(caller, program.workflowOf(call.call()), call))
-        .toList();
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Ends that call's span, if it has one that is still open. */
+  private static void endSpan(
+      List<Consumer<SubmissionReply>> spans, int index, SubmissionReply reply) {
+    if (!spans.isEmpty()) {
+      spans.set(index, _ -> {}).accept(reply);
+    }
   }
 
   /** The deployed application, or a 503. */
@@ -349,9 +363,13 @@ public final class CallRoutes {
             exchange.client,
             submissions,
             readWith,
-            all -> exchange.continueWithRoom(all, () -> next.accept(all)));
+            all -> exchange.continueWithRoom(all::replyBodies, () -> next.accept(all)));
+    hand(exchange, callGroup);
+  }
+
+  private void hand(HttpExchange exchange, CallGroup callGroup) {
     if (!exchange.hand(callGroup, backend)) {
-      throw turnAway(submissions.size());
+      throw turnAway(callGroup.submissions().size());
     }
   }
 
@@ -362,35 +380,7 @@ public final class CallRoutes {
   }
 
   public static Response single(String id, SubmissionReply reply) {
-    JsonWriter json = new JsonWriter(sizeOf(id, reply), Integer.MAX_VALUE);
+    JsonWriter json = new JsonWriter(ReplyJson.sizeOf(id, reply), Integer.MAX_VALUE);
     return Response.json(ReplyJson.reply(id, reply, json), json);
-  }
-
-  private static Response array(CallEntry[] entries, SubmissionReply[] replies) {
-    long expectedBytes = 2;
-    for (int i = 0; i < entries.length; i++) {
-      expectedBytes += entries[i].call() == null ? 0 : sizeOf(entries[i].id(), replies[i]);
-    }
-    JsonWriter json =
-        new JsonWriter((int) Math.min(expectedBytes, MAX_RESPONSE_BYTES), Integer.MAX_VALUE);
-    json.mark('[');
-    for (int i = 0; i < entries.length; i++) {
-      if (i > 0) {
-        json.mark(',');
-      }
-      if (entries[i].call() == null) {
-        ReplyJson.refusal(entries[i].id(), entries[i].refusal(), json);
-      } else {
-        ReplyJson.reply(
-            entries[i].id(), json.size() < MAX_RESPONSE_BYTES ? replies[i] : null, json);
-      }
-    }
-    return Response.json(200, json.mark(']'));
-  }
-
-  private static int sizeOf(String id, SubmissionReply reply) {
-    return ReplyJson.ENVELOPE_BYTES
-        + (id == null ? 0 : id.length())
-        + (reply == null ? 0 : reply.body().length);
   }
 }

@@ -89,21 +89,22 @@ final class RetriesAcrossDeploys {
     }
   }
 
+  /** Whether that reply to the entry's call will stand, whatever {@link #reconsider} finds. */
+  boolean isFinal(CallEntry entry, SubmissionReply reply) {
+    return !entry.isMismatch()
+        && !mayRetryALoggedCall(entry)
+        && (reply == null || reply.status() != SubmissionReply.Status.CONFLICT);
+  }
+
   private boolean isDoubt(int index) {
-    return entries[index].isMismatch()
-        || mayRetryALoggedCall(index)
-        || (replies[index] != null && replies[index].status() == SubmissionReply.Status.CONFLICT);
+    return !isFinal(entries[index], replies[index]);
   }
 
-  private boolean mayRetryALoggedCall(int index) {
-    return isRead(index)
-        && entries[index].id() != null
-        && (readWith.wasOnceLogged(entries[index].call().call())
-            || backend.mayHaveLoggedUnrecorded(readWith.workflowOf(entries[index].call().call())));
-  }
-
-  private boolean isRead(int index) {
-    return entries[index].call() != null && entries[index].call().isRead();
+  private boolean mayRetryALoggedCall(CallEntry entry) {
+    return entry.isRead()
+        && entry.id() != null
+        && (readWith.wasOnceLogged(entry.call().call())
+            || backend.mayHaveLoggedUnrecorded(readWith.workflowOf(entry.call().call())));
   }
 
   private void lookedUp(
@@ -119,7 +120,8 @@ final class RetriesAcrossDeploys {
         leaveInDoubt(doubts.get(i));
       } else if (found.get(i).status() == SubmissionReply.Status.EXPIRED) {
         expire(doubts.get(i), found.get(i));
-      } else if (found.get(i).status() == SubmissionReply.Status.UNDATED && isRead(doubts.get(i))) {
+      } else if (found.get(i).status() == SubmissionReply.Status.UNDATED
+          && entries[doubts.get(i)].isRead()) {
         continue; // A read's ID need not be dated.
       } else if (found.get(i).status() != SubmissionReply.Status.UNKNOWN) {
         taken.add(doubts.get(i));
@@ -227,7 +229,7 @@ final class RetriesAcrossDeploys {
   private void take(Rereading rereading, SubmissionReply answer) {
     int index = rereading.index();
     boolean isConflict = answer != null && answer.status() == SubmissionReply.Status.CONFLICT;
-    if (isConflict && isRead(index)) {
+    if (isConflict && entries[index].isRead()) {
       return; // Another call has the ID, and a read only echoes it.
     }
     if (isDoubt(index) || (answer != null && !isConflict)) {

@@ -5,6 +5,7 @@ import baton.server.http.backend.CallGroup;
 import baton.steps.UnreadableState;
 import baton.steps.calls.BadCall;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -73,11 +75,11 @@ public final class HttpExchange {
   /** What to do if the worker takes too long to answer. */
   public Runnable onTimeout = () -> {};
 
-  private final Executor thread;
+  private final ScheduledExecutorService thread;
   private final Executor parsers;
   private final MemoryBudget budget;
   private final ResponseRoom room;
-  private final Consumer<HttpExchange> onResponse;
+  private final ResponseWriter writer;
   private HttpRoute route;
   private long announcedBytes;
   private volatile byte[] body = NO_BODY;
@@ -89,6 +91,8 @@ public final class HttpExchange {
   private List<byte[]> waitingReplies = List.of();
   private boolean isReleased;
   private boolean mayHaveRun;
+  private boolean acceptsLines;
+  private boolean hasSentPart;
   private long arrivedNanos;
   private CallGroup handed;
   private volatile boolean isAbandoned;
@@ -97,18 +101,18 @@ public final class HttpExchange {
   public HttpExchange(
       HttpRequest head,
       long client,
-      Executor thread,
+      ScheduledExecutorService thread,
       Executor parsers,
       MemoryBudget budget,
       ResponseRoom room,
-      Consumer<HttpExchange> onResponse) {
+      ResponseWriter writer) {
     this.head = head;
     this.client = client;
     this.thread = thread;
     this.parsers = parsers;
     this.budget = budget;
     this.room = room;
-    this.onResponse = onResponse;
+    this.writer = writer;
   }
 
   /** The router throws a {@link Refusal} if it has no route for this client. */
@@ -126,7 +130,13 @@ public final class HttpExchange {
     }
     traceparent = traceHeader("traceparent");
     tracestate = traceparent == null ? null : traceHeader("tracestate");
+    acceptsLines = head.headers().containsValue(HttpHeaderNames.ACCEPT, Response.JSON_LINES, true);
     head.headers().clear();
+  }
+
+  /** Whether its client asked for {@link Response#JSON_LINES}. */
+  public boolean acceptsLines() {
+    return acceptsLines;
   }
 
   private String traceHeader(String name) {
@@ -304,10 +314,36 @@ public final class HttpExchange {
     return response;
   }
 
-  /** Sets the response, unless there is one already. */
+  /**
+   * Sends a part of a 200's body ahead of the response, and returns true, if it can leave at once.
+   * So a client that does not read holds one part at most.
+   *
+   * @param bytes about how large the part will be
+   */
+  public boolean sendsPart(long bytes, Supplier<Response> maker) {
+    long reservedBytes = bytes <= ASSURED_RESPONSE_BYTES ? 0 : bytes;
+    if (!writer.takesPart(this) || (reservedBytes > 0 && !room.reserve(reservedBytes))) {
+      return false;
+    }
+    try {
+      writer.writePart(this, maker.get());
+      hasSentPart = true;
+    } finally {
+      if (reservedBytes > 0) {
+        room.made(reservedBytes);
+      }
+    }
+    return true;
+  }
+
+  public boolean hasSentPart() {
+    return hasSentPart;
+  }
+
+  /** Sets the response, unless there is one already. After a part, a refusal only ends the body. */
   public void respond(Response first) {
     if (response == null) {
-      response = first;
+      response = hasSentPart && first.status() != 200 ? Response.lines(NO_BODY, 0) : first;
       isAbandoned = true;
       body = NO_BODY;
       onTimeout = () -> {}; // It would keep the call group, with all its replies.
@@ -316,7 +352,7 @@ public final class HttpExchange {
         handed = null;
       }
       release();
-      onResponse.accept(this);
+      writer.responded(this);
     }
   }
 
@@ -327,13 +363,13 @@ public final class HttpExchange {
   }
 
   /**
-   * Like {@link #continueLater}, for a step that copies the group's replies into a response. It
-   * waits until there is room for that, since thousands of readers may share one large reply.
+   * Like {@link #continueLater}, for a step that copies those replies into a response. It waits
+   * until there is room for that, since thousands of readers may share one large reply.
    */
-  public void continueWithRoom(CallGroup answered, Runnable step) {
+  public void continueWithRoom(Supplier<List<byte[]>> replyBodies, Runnable step) {
     continueLater(
         () -> {
-          List<byte[]> replies = answered.replyBodies();
+          List<byte[]> replies = replyBodies.get();
           long bytes = replies.stream().mapToLong(reply -> reply.length).sum();
           if (bytes <= ASSURED_RESPONSE_BYTES) {
             step.run();
@@ -356,8 +392,16 @@ public final class HttpExchange {
           }
         };
     int millis = 1 + ThreadLocalRandom.current().nextInt(maxMillis);
-    CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, this::continueLater)
-        .execute(retry);
+    continueAfter(TimeUnit.MILLISECONDS.toNanos(millis), retry);
+  }
+
+  /** Like {@link #continueLater}, after that time. */
+  public void continueAfter(long nanos, Runnable step) {
+    try {
+      var _ = thread.schedule(() -> continueWith(step), nanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A reply waited until the HTTP server had closed.");
+    }
   }
 
   private boolean runsInRoom(long bytes, Runnable step) {

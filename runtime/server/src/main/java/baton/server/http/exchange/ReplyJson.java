@@ -31,6 +31,13 @@ public final class ReplyJson {
 
   private ReplyJson() {}
 
+  /** About how many bytes {@link #reply} will write. */
+  public static int sizeOf(String id, SubmissionReply reply) {
+    return ENVELOPE_BYTES
+        + (id == null ? 0 : id.length())
+        + (reply == null ? 0 : reply.body().length);
+  }
+
   /** A null reply tells the client to retry. */
   public static int reply(String id, SubmissionReply reply, JsonWriter out) {
     if (reply == null) {

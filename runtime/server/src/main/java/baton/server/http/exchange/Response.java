@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
  */
 public record Response(
     int status, CharSequence contentType, byte[] body, int length, Consumer<BodyStream> streamer) {
+  /** The type of a body that has one JSON value on each line. */
+  public static final AsciiString JSON_LINES = AsciiString.cached("application/x-ndjson");
+
   private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
   public Response(int status, CharSequence contentType, byte[] body, int length) {
@@ -36,6 +40,10 @@ public record Response(
 
   public static Response json(byte[] json) {
     return new Response(200, HttpHeaderValues.APPLICATION_JSON, json, json.length);
+  }
+
+  public static Response lines(byte[] body, int length) {
+    return new Response(200, JSON_LINES, body, length);
   }
 
   public static Response text(int status, String contentType, String text) {
@@ -60,15 +68,21 @@ public record Response(
     return response;
   }
 
+  /** Gives the headers of a body that is sent in parts, and has no set length. */
+  public void forEachHeaderOfParts(BiConsumer<CharSequence, CharSequence> header) {
+    header.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
+    // A proxy that caches, compresses or buffers a stream would hold its parts back.
+    header.accept(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
+    header.accept("x-accel-buffering", "no");
+  }
+
   /** Gives the headers that both versions of HTTP send. */
   public void forEachHeader(BiConsumer<CharSequence, CharSequence> header) {
-    header.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
     if (streamer != null) {
-      // A proxy that caches, compresses or buffers a stream would hold its parts back.
-      header.accept(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
-      header.accept("x-accel-buffering", "no");
+      forEachHeaderOfParts(header);
       return;
     }
+    header.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
     // A cache may keep whatever does not forbid it, and a later read would then miss a write.
     header.accept(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     header.accept(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(length));
