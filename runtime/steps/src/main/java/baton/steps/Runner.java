@@ -3,6 +3,7 @@ package baton.steps;
 import baton.Entity;
 import baton.abi.EntityType;
 import baton.steps.bytes.ByteSlice;
+import baton.steps.bytes.ContentHashes;
 import java.util.List;
 
 /**
@@ -20,6 +21,9 @@ public interface Runner {
    * Budgets and caches are set in stored bytes, and leave room for this much growth in decoding.
    */
   int HEAP_BYTES_FOR_A_STORED_BYTE = 4;
+
+  /** See {@link #changeOfContentHash}. */
+  long UNKNOWN_CHANGE = Long.MIN_VALUE;
 
   /** What one transaction has left on this worker for its later visits, such as parked frames. */
   interface Parking {
@@ -97,6 +101,28 @@ public interface Runner {
   /** The same for a stored entity. Not during a visit. */
   default ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
     return canonicalForm(decode(type, key, state));
+  }
+
+  /** A hash that depends only on the seed and the entity's values. Not during a visit. */
+  default long contentHash(long seed, Entity entity) {
+    ByteSlice form = canonicalForm(entity);
+    return ContentHashes.of(seed, form.array(), form.offset(), form.length());
+  }
+
+  /** The same for a stored entity. */
+  default long contentHash(long seed, EntityType type, String key, byte[] state) {
+    return contentHash(seed, decode(type, key, state));
+  }
+
+  /**
+   * What a transaction that has ended has added to the entity's {@link #contentHash}, or {@link
+   * #UNKNOWN_CHANGE} if only a walk of the whole entity could tell.
+   *
+   * @param savepoints its first {@code count} numbers are pairs, between which lie all the entries
+   *     of the undo log that were made in that entity, oldest first
+   */
+  default long changeOfContentHash(long seed, Entity entity, int[] savepoints, int count) {
+    return UNKNOWN_CHANGE;
   }
 
   /**

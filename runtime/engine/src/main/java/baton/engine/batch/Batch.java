@@ -12,6 +12,7 @@ import baton.steps.bytes.Tag;
  * @param environment names what results depend on beside the log, such as the JDK. It is the same
  *     on every worker that ran a call, and empty if it is not known
  * @param digestsWrites whether the digest covers what the calls wrote, and not only their replies
+ * @param digestsTerms whether it does so as {@link WriteDigest#OF_TERMS} says
  */
 public record Batch(
     @Tag(1) long firstPosition,
@@ -21,7 +22,8 @@ public record Batch(
     @Tag(5) Limits limits,
     @Tag(6) IdRules idRules,
     @Tag(7) String environment,
-    @Tag(value = 8, since = 16) boolean digestsWrites) {
+    @Tag(value = 8, since = 16) boolean digestsWrites,
+    @Tag(value = 9, since = 17) boolean digestsTerms) {
   /** One of no known environment. */
   public Batch(
       long firstPosition,
@@ -30,7 +32,7 @@ public record Batch(
       long seedLow,
       Limits limits,
       IdRules idRules) {
-    this(firstPosition, timeMillis, seedHigh, seedLow, limits, idRules, "", true);
+    this(firstPosition, timeMillis, seedHigh, seedLow, limits, idRules, "", true, true);
   }
 
   /** One that refuses no ID. */
@@ -47,7 +49,14 @@ public record Batch(
     return new Facts(position, timeMillis, seedHigh, seedLow, lowerLimits);
   }
 
-  public Batch in(String otherEnvironment, boolean digestsWritesThere) {
+  public WriteDigest writeDigest() {
+    if (!digestsWrites) {
+      return WriteDigest.NONE;
+    }
+    return digestsTerms ? WriteDigest.OF_TERMS : WriteDigest.OF_FORMS;
+  }
+
+  public Batch in(String otherEnvironment, WriteDigest digest) {
     return new Batch(
         firstPosition,
         timeMillis,
@@ -56,7 +65,8 @@ public record Batch(
         limits,
         idRules,
         otherEnvironment,
-        digestsWritesThere);
+        digest != WriteDigest.NONE,
+        digest == WriteDigest.OF_TERMS);
   }
 
   public Batch movedTo(long position, long laterTimeMillis, IdRules laterRules) {
@@ -68,6 +78,7 @@ public record Batch(
         limits,
         laterRules,
         environment,
-        digestsWrites);
+        digestsWrites,
+        digestsTerms);
   }
 }

@@ -37,7 +37,7 @@ public final class OutcomeDigest {
 
   /** Of one version of an entity. That of an entity which does not exist is zero. */
   public static long ofEntity(EntityType type, String key, ByteSlice canonicalForm) {
-    return hash(((long) type.number() << Integer.SIZE) + key.hashCode(), canonicalForm.reader());
+    return hash(WriteDigest.seedOf(type, key), canonicalForm.reader());
   }
 
   private static long hash(long seed, ByteReader in) {

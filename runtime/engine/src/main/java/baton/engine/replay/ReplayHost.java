@@ -194,7 +194,9 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
 
   @Override
   public void wrote(ReplaySlot slot, int fromSavepoint, int toSavepoint) {
-    written.add(slot);
+    if (writes.wrote(slot, fromSavepoint, toSavepoint)) {
+      written.add(slot);
+    }
     if (!originals.containsKey(slot)) {
       originals.put(slot, slot.storedOrNull());
       heldBytes += slot.memoryBytes(); // It will be encoded.
@@ -304,7 +306,7 @@ public final class ReplayHost implements StepExecutor.Scope<ReplaySlot> {
   }
 
   private void forgetRun() {
-    executor.undo().clear();
+    writes.endCall();
     written.clear();
     parking.clear();
     waiting = null;

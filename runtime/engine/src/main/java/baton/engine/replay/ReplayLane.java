@@ -149,7 +149,9 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
 
   @Override
   public void wrote(Copy copy, int fromSavepoint, int toSavepoint) {
-    written.add(copy);
+    if (writes.wrote(copy, fromSavepoint, toSavepoint)) {
+      written.add(copy);
+    }
   }
 
   private void receive(Mail mail) {
@@ -234,7 +236,7 @@ final class ReplayLane implements StepExecutor.Scope<Copy> {
     } else {
       executor.undo().revert(0, executor.undo().savepoint());
     }
-    executor.undo().clear();
+    writes.endCall();
     written.clear();
     if (!hasGivenUp && outcomes.add(batch, logged, outcome) instanceof byte[] record) {
       String id = logged.call().requestId();

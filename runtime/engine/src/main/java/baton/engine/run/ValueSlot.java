@@ -3,6 +3,7 @@ package baton.engine.run;
 import baton.Entity;
 import baton.abi.Cell;
 import baton.abi.EntityType;
+import baton.engine.batch.WriteDigest;
 import baton.engine.state.StateKey;
 import baton.steps.Runner;
 import baton.steps.bytes.ByteReader;
@@ -40,9 +41,14 @@ public class ValueSlot extends Cell {
   /** The change that has begun and not ended, or null. */
   EntityChange change;
 
-  // What the last change found at its end, if no write has been kept since.
-  boolean hasContentHash;
-  long contentHash;
+  // Unless the kind is null, the hash of the kept value is that of the base, which is an earlier
+  // stored form or null, plus the offset. The base is hashed only if a change needs that.
+  WriteDigest hashKind;
+  byte[] hashBase;
+  long hashOffset;
+
+  /** See {@link WriteRanges}. */
+  int lastRange = WriteRanges.NONE;
 
   public ValueSlot(EntityType type, String key) {
     super(type, key);
@@ -166,6 +172,9 @@ public class ValueSlot extends Cell {
       stored = entity == null ? ABSENT : runner.encode(entity);
       sizeBytes = stored.length;
       measure(runner);
+      if (hashBase != null) {
+        forgetHash();
+      }
     }
     return stored;
   }
@@ -175,10 +184,17 @@ public class ValueSlot extends Cell {
    * been undone.
    */
   public void keepWrites() {
-    hasContentHash = false;
+    forgetHash();
     if (isDecoded) {
       stored = null;
     }
+  }
+
+  /** The same, for writes that {@link WriteRanges#changeOf} has found to add that to the hash. */
+  public void keepFollowedWrites(long hashChange) {
+    rebaseHash(WriteDigest.OF_TERMS);
+    hashOffset += hashChange;
+    stored = null;
   }
 
   public void unload() {
@@ -213,15 +229,31 @@ public class ValueSlot extends Cell {
   }
 
   /** False after writes that were kept outside any change, until the entity is next encoded. */
-  public boolean canBeginChange() {
-    return change == null && (stored != null || hasContentHash);
+  public boolean canBeginChange(WriteDigest kind) {
+    return change == null && (stored != null || hashKind == kind);
+  }
+
+  /** Falls back on the stored form, if nothing else says what the hash of that kind is. */
+  void rebaseHash(WriteDigest kind) {
+    if (!canBeginChange(kind)) {
+      throw new IllegalStateException("the value of " + this + " before its change is not known");
+    } else if (hashKind != kind) {
+      hashKind = kind;
+      hashBase = stored;
+      hashOffset = 0;
+    }
+  }
+
+  private void forgetHash() {
+    hashKind = null;
+    hashBase = null;
   }
 
   private void forgetContent() {
     if (change != null) {
       throw new IllegalStateException(this + " loses its value before its change has ended");
     }
-    hasContentHash = false;
+    forgetHash();
   }
 
   /** Whether it has writes that its scheduler has yet to pass on. */

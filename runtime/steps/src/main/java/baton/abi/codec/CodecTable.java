@@ -50,6 +50,7 @@ public final class CodecTable {
   private final RetiredFields retired;
   private final TypeCodec[] stateCodecs;
   private final TypeCodec[] referenceCodecs;
+  private final String[] fieldTypes;
   private final TypeDictionary dictionary;
 
   /**
@@ -95,6 +96,7 @@ public final class CodecTable {
     this.retired = retired;
     stateCodecs = new TypeCodec[entityTypes.size()];
     referenceCodecs = new TypeCodec[entityTypes.size()];
+    fieldTypes = new String[entityTypes.size()];
     classes = new ArrayList<>(applicationClasses);
     classes.sort(Comparator.comparing(Class::getName));
     Map<String, Class<?>> entityClasses = new HashMap<>();
@@ -242,6 +244,7 @@ public final class CodecTable {
     build = annotation == null ? 0 : annotation.value() + retired.digest();
     stateCodecs[type.number()] = ClassCodec.ofEntity(javaClass, retired);
     byName.put(new TypeDescription(Sort.STATE, type.name()), stateCodecs[type.number()]);
+    fieldTypes[type.number()] = stateCodecs[type.number()].description.memberTypes();
     TypeCodec reference = new ReferenceCodec(type);
     referenceCodecs[type.number()] = reference;
     add(reference, Sort.REFERENCE, List.of(type.name()));
@@ -468,6 +471,11 @@ public final class CodecTable {
 
   TypeCodec stateCodec(int entityTypeNumber) {
     return stateCodecs[entityTypeNumber];
+  }
+
+  /** In order, the first letter of each stored field's descriptor, with L for every reference. */
+  public String fieldTypesOf(CompiledEntity entity) {
+    return fieldTypes[entity.batonTypeNumber];
   }
 
   TypeCodec referenceCodec(CompiledEntity entity) {

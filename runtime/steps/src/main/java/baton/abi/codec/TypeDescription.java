@@ -52,6 +52,12 @@ record TypeDescription(Sort sort, String name, int baseTag, List<Member> members
     return new TypeDescription(otherSort, otherName, baseTag, members);
   }
 
+  String memberTypes() {
+    StringBuilder types = new StringBuilder();
+    members.forEach(member -> types.append(member.type));
+    return types.toString();
+  }
+
   void write(ByteWriter out) {
     out.writeByte(sort.ordinal()).writeString(name).writeUnsigned(baseTag);
     out.writeUnsigned(members.size());

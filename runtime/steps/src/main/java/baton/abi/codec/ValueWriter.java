@@ -37,8 +37,6 @@ public final class ValueWriter {
 
   private static final int LONGEST_SHORT_STRING = 64;
 
-  private static final int MAX_IDLE_BYTES = 1 << 20;
-
   private record Waiting(TypeCodec codec, Object value) {}
 
   final CodecTable codecs;
@@ -101,8 +99,7 @@ public final class ValueWriter {
    * otherwise keep room for the largest value that it has seen, and the last value itself.
    */
   public void end() {
-    if (bytes.array().length > MAX_IDLE_BYTES) {
-      bytes.release();
+    if (bytes.releaseIfLarge()) {
       seen.clear();
     }
   }
@@ -143,6 +140,7 @@ public final class ValueWriter {
    * state was last encoded.
    */
   public ValueWriter canonically() {
+    stored = true;
     isCanonical = true;
     omitsNames = true;
     recentStrings.clear();
@@ -211,6 +209,27 @@ public final class ValueWriter {
    */
   public void writePart(Object part, Object holder) {
     writeObject(part, holder);
+  }
+
+  /**
+   * In a canonical form, writes only the class of an array or a stand-in, and an array's length.
+   * Later references to it are written as numbers. Returns false, having written nothing, if it is
+   * a constant or has been written before.
+   */
+  public boolean writeWithoutContents(Object container) {
+    long mark = MarkWord.of(container);
+    boolean frozen = MarkWord.isFrozen(mark);
+    if ((frozen && codecs.isConstant(container))
+        || numberOf(container, mark) != BackReferences.NEW) {
+      return false;
+    }
+    nextNumber++;
+    writeTag(codecs.codecOf(container));
+    if (container.getClass().isArray()) {
+      writeClass(container.getClass().componentType());
+      bytes.writeUnsigned(Array.getLength(container));
+    }
+    return true;
   }
 
   /**
@@ -381,8 +400,7 @@ public final class ValueWriter {
       writeTag(constant);
       return;
     }
-    int number =
-        frozen ? seen.numberOf(mark, true, nextNumber) : seen.numberOf(value, false, nextNumber);
+    int number = numberOf(value, mark);
     if (number != BackReferences.NEW) {
       bytes.writeByte(Tags.AGAIN).writeUnsigned(number);
       return;
@@ -401,6 +419,12 @@ public final class ValueWriter {
       bytes.writeLong(mark);
     }
     writeWhole(codec, value);
+  }
+
+  private int numberOf(Object value, long mark) {
+    return MarkWord.isFrozen(mark)
+        ? seen.numberOf(mark, true, nextNumber)
+        : seen.numberOf(value, false, nextNumber);
   }
 
   private void writeWhole(TypeCodec codec, Object value) {

@@ -139,7 +139,8 @@ public final class ArrayWrites {
     journal.record(new Range(array, copy), start, count, null);
   }
 
-  private record Range(Object array, Object copy) implements ObjectPart {
+  /** Its entry has the first index as its slot, and the length of the copy as its number. */
+  public record Range(Object array, Object copy) implements ObjectPart {
     @Override
     public Object batonWhole() {
       return array;
@@ -149,6 +150,27 @@ public final class ArrayWrites {
     public void batonRestore(int start, long count, Object unused) {
       System.arraycopy(copy, 0, array, start, (int) count);
     }
+  }
+
+  /** The first letter of the descriptor of an array's elements. */
+  public static char elementTypeOf(Object array) {
+    return array.getClass().getName().charAt(1);
+  }
+
+  /** An element of an array of primitives, as an entry would have it. */
+  public static long bitsAt(Object array, int index) {
+    if (array instanceof int[] ints) {
+      return ints[index];
+    } else if (array instanceof long[] longs) {
+      return longs[index];
+    } else if (array instanceof double[] doubles) {
+      return Double.doubleToRawLongBits(doubles[index]);
+    } else if (array instanceof float[] floats) {
+      return Float.floatToRawIntBits(floats[index]);
+    } else if (array instanceof boolean[] flags) {
+      return flags[index] ? 1 : 0;
+    }
+    return Array.getLong(array, index);
   }
 
   static void restore(Object array, int index, long bits, Object old) {

@@ -62,6 +62,7 @@ public final class Journal implements Undo {
 
   private boolean isFillingCache;
   private boolean recordsEveryAssignment;
+  private boolean hasRevertedEntries;
   private int size;
   private int epochStart;
   private int markAfterLastFill;
@@ -245,6 +246,28 @@ public final class Journal implements Undo {
     return invisible.nextClearBit(fromMark) < size || markAfterLastFill > fromMark;
   }
 
+  /** Whether it holds entries that have been undone. */
+  public boolean hasRevertedEntries() {
+    return hasRevertedEntries;
+  }
+
+  public Object targetAt(int entry) {
+    return targets[entry];
+  }
+
+  /** Negative for a creation or a freeze. */
+  public int slotAt(int entry) {
+    return slots[entry];
+  }
+
+  public long numberAt(int entry) {
+    return numbers[entry];
+  }
+
+  public Object referenceAt(int entry) {
+    return references[entry];
+  }
+
   boolean isBusy() {
     return size - epochStart > MANY_ENTRIES;
   }
@@ -283,14 +306,14 @@ public final class Journal implements Undo {
         ArrayWrites.restore(target, slot, numbers[entry], references[entry]);
       }
     }
+    hasRevertedEntries |= fromMark < toMark;
     beginEpoch();
   }
 
   @Override
   public void clear() {
-    Arrays.fill(targets, 0, size, null);
-    Arrays.fill(references, 0, size, null);
-    size = 0;
+    forget();
+    hasRevertedEntries = false;
     markAfterLastFill = 0;
     clearCount++;
     invisible.clear();
@@ -299,6 +322,13 @@ public final class Journal implements Undo {
       resize(LARGEST_IDLE_CAPACITY);
     }
     beginEpoch();
+  }
+
+  /** Drops the entries and nothing else, for a journal that only collects them. */
+  public void forget() {
+    Arrays.fill(targets, 0, size, null);
+    Arrays.fill(references, 0, size, null);
+    size = 0;
   }
 
   private void resize(int capacity) {

@@ -7,6 +7,8 @@ import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.KindCensus;
 import baton.abi.codec.Unencodable;
+import baton.abi.digest.ChangeHash;
+import baton.abi.digest.ContentHash;
 import baton.abi.meter.HeapWatch;
 import baton.abi.meter.Meter;
 import baton.abi.values.BorrowedOriginals;
@@ -52,6 +54,10 @@ final class StepRunner implements Runner {
   private long parkedBytes;
 
   private long receivedBytes;
+
+  // Null until they are needed.
+  private ContentHash contentHash;
+  private ChangeHash changeHash;
 
   StepRunner(CompiledProgram program, Host host) {
     execution = new Execution(program, host);
@@ -351,6 +357,28 @@ final class StepRunner implements Runner {
   public ByteSlice canonicalForm(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
     return canonicalForm(decode(type, key, state, null));
+  }
+
+  @Override
+  public long contentHash(long seed, Entity entity) {
+    if (contentHash == null) {
+      contentHash = new ContentHash(execution.program.codecs());
+    }
+    return written(entity, _ -> contentHash.of(seed, (CompiledEntity) entity));
+  }
+
+  @Override
+  public long contentHash(long seed, EntityType type, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    return contentHash(seed, decode(type, key, state, null));
+  }
+
+  @Override
+  public long changeOfContentHash(long seed, Entity entity, int[] savepoints, int count) {
+    if (changeHash == null) {
+      changeHash = new ChangeHash(execution.program.codecs(), execution.journal);
+    }
+    return changeHash.of(seed, (CompiledEntity) entity, savepoints, count);
   }
 
   private byte[] encodeAfresh(Entity entity) {

@@ -4,9 +4,10 @@ import baton.abi.charges.JdkLoops;
 import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
+import baton.abi.digest.Container;
+import baton.abi.journal.Bookkeeping;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
-import baton.abi.journal.Restorable;
 import baton.abi.util.HashTable.Link;
 import baton.abi.values.Barriers;
 import baton.abi.values.Context;
@@ -23,7 +24,7 @@ import java.util.NoSuchElementException;
  * <p>Hashes that the application computes are stored with the map, so that decoding need not run
  * its code. If the code has changed since, they are computed afresh at the first look-up.
  */
-public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serializable {
+public class HashMap<K, V> extends TrackedMap<K, V> implements Container, Cloneable, Serializable {
   HashTable<K, V> table = new HashTable<>(this);
 
   private long mark = Barriers.newMark();
@@ -215,7 +216,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
    * Undoes a rehash. A loop over a getter makes and rehashes a copy in each turn, so the journal
    * must not keep the map alive.
    */
-  private record Rehashed(WeakReference<HashMap<?, ?>> target) implements Restorable {
+  private record Rehashed(WeakReference<HashMap<?, ?>> target) implements Bookkeeping {
     @Override
     public void batonRestore(int slot, long oldBuild, Object reference) {
       if (target.get() instanceof HashMap<?, ?> map) {
@@ -247,6 +248,18 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
       return copy;
     } catch (CloneNotSupportedException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public final Container batonElements() {
+    return getClass() == HashMap.class || getClass() == LinkedHashMap.class ? this : null;
+  }
+
+  @Override
+  public void batonList(Contents contents) {
+    for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
+      contents.entry(link.key, link.value);
     }
   }
 

@@ -1,10 +1,11 @@
 package baton.abi.util;
 
+import baton.abi.digest.Container;
 import java.io.Serializable;
 import java.util.Collection;
 
 /** Stands in for {@link java.util.HashSet}, and iterates in order of insertion. */
-public class HashSet<E> extends KeySet<E> implements Cloneable, Serializable {
+public class HashSet<E> extends KeySet<E> implements Container, Cloneable, Serializable {
   HashSet(TrackedMap<E, ?> map) {
     super(map);
   }
@@ -34,6 +35,11 @@ public class HashSet<E> extends KeySet<E> implements Cloneable, Serializable {
   @Override
   final boolean ownsMap() {
     return true;
+  }
+
+  @Override
+  public final Container batonElements() {
+    return map instanceof HashMap<?, ?> inner ? inner.batonElements() : null;
   }
 
   @Override

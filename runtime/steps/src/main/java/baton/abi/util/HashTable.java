@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.digest.ElementWrites;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.ObjectPart;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
  * the table's size or history. Only the first of them is in a bucket, so adding, removing and
  * decoding take no longer when many keys collide.
  */
-final class HashTable<K, V> implements ObjectPart {
+final class HashTable<K, V> implements ObjectPart, ElementWrites {
   /**
    * Random, so that no client can choose keys that fall in one bucket. Iteration does not follow
    * the buckets, so this never shows.
@@ -28,7 +29,7 @@ final class HashTable<K, V> implements ObjectPart {
   private static final int UNLINK = 1;
   private static final int WHOLE = 2;
 
-  static final class Link<K, V> extends Node<K, V> {
+  static final class Link<K, V> extends Node<K, V> implements ElementWrites {
     int hash;
 
     private Link<K, V> sameBucket;
@@ -36,7 +37,24 @@ final class HashTable<K, V> implements ObjectPart {
     private Link<K, V> laterWithHash;
     Link<K, V> before = this;
     Link<K, V> after = this;
+
+    @Override
+    public boolean batonDescribe(int slot, long unused, Object old, Listener listener) {
+      listener.entry(this, key, old, presentValue());
+      return true;
+    }
+
+    /** A link that has been taken out still has its old neighbours, but they do not have it. */
+    private Object presentValue() {
+      return before.after == this ? value : NONE;
+    }
   }
+
+  /** A link that is put between two others. */
+  private record Linking<K, V>(Link<K, V> link, Link<K, V> before, Link<K, V> after) {}
+
+  /** A link that is taken out, with the one after it and its value at that time. */
+  private record Unlinking<K, V>(Place<K, V> place, Link<K, V> after, V value) {}
 
   /** {@code earlierWithHash} is null for the first link with its hash. */
   private record Place<K, V>(
@@ -105,7 +123,8 @@ final class HashTable<K, V> implements ObjectPart {
   void add(Link<K, V> link, boolean first) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {
-      journal.record(this, LINK, changes, link);
+      Link<K, V> before = first ? ends : ends.before;
+      journal.record(this, LINK, changes, new Linking<>(link, before, before.after));
     }
     if (first) {
       link(link, ends, null);
@@ -126,7 +145,7 @@ final class HashTable<K, V> implements ObjectPart {
   void remove(Link<K, V> link) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {
-      journal.record(this, UNLINK, changes, placeOf(link));
+      journal.record(this, UNLINK, changes, new Unlinking<>(placeOf(link), link.after, link.value));
     }
     if (MarkWord.isInState(owner.batonMark())) {
       journal.removals().add(link);
@@ -212,15 +231,31 @@ final class HashTable<K, V> implements ObjectPart {
   public void batonRestore(int operation, long oldChanges, Object reference) {
     changes = (int) oldChanges;
     if (operation == LINK) {
-      unlink((Link<K, V>) reference);
+      unlink(((Linking<K, V>) reference).link);
     } else if (operation == UNLINK) {
-      putBack((Place<K, V>) reference);
+      putBack(((Unlinking<K, V>) reference).place);
     } else {
       reset();
       for (Place<K, V> place : (Place<K, V>[]) reference) {
         putBack(place);
       }
     }
+  }
+
+  @Override
+  public boolean batonDescribe(int operation, long oldChanges, Object change, Listener listener) {
+    if (change instanceof Linking<?, ?>(var link, var before, var after)) {
+      listener.entry(link, link.key, NONE, link.presentValue());
+      listener.linked(keyOf(before), link.key, keyOf(after), true);
+    } else if (change instanceof Unlinking<?, ?>(var place, var after, var value)) {
+      listener.entry(place.link, place.link.key, value, place.link.presentValue());
+      listener.linked(keyOf(place.before), place.link.key, keyOf(after), false);
+    }
+    return operation != WHOLE;
+  }
+
+  private Object keyOf(Link<?, ?> link) {
+    return link == ends ? NONE : link.key;
   }
 
   private void putBack(Place<K, V> place) {

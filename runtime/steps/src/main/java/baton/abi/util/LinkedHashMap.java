@@ -86,6 +86,12 @@ public class LinkedHashMap<K, V> extends HashMap<K, V> implements OrderedMap<K, 
   }
 
   @Override
+  public final void batonList(Contents contents) {
+    contents.setting(inAccessOrder);
+    super.batonList(contents);
+  }
+
+  @Override
   public void writeContents(ValueWriter out) {
     out.writeBoolean(inAccessOrder);
     super.writeContents(out);

@@ -4,6 +4,8 @@ import baton.abi.charges.JdkLoops;
 import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
+import baton.abi.digest.Container;
+import baton.abi.digest.ElementWrites;
 import baton.abi.journal.AddedValues;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
@@ -24,7 +26,7 @@ import java.util.Spliterator;
  * <p>Each change records its inverse, along with the count of changes, so that an iterator parked
  * by an earlier transaction survives a rewind.
  */
-public class Sequence<E> extends TrackedList<E> {
+public class Sequence<E> extends TrackedList<E> implements Container, ElementWrites {
   private static final Object[] NO_SLOTS = {};
 
   /** Copying these is quicker than storing each null, which passes a barrier of the collector. */
@@ -37,6 +39,10 @@ public class Sequence<E> extends TrackedList<E> {
   private static final int DELETE = PUT + 2;
   private static final int SPLICE = PUT + 3;
   private static final int WHOLE = PUT + 4;
+
+  // These two move no other element.
+  private static final int APPEND = PUT + 5;
+  private static final int DELETE_LAST = PUT + 6;
 
   private record Splice(Object[] removed, int addedCount) {}
 
@@ -127,7 +133,7 @@ public class Sequence<E> extends TrackedList<E> {
     requireWithin(index, index);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, INSERT, index, null);
+      record(journal, index == count ? APPEND : INSERT, index, null);
     }
     if (movesGap) {
       open(index, 1);
@@ -154,7 +160,7 @@ public class Sequence<E> extends TrackedList<E> {
     requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
-      record(journal, DELETE, index, at(index));
+      record(journal, index == count - 1 ? DELETE_LAST : DELETE, index, at(index));
     }
     removing(journal, index, index + 1);
     if (movesGap) {
@@ -237,12 +243,41 @@ public class Sequence<E> extends TrackedList<E> {
     changes = (int) (number >> Integer.SIZE);
     switch (operation) {
       case PUT -> slots[slotOf(index)] = reference;
-      case INSERT -> close(index, 1);
-      case DELETE -> replace(index, 0, new Object[] {reference});
+      case INSERT, APPEND -> close(index, 1);
+      case DELETE, DELETE_LAST -> replace(index, 0, new Object[] {reference});
       case SPLICE -> replace(index, ((Splice) reference).addedCount, ((Splice) reference).removed);
       case WHOLE -> initialise((Object[]) reference);
       default -> super.batonRestore(operation, number, reference);
     }
+  }
+
+  @Override
+  public final Container batonElements() {
+    Class<?> type = getClass();
+    boolean isOnlyElements =
+        type == ArrayList.class
+            || type == LinkedList.class
+            || type == Vector.class
+            || type == Stack.class;
+    return isOnlyElements ? this : null;
+  }
+
+  @Override
+  public final void batonList(Contents contents) {
+    for (int i = 0; i < count; i++) {
+      contents.element(i, slots[slotOf(i)]);
+    }
+  }
+
+  @Override
+  public final boolean batonDescribe(int operation, long number, Object old, Listener listener) {
+    if (operation != PUT && operation != APPEND && operation != DELETE_LAST) {
+      return false;
+    }
+    int index = (int) number;
+    listener.element(
+        index, operation == APPEND ? NONE : old, index < count ? slots[slotOf(index)] : NONE);
+    return true;
   }
 
   private void replace(int index, int removedCount, Object[] elements) {

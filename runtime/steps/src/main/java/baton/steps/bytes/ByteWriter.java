@@ -13,6 +13,7 @@ public final class ByteWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int USUAL_CAPACITY_BYTES = 256;
+  private static final int MAX_IDLE_BYTES = 1 << 20;
 
   private byte[] bytes;
   private int size;
@@ -41,6 +42,15 @@ public final class ByteWriter {
   public ByteWriter clear() {
     size = 0;
     return this;
+  }
+
+  /** Gives up its array and its contents if they take over a megabyte, and says whether it has. */
+  public boolean releaseIfLarge() {
+    boolean isLarge = bytes.length > MAX_IDLE_BYTES;
+    if (isLarge) {
+      release();
+    }
+    return isLarge;
   }
 
   /** Like {@link #clear}, but it also gives up its array. */

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
-import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
+import baton.engine.batch.WriteDigest;
 import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
@@ -25,14 +25,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A replay's digest must differ if it stores another value, and only then. No workflow here returns
  * anything. A program with another constant stands for a JDK with other rules.
  */
+@ParameterizedClass
+@EnumSource(names = {"OF_FORMS", "OF_TERMS"})
 class WriteDigestTest {
   private static final String SHOP =
       """
@@ -61,6 +66,8 @@ class WriteDigestTest {
           @Workflow public void extra() { if (hour() != 8) hour++; }
           @Workflow public void end() { if (hour() == 8) delete(); }
           @Workflow public void grow() { lines.add("x".repeat(1_100_000) + lines.size()); }
+          @Workflow public void shift() { lines.addFirst("at " + hour()); }
+          @Workflow public void map() { prices.put(new Seat(2), hour()); }
           @Workflow public void toggle() { hour = 1 - hour; }
           @Workflow public void borrow() { shared.add(get(Booking.class, "other").prices()); }
           @Workflow public void lookUp() { hour += shared.getLast().get(new Seat(1)); }
@@ -89,6 +96,8 @@ class WriteDigestTest {
   private static final Program DEVIANT =
       Programs.load(compile(SHOP.replace("return 8", "return 9")));
 
+  @Parameter WriteDigest kind;
+
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final List<Logged> log = new ArrayList<>();
   private Map<StateKey, byte[]> snapshot;
@@ -102,6 +111,8 @@ class WriteDigestTest {
   @CsvSource({
     "Booking, field",
     "Booking, list",
+    "Booking, shift",
+    "Booking, map",
     "Booking, array",
     "Booking, create",
     "Booking, skip",
@@ -113,7 +124,7 @@ class WriteDigestTest {
   void aReplayThatWritesSomethingElseHasAnotherDigest(String type, String method) {
     for (int callCount : List.of(1, 60)) {
       stored.clear();
-      open(true);
+      open(kind);
       run(callCount, type, method);
       assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
       assertThat(replayedDigests(DEVIANT)).doesNotContain(loggedDigest());
@@ -122,16 +133,16 @@ class WriteDigestTest {
 
   @Test
   void aBatchOfAnEarlierClusterVersionDigestsOnlyItsReplies() {
-    open(false);
+    open(WriteDigest.NONE);
     run(60, "Booking", "field");
     assertThat(replayedDigests(DEVIANT)).containsOnly(loggedDigest());
   }
 
   @Test
   void aLargeBusyEntityIsLeftOutOfBothDigests() {
-    open(true);
+    open(kind);
     run(1, "Booking", "grow");
-    for (String method : List.of("field", "extra", "list", "scratch")) {
+    for (String method : List.of("field", "extra", "list", "shift", "field", "scratch")) {
       run(30, "Booking", method);
       run(3, "Booking", "extra");
       cluster.snapshot();
@@ -145,7 +156,7 @@ class WriteDigestTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 40})
   void theDigestDoesNotShowWhenAnEntityWasEncodedAfterADeploy(int callCount) {
-    open(true);
+    open(kind);
     Review review =
         Compatibility.review(
             JAR,
@@ -153,7 +164,7 @@ class WriteDigestTest {
             USUAL.storedKinds(),
             AcceptedLosses.NONE);
     assertThat(review.obstacles()).isEmpty();
-    serve(Programs.load(review.code()), true);
+    serve(Programs.load(review.code()), kind);
     for (String method : "scratch toggle toggle borrow borrow lookUp scratch".split(" ", -1)) {
       run(callCount, "Booking", method);
     }
@@ -164,38 +175,52 @@ class WriteDigestTest {
   @ParameterizedTest
   @ValueSource(strings = {"emptyArray", "exception"})
   void theDigestDoesNotShowWhatTheJdkHappensToShare(String method) {
-    open(true);
+    open(kind);
     for (int callCount : List.of(1, 1, 1, 40, 1)) {
       run(callCount, "Booking", method);
     }
     assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"field", "list", "array", "map"})
+  void plainValuesInALargeBusyEntityAreDigestedByTheirTerms(String method) {
+    open(kind);
+    run(1, "Booking", "grow");
+    run(30, "Booking", method);
+
+    assertThat(replayedDigests(USUAL)).containsOnly(loggedDigest());
+    if (kind == WriteDigest.OF_TERMS) {
+      assertThat(cluster.total("undigested_writes")).isZero();
+      assertThat(replayedDigests(DEVIANT)).doesNotContain(loggedDigest());
+    }
+  }
+
   /** A stated limit. Only another JDK is known to cause a difference, and that does not replay. */
   @Test
-  void theWritesOfALargeBusyEntityAreCountedAsUndigested() {
-    open(true);
+  void otherWritesToALargeBusyEntityAreCountedAsUndigested() {
+    open(kind);
     run(1, "Booking", "grow");
-    run(30, "Booking", "field");
+    run(30, "Booking", "shift");
     List<Long> digests = replayedDigests(DEVIANT);
     assertThat(cluster.total("undigested_writes")).isPositive();
     assertThat(digests).contains(loggedDigest());
   }
 
-  private void open(boolean digestsWrites) {
+  private void open(WriteDigest digest) {
     cluster = null;
-    serve(USUAL, digestsWrites);
+    serve(USUAL, digest);
     run(1, "Shop", "open");
-    serve(USUAL, digestsWrites);
+    serve(USUAL, digest);
   }
 
   /** Begins a generation, and a log, at a snapshot. */
-  private void serve(Program next, boolean digestsWrites) {
+  private void serve(Program next, WriteDigest digest) {
     snapshot = new HashMap<>(cluster == null ? stored : cluster.snapshot());
     log.clear();
     program = next;
     cluster = simulator(next, stored, Tuning.DEFAULT, new SchedulerSimulator.Options());
-    cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT, IdRules.NONE, "", digestsWrites));
+    cluster.serve(new Batch(position, 0, 11, 13, Limits.DEFAULT).in("", digest));
   }
 
   private void run(int callCount, String type, String method) {

@@ -7,6 +7,7 @@ import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.pending.PendingIndex;
+import baton.engine.run.EntityChange;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
@@ -149,7 +150,7 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
       lastWrites.put(slot.name(), position);
       var name = new BatchPart.UndigestedKey(batch.firstPosition(), slot.type.number(), slot.key);
       if (batch.digestsWrites() && !undigested.contains(name)) {
-        digest += hashOf(slot, after) - hashOf(slot, before);
+        digest += hashOf(batch, slot, after) - hashOf(batch, slot, before);
       }
     }
     if (after == ValueSlot.ABSENT) {
@@ -162,11 +163,8 @@ final class InOrderReplay implements StepExecutor.Scope<ValueSlot> {
     }
   }
 
-  private long hashOf(ValueSlot name, byte[] stored) {
-    return stored == null || stored == ValueSlot.ABSENT
-        ? 0
-        : OutcomeDigest.ofEntity(
-            name.type, name.key, hasher.canonicalForm(name.type, name.key, stored));
+  private long hashOf(Batch batch, ValueSlot name, byte[] stored) {
+    return EntityChange.hashOf(hasher, batch.writeDigest(), name.type, name.key, stored);
   }
 
   private void record(Submission.Call call, SubmissionReply reply) {

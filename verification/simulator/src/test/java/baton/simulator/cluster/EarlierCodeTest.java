@@ -48,9 +48,11 @@ class EarlierCodeTest extends ClusterFixture {
         new InterceptedProgram(
             programs.getFirst(),
             (runner, method, arguments) ->
-                method.getName().equals("canonicalForm")
-                    ? ByteSlice.of(new ByteWriter().writeLong(formCount++))
-                    : method.invoke(runner, arguments));
+                switch (method.getName()) {
+                  case "canonicalForm" -> ByteSlice.of(new ByteWriter().writeLong(formCount++));
+                  case "contentHash" -> formCount++;
+                  default -> method.invoke(runner, arguments);
+                });
     programs.set(0, new EarlierProgram(unsteady));
     form(3);
     serveFor(5 * SECOND);

@@ -23,8 +23,8 @@ class UnstorableEntityTest {
       new InterceptedProgram(
           new RelayProgram(0, 0),
           (runner, method, arguments) -> {
-            if (method.getName().matches("encode|canonicalForm")
-                && arguments[0] instanceof Entity entity
+            if (method.getName().matches("encode|canonicalForm|contentHash")
+                && arguments[arguments.length - 1] instanceof Entity entity
                 && entity.key().startsWith("bad")) {
               throw new IllegalStateException(PoisonRequests.PLANTED);
             }

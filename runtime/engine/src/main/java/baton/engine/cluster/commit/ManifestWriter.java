@@ -2,6 +2,7 @@ package baton.engine.cluster.commit;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.IdRules;
+import baton.engine.batch.WriteDigest;
 import baton.engine.cluster.control.ControlEntry;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -122,10 +123,12 @@ public final class ManifestWriter {
     if (queue != null) {
       throw new IllegalStateException("the replay has ended twice");
     }
+    int version = context.channel().roster().version();
+    WriteDigest kind =
+        version >= ClusterVersion.V0_4_0 ? WriteDigest.OF_TERMS : WriteDigest.OF_FORMS;
     boolean digestsWrites =
-        context.channel().roster().version() >= ClusterVersion.V0_3_1
-            && compiler.isAtLeast(CompilerRelease.V0_3_1);
-    first = first.in(environment, digestsWrites);
+        version >= ClusterVersion.V0_3_1 && compiler.isAtLeast(CompilerRelease.V0_3_1);
+    first = first.in(environment, digestsWrites ? kind : WriteDigest.NONE);
     queue = new CommitQueue(first, digest);
   }
 

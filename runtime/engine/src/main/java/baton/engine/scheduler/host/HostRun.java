@@ -5,10 +5,12 @@ import static baton.engine.scheduler.common.Invariants.require;
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.batch.WriteDigest;
 import baton.engine.run.Growth;
 import baton.engine.run.ImposedAborts;
 import baton.engine.run.RunAhead;
 import baton.engine.run.StepExecutor;
+import baton.engine.run.WriteRanges;
 import baton.engine.scheduler.common.ActorContext;
 import baton.engine.scheduler.common.RequestRules;
 import baton.engine.scheduler.common.SchedulerCounter;
@@ -20,6 +22,7 @@ import baton.engine.scheduler.wire.Need;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
+import baton.steps.Runner;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +64,7 @@ final class HostRun {
   private final RunAhead<HostedSlot> placeholders;
   private final Contention contention;
   private final DigestBudget digestBudget;
+  private final WriteRanges ranges;
   private final Scope scope = new Scope();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -116,6 +120,7 @@ final class HostRun {
     limits = isSlow ? context.first().limits() : context.budget();
     isUnderBudget = !limits.equals(context.first().limits());
     contention = new Contention(context.program());
+    ranges = new WriteRanges(executor);
     digestBudget = new DigestBudget(context.tuning());
     roomBytes = context.budgets().budgetBytes();
     writeScores = new int[context.types().count()];
@@ -170,7 +175,8 @@ final class HostRun {
       rehearsed = outcome;
     } else {
       undo();
-      endRun(false);
+      countMemory(false);
+      forgetUndo();
     }
     return verdict;
   }
@@ -212,7 +218,7 @@ final class HostRun {
     if (verdict != Verdict.FINISHED || !keepsWrites) {
       undo();
     }
-    endRun(verdict == Verdict.FINISHED);
+    countMemory(verdict == Verdict.FINISHED);
     if (verdict == Verdict.FINISHED && outcome == null) {
       counters.incrementIf(reply.position() != position, SchedulerCounter.DUPLICATE_REQUESTS);
       parcel.reply = reply;
@@ -220,6 +226,7 @@ final class HostRun {
     } else if (verdict == Verdict.FINISHED) {
       finish((Submission.Call) submission, outcome, batch, first);
     }
+    forgetUndo();
     return verdict;
   }
 
@@ -379,8 +386,7 @@ final class HostRun {
   }
 
   /** Counts the memory that the run has added. A request that will wait keeps little of that. */
-  private void endRun(boolean hasFinished) {
-    executor.undo().clear();
+  private void countMemory(boolean hasFinished) {
     long decodedBytes = executor.takeDecodedBytes();
     addedBytes += decodedBytes + executor.usage().allocatedBytes();
     for (int i = 0; i < touched.size(); i++) {
@@ -396,13 +402,18 @@ final class HostRun {
     }
   }
 
+  private void forgetUndo() {
+    executor.undo().clear();
+    ranges.clear();
+  }
+
   private Outcome imposedAbort() {
     long maxWalkedBytes = scope.maxWalkedBytes(facts);
     if (isOversized) {
       return ImposedAborts.oversized(roomBytes);
     } else if (executor.foundHeapFull()) {
       undo();
-      executor.undo().clear();
+      forgetUndo();
       return executor.hadFilledHeap() ? ImposedAborts.filledHeap() : null;
     }
     return executor.usage().walkedBytes() > maxWalkedBytes
@@ -500,11 +511,14 @@ final class HostRun {
       } else if (isCopy(slot) && parcel.isLogged) {
         batch.keys.add(slot); // It is a remote read.
       }
-      if (parcel.isLogged && batch.batch.digestsWrites() && !context.types().isRecord(slot.type)) {
-        addToDigest(slot, batch);
-      }
+      boolean isDigested =
+          parcel.isLogged && batch.batch.digestsWrites() && !context.types().isRecord(slot.type);
+      boolean isKept = isDigested && addToDigest(slot, batch);
       if (isWritten(slot)) {
         require(parcel.isLogged, "only a logged call writes", slot);
+        if (!isKept) {
+          slot.keepWrites();
+        }
         slot.noteWrite(facts.position(), batch.epoch);
       }
     }
@@ -516,19 +530,29 @@ final class HostRun {
 
   /**
    * Once a write has been left out, so is each batch that uses the entity before its next encoding.
-   * Otherwise a replay would have to hash it for each batch that only reads it.
+   * Otherwise a replay would have to hash it for each batch that only reads it. Returns whether
+   * this has kept the run's writes.
    */
-  private void addToDigest(HostedSlot slot, HostBatch batch) {
-    if (slot.hasOpenChange() || (slot.canBeginChange() && !isWritten(slot))) {
-      return;
+  private boolean addToDigest(HostedSlot slot, HostBatch batch) {
+    WriteDigest kind = batch.batch.writeDigest();
+    boolean isKnown = slot.canBeginChange(kind);
+    if (slot.hasOpenChange() || (isKnown && !isWritten(slot))) {
+      return false;
+    }
+    long change = isKnown ? ranges.changeOf(slot, kind) : Runner.UNKNOWN_CHANGE;
+    if (change != Runner.UNKNOWN_CHANGE) {
+      batch.writes.addFollowed(slot, change);
+      slot.keepFollowedWrites(change);
+      return true;
     }
     boolean isLuggage = slot.access == HostedSlot.Access.LUGGAGE;
-    if (slot.canBeginChange() && (isLuggage || digestBudget.admits(slot, batch.placedNanos))) {
-      batch.writes.beginChange(slot);
+    if (isKnown && (isLuggage || digestBudget.admits(slot, batch.placedNanos))) {
+      batch.writes.beginChange(slot, kind);
     } else {
       counters.incrementIf(isWritten(slot), SchedulerCounter.UNDIGESTED_WRITES);
       batch.writes.leaveOut(slot);
     }
+    return false;
   }
 
   private void noteSource(HostBatch batch, HostedSlot slot) {
@@ -647,6 +671,7 @@ final class HostRun {
     @Override
     public void wrote(HostedSlot slot, int fromSavepoint, int toSavepoint) {
       slot.setChanged(true);
+      var _ = ranges.add(slot, fromSavepoint, toSavepoint);
     }
 
     @Override

@@ -72,9 +72,8 @@ final class HostedSlot extends ValueSlot {
     used = Math.max(used, position);
   }
 
-  /** The request at that position has changed it, and has committed. */
+  /** The request at that position has changed it, and those writes have been kept. */
   void noteWrite(long position, int epoch) {
-    keepWrites();
     forgetDeletion();
     written = position;
     unsavedEpoch = epoch;

@@ -1,15 +1,21 @@
 package baton.engine.scheduler.host;
 
+import baton.engine.batch.WriteDigest;
 import baton.engine.run.EntityChange;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.scheduler.common.BatchInput;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What the calls of one {@link HostBatch} wrote, for its digest. */
 final class HostedWrites {
+  // The writes that the undo log told of, and what each added. Only the slots' names are read.
+  private final List<HostedSlot> followed = new ArrayList<>();
+  private final LongArrayList followedDigests = new LongArrayList();
+
   private final List<EntityChange> changes = new ArrayList<>();
 
   /** The residents whose changes may not have ended. The encoder ends those of luggage. */
@@ -18,9 +24,14 @@ final class HostedWrites {
   /** The names of the entities that the digest leaves out, or null if there are none. */
   private SlotTable<ValueSlot> undigested;
 
-  /** Call it before the write is noted in the slot. */
-  void beginChange(HostedSlot slot) {
-    changes.add(new EntityChange(slot));
+  void addFollowed(HostedSlot slot, long digest) {
+    followed.add(slot);
+    followedDigests.add(digest);
+  }
+
+  /** Call it before the write is kept. */
+  void beginChange(HostedSlot slot, WriteDigest kind) {
+    changes.add(new EntityChange(slot, kind));
     if (slot.access != HostedSlot.Access.LUGGAGE) {
       residents.add(slot);
     }
@@ -40,6 +51,12 @@ final class HostedWrites {
 
   /** Call it once the luggage has gone home. */
   void addTo(BatchInput input) {
+    for (int i = 0; i < followed.size(); i++) {
+      if (undigested == null
+          || undigested.find(followed.get(i).type, followed.get(i).key) == null) {
+        input.addWrites(followedDigests.getLong(i));
+      }
+    }
     for (EntityChange change : changes) {
       if (undigested == null || undigested.find(change.type(), change.key()) == null) {
         input.addWrites(change.digest());

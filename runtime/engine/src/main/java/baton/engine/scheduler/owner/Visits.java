@@ -312,7 +312,10 @@ public final class Visits {
 
   /** Returns what the writes add to their batch's digest. */
   private long keepWrites(Stay.Copy copy, StepExecutor executor) {
-    EntityChange change = context.first().digestsWrites() ? new EntityChange(copy) : null;
+    EntityChange change =
+        context.first().digestsWrites()
+            ? new EntityChange(copy, context.first().writeDigest())
+            : null;
     copy.keepWrites();
     executor.endChange(copy);
     return change == null ? 0 : change.digest();

@@ -124,7 +124,7 @@ class HostDriverTest implements HostDriver.Results {
         new InterceptedProgram(
             SUMS.program(),
             (runner, method, arguments) -> {
-              if (method.getName().equals("canonicalForm")) {
+              if (method.getName().equals("contentHash")) {
                 throw new IllegalStateException("planted");
               }
               return method.invoke(runner, arguments);
