@@ -1,6 +1,8 @@
 package baton.benchmarks.actors;
 
 import baton.benchmarks.cluster.BatonCommand;
+import baton.benchmarks.drive.RequestLine;
+import baton.benchmarks.mix.Mix;
 import baton.command.UsageException;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.cluster.settings.Settings;
@@ -10,13 +12,13 @@ import baton.engine.waits.WaitStage;
 import baton.simulator.cluster.FleetSimulation;
 import baton.steps.program.Program;
 import baton.testkit.Testkit;
-import baton.workloads.SetupPhase;
 import baton.workloads.Workload;
 import baton.workloads.WorkloadCall;
 import baton.workloads.WorkloadSize;
 import baton.workloads.profiles.Profile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,7 +27,9 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
@@ -39,12 +43,21 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = "Counts the frames and times the legs of a large cluster, in simulated time.")
 public final class FleetCommand implements Callable<Integer> {
+  private record Traffic(
+      Path app, List<List<WorkloadCall>> setup, LongFunction<WorkloadCall> load) {}
+
   private static final int SETUP_CALLS_PER_SECOND = 20_000;
   private static final long FAULT_AT_MICROS = 300_000;
   private static final long STEP_MICROS = 50_000;
 
   @Option(names = "--profile", paramLabel = "NAME", description = "As for `baton bench`.")
   Profile profile = Profile.named("checkout");
+
+  @Option(names = "--mix", paramLabel = "NAME", description = "In place of a profile.")
+  String mixName;
+
+  @Option(names = "--cache", paramLabel = "PATH", description = "Keeps a mix's requests.")
+  Path cache;
 
   @Option(names = "--scale", paramLabel = "X", description = "1 is the full population.")
   double scale = 0.005;
@@ -94,7 +107,7 @@ public final class FleetCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (IntStream.of(workerCount, rate, postSize, runCount).anyMatch(count -> count < 1)
         || Math.min(roundTripMillis, freezeMillis) < 0) {
       throw new UsageException("Each count must be at least 1, and no time may be negative.");
@@ -106,19 +119,16 @@ public final class FleetCommand implements Callable<Integer> {
     for (Map.Entry<String, String> each : overrides.entrySet()) {
       settings = settings.with(each.getKey(), each.getValue());
     }
-    Workload workload =
-        profile.workload(
-            WorkloadSize.of(seed, scale, Math.max(plannedCount, (long) runCount * rate)));
-    Program program =
-        Testkit.compile(ApplicationReader.read(BatonCommand.example(workload.application())));
+    Traffic traffic = mixName == null ? ofProfile() : ofMix();
+    Program program = Testkit.compile(ApplicationReader.read(traffic.app()));
     FleetSimulation fleet =
         new FleetSimulation(seed, program, settings, workerCount, 1_000L * roundTripMillis);
-    for (SetupPhase phase : workload.setup()) {
-      fleet.run(Burst.encode(program, phase.calls().toList()), SETUP_CALLS_PER_SECOND, 1);
+    for (List<WorkloadCall> phase : traffic.setup()) {
+      fleet.run(Burst.encode(program, phase), SETUP_CALLS_PER_SECOND, 1);
     }
     for (long run = 0; run < runCount; run++) {
       List<WorkloadCall> calls =
-          LongStream.range(run * rate, (run + 1) * rate).mapToObj(workload::request).toList();
+          LongStream.range(run * rate, (run + 1) * rate).mapToObj(traffic.load()).toList();
       long frozenMicros = run == runCount - 1 ? 1_000L * freezeMillis : 0;
       fleet.freeze(Math.min(1, workerCount - 1), FAULT_AT_MICROS, frozenMicros);
       if (leaves && run == runCount - 1) {
@@ -130,6 +140,35 @@ public final class FleetCommand implements Callable<Integer> {
       print(fleet.run(Burst.encode(program, calls), rate, postSize), frozenMicros);
     }
     return 0;
+  }
+
+  private Traffic ofProfile() {
+    Workload workload =
+        profile.workload(
+            WorkloadSize.of(seed, scale, Math.max(plannedCount, (long) runCount * rate)));
+    return new Traffic(
+        BatonCommand.example(workload.application()),
+        workload.setup().stream().map(phase -> phase.calls().toList()).toList(),
+        workload::request);
+  }
+
+  private Traffic ofMix() throws IOException, InterruptedException {
+    Mix mix = Mix.named(mixName, Math.multiplyExact(runCount, rate));
+    Map<Integer, List<WorkloadCall>> setup = new TreeMap<>();
+    List<WorkloadCall> load = new ArrayList<>();
+    List<RequestLine> lines = mix.requests(seed, cache);
+    int loadPhase = lines.stream().filter(RequestLine::isLoad).findFirst().orElseThrow().phase();
+    for (RequestLine line : lines) {
+      if (line.phase() < loadPhase) {
+        setup.computeIfAbsent(line.phase(), _ -> new ArrayList<>()).add(line.call());
+      } else if (line.phase() == loadPhase) {
+        load.add(line.call());
+      }
+    }
+    if (load.size() < runCount * rate) {
+      throw new UsageException("The mix has only " + load.size() + " requests.");
+    }
+    return new Traffic(mix.app(), List.copyOf(setup.values()), index -> load.get((int) index));
   }
 
   private void print(FleetSimulation.Measured run, long frozenMicros) {
