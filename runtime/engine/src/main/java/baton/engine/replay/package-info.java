@@ -17,9 +17,9 @@
  * applies, and tries again.
  *
  * <p>A batch's <em>digest</em> covers its replies, and each entity that it changed, with its timers
- * and effects ({@code EntityChange}). A replay stops if its digest differs from the first run's.
- * The owners hash the writes of a request that stands, and tell its origin. A host hashes its own,
- * but leaves out large, busy entities that it has no time for ({@code DigestBudget}), and names
- * those in the log.
+ * and effects ({@code WriteRanges} and {@code EntityChange}). A replay stops if its digest differs
+ * from the first run's. The owners hash the writes of a request that stands, and tell its origin. A
+ * host hashes its own, but leaves out large, busy entities that it has no time for ({@code
+ * DigestBudget}), and names those in the log.
  */
 package baton.engine.replay;
