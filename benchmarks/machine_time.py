@@ -8,6 +8,7 @@ import argparse
 import collections
 import contextlib
 import json
+import os
 import re
 import time
 import urllib.request
@@ -17,7 +18,7 @@ Sample = dict[str, float]
 
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 METRICS = re.compile(r"baton_(stage_(micros|waits)_total|calls_total|hosted_requests|manifests_committed|generation|ready)|jvm_gc_pause_seconds_sum")
-STAGES = ["queue", "travel", "host", "positions", "run", "commit"]
+STAGES = ["queue", "result", "host", "positions", "run", "commit"]
 
 
 def machine() -> Sample:
@@ -53,8 +54,10 @@ def java_threads(last: dict[Path, tuple[int, int]], totals: Sample) -> None:
 
 
 def metrics(url: str) -> Sample:
+    token = os.environ.get("BATON_MONITOR_TOKEN") or os.environ.get("BATON_ADMIN_TOKEN")
+    request = urllib.request.Request(url, headers={"Authorization": "Bearer " + token} if token else {})
     try:
-        with urllib.request.urlopen(url, timeout=0.8) as response:
+        with urllib.request.urlopen(request, timeout=0.8) as response:
             lines = response.read().decode().splitlines()
     except OSError:
         return {}

@@ -8,3 +8,51 @@ One host has no round trips, no dear packets and no machine that is slower than 
 2. Which machines are the last, and why?
 3. How does the opening go where each worker has cores to spare for its compiler? It has never been measured there.
 4. What bounds the peak there?
+
+## The method
+
+All runs are of 6fff2279, which is 0.3.1 on this path: sixteen workers and three log nodes of four cores each, and a driver of eight. The round trip was 2 ms, through tunnels.
+`benchmarks/machine_time.py` read each machine's counters once a second. [Its tables](results/speed/machine-time-6fff2279.md) have every machine. Both audits passed.
+
+```sh
+bin/baton bench --urls ... --bulk 100 --in-flight 200000 --opening --scale 1 --rate 213000,213000,700000 --seconds 50,60,15     # seed 58854061080117
+bin/baton bench --urls ... --bulk 100 --in-flight 200000 --warmup 45 --scale 0.2 --rate 213000,600000,100 --seconds 40,15,5     # seed 106927499852553
+```
+
+**These machines were far noisier than those of journal 144.** Workers lost 0 to 50% of their time to other tenants, and in the first command one log node lost 48 to 60%. It was replaced for the second. Each figure is one run, and the opening had 50 s, not 60.
+
+## The table
+
+| phase, at scale 1 | took | the limit | half, 90% and all of the workers were done after | up to then, a usual worker's time | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| start | 9.5 s | 1 s, a JVM's start | 9.3, 9.5, 9.5 s | not recorded; they wait for the log and for `init` | no tail |
+| loading 140 million objects | 86 s | 10 s | 86, 87, 87 s | 35% computing, 18% kernel, 12% stolen, 35% idle; the disk 2% busy | no tail, since one window feeds all. Two workers were dismissed as slow |
+| the opening, until the JIT takes under 0.3 cores | 24 s | 0 s, if it is done before | 16, 19, 24 s | 50% computing, of which the JIT is over half; 18% kernel, 9% stolen, 20% idle | the hot host has the most code to compile, and the least room for it |
+| a minute at 213,000 | 187,514 sold a second, and a growing backlog | 740,000 | all end together | 24% computing, 20% kernel, 17% stolen, 39% idle; the disk 2% busy; 35 MB/s sent | all wait for the slowest log node and the hot host |
+
+| one request | typical | the slowest 1% | the limit | its mean waits, in ms |
+| --- | --- | --- | --- | --- |
+| in the opening | 8.9 s | unanswered | 7 ms | admission 700, commit 104; the rest is in the driver's queue |
+| at 213,000, scale 1 | 1.8 s | unanswered | 7 ms | admission 160, result 140, commit 196 |
+| at 213,000, scale 0.2, with a better log node | 1.8 s | 3.9 s | 7 ms | admission 140, result 157, commit 38 |
+| alone | 31 ms hot, 41 cold | 104 and 285 ms | 7 ms | not recorded |
+
+The limits are estimates. A sale needs 9 µs of processor (the benchmarks' page), and the hot event's thread allows 740,000 a second.
+A request needs three round trips and one sync: the client's, the way from its origin through the owners to the host, and the way through two log nodes back to the origin. Loading needs about 4.5 µs an object, on 64 cores.
+
+## What it says
+
+**The machines mostly wait.** Even overloaded, a usual worker is idle for 40% of its time, and Java uses 1.2 of its four cores. So the cure is in how they coordinate, and less in what each computes.
+
+1. **The slowest log node sets every commit.** With 59% of one's time stolen, a commit took 196 ms, and with 16% it took 38. That node led no stream, but an append waits for all three. This is the case for committing at a majority.
+2. **The hot host's machine bounds the peak,** at 223,000 to 280,000 a second. Its engine, host and encoder threads take half a core each, and the tunnel another, so they wait for a processor 27 to 39% of the time.
+   It sends 84 to 92 MB/s, which is 1.1 kB for each hot sale. In the second command it lay for half of the time on a machine that lost 28%, and moved only after 20 s.
+3. **Cold requests queue behind hot ones.** A cold host answers in 25 ms, and a hot one in 200 to 400, yet both kinds have the same latency. Every origin holds calls for 100 to 200 ms before it admits them.
+4. **Bytes are dear.** The workers send 2.9 kB for each sale, and what is not Java, mostly the tunnel, takes 0.7 to 0.9 cores on each.
+5. **Dismissing a slow worker costs more than it saves.** The first command had four dismissals in five minutes, all for `slow_network`. Sales stopped for 0.7 to 3.7 s at each, for the replay, and the worker came back 30 to 75 s later.
+6. **A collector's pause counts as a death.** In the opening's 33rd second the hot host's collector paused it for about a second, on a machine that then lost 43% of its time. It was replaced, and sales stopped for 4 s.
+7. **Spare cores do not cure the opening.** Each worker's compiler had a core to itself, and still took 16 s.
+
+We had guessed that the opening would be much better here than on one host, and that workers would be busy at the peak. Both were wrong.
+
+The driver's own summary of these runs was all zeros, since it did not send the admin token to `/metrics`.
