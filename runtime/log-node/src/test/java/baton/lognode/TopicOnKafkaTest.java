@@ -209,7 +209,7 @@ class TopicOnKafkaTest {
         Writers.patiently(() -> log.append(Streams.CONTROL, List.of(new byte[1])));
         long written = topic.equals("new") ? 0 : 1;
         assertThat(log.expirableEnds()).startsWith(written, written, 0);
-        log.finishUpgrade();
+        finishUpgrade(log);
         assertThat(log.expirableEnds()).startsWith(written, written, 0);
         Writers.patiently(() -> log.append(Streams.CODE, List.of(new byte[1])));
       }
@@ -247,7 +247,7 @@ class TopicOnKafkaTest {
     List<Integer> recordCounts = new ArrayList<>();
     for (int leader = 0; leader < 2; leader++) {
       try (KafkaLog log = new KafkaLog(settings("closed"))) {
-        log.finishUpgrade();
+        finishUpgrade(log);
         recordCounts.add(Writers.patiently(() -> log.readFrom(Streams.CODE, 0)).size());
       }
     }
@@ -267,6 +267,15 @@ class TopicOnKafkaTest {
       assertThat(Writers.patiently(() -> log.read(Streams.CODE, new long[] {0, 1, 2})))
           .containsExactly(code);
     }
+  }
+
+  /** As a leader does, this tries again if an election among the log nodes cuts it short. */
+  private static void finishUpgrade(KafkaLog log) throws InterruptedException {
+    Writers.patiently(
+        () -> {
+          log.finishUpgrade();
+          return null;
+        });
   }
 
   private void aPurgeStillBeginsNewFiles() throws Exception {
