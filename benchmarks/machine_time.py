@@ -17,7 +17,7 @@ from pathlib import Path
 Sample = dict[str, float]
 
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-METRICS = re.compile(r"baton_(stage_(micros|waits)_total|calls_total|hosted_requests|manifests_committed|generation|ready)|jvm_gc_pause_seconds_sum")
+METRICS = re.compile(r"baton_(stage_(micros|waits)_total|calls_total|hosted_requests|generation)|jvm_gc_pause_seconds_sum")
 STAGES = ["queue", "result", "host", "positions", "run", "commit"]
 
 
