@@ -78,7 +78,7 @@ def record(url: str | None) -> None:
 
 
 def rise(path: Path, start: float, end: float) -> Sample:
-    samples = [json.loads(line) for line in path.read_text().splitlines()]
+    samples: list[Sample] = [json.loads(line) for line in path.read_text().splitlines()]
     first, last = (min(samples, key=lambda sample: abs(sample["time"] - moment)) for moment in (start, end))
     return collections.defaultdict(float, {name: value - first.get(name, 0) for name, value in last.items()})
 

@@ -10,6 +10,7 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -47,6 +48,36 @@ class Result:
     unmet_needs: set[str]
 
 
+class Lanes:
+    """Half of the lanes are always open to real processes, and the others only while the cores keep up.
+
+    A core may be shared with other machines, so their number does not say how many processes can meet their deadlines.
+    """
+
+    def __init__(self, cores: int) -> None:
+        self.cores = cores
+        self.count = max(1, min(MAX_LANES, cores // CORES_PER_LANE))
+        self.turn = threading.Lock()
+        self.free: queue.Queue[int] = queue.Queue()
+        for lane in range(self.count):
+            self.free.put(lane)
+
+    def take(self, job: Job) -> int:
+        with self.turn:
+            while job.starts_processes and self.free.qsize() <= self.count // 2 and runnable_threads() > self.cores:
+                pass
+            return self.free.get()
+
+
+def runnable_threads() -> float:
+    """Their mean number over the next two seconds, since the load average lags by a minute. Zero where Linux does not tell."""
+    source, counts = Path("/proc/loadavg"), []
+    for _ in range(20 if source.exists() else 0):
+        time.sleep(0.1)
+        counts.append(int(source.read_text().split()[3].split("/")[0]))
+    return sum(counts) / max(1, len(counts))
+
+
 def all_modules() -> list[Path]:
     return [HOME / str(module.text) for module in ElementTree.parse(HOME / "pom.xml").findall("{*}modules/{*}module")]
 
@@ -80,10 +111,10 @@ def command_of(job: Job, properties: list[str]) -> list[str]:
             f"--reports-dir={REPORTS / job.name}", *(f"--select-class={name}" for name in job.classes)]
 
 
-def run(job: Job, lanes: queue.Queue[int], properties: list[str]) -> Result:
+def run(job: Job, lanes: Lanes, properties: list[str]) -> Result:
     folder = REPORTS / job.name
     folder.mkdir(parents=True)
-    lane, start = lanes.get(), time.monotonic()
+    lane, start = lanes.take(job), time.monotonic()
     ports = port_options(lane)
     environment = {**os.environ, "BATON_JAVA_OPTS": " ".join(ports)}
     try:
@@ -93,7 +124,7 @@ def run(job: Job, lanes: queue.Queue[int], properties: list[str]) -> Result:
     except subprocess.TimeoutExpired:
         status = -1
     finally:
-        lanes.put(lane)
+        lanes.free.put(lane)
     suites = [ElementTree.parse(report).getroot().attrib for report in folder.glob("TEST-*.xml")]
     tests, failures, errors, skipped = (sum(int(suite[count]) for suite in suites) for count in ("tests", "failures", "errors", "skipped"))
     # A JVM that dies or hangs writes no report, and counts as one failure.
@@ -127,13 +158,11 @@ def main() -> int:
     jobs.sort(key=lambda job: not job.starts_processes)
 
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    lanes: queue.Queue[int] = queue.Queue()
-    for lane in range(max(1, min(MAX_LANES, cores // CORES_PER_LANE))):
-        lanes.put(lane)
+    lanes = Lanes(cores)
     shutil.rmtree(REPORTS, ignore_errors=True)
     properties = ["-D" + text for text in flags.properties]
     results = []
-    with ThreadPoolExecutor(lanes.qsize()) as pool:
+    with ThreadPoolExecutor(lanes.count) as pool:
         for future in as_completed([pool.submit(run, job, lanes, properties) for job in jobs]):
             results.append(future.result())
             show(results[-1])
