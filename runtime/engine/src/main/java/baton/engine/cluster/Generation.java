@@ -306,6 +306,7 @@ final class Generation implements MemberChannel {
     links.answered(pong);
     services.crashes().heard(pong.incarnation(), pong.stuck());
     monitor.answered(pong);
+    memberRole.noteRoundTrip(pong.roundTripMicros());
     failover.claimIfSupported();
   }
 

@@ -207,6 +207,10 @@ final class MemberRole {
     quarantine.close();
   }
 
+  void noteRoundTrip(long micros) {
+    scheduler.noteRoundTrip(micros);
+  }
+
   void flush() {
     dispatcher.ifPresent(PendingDispatcher::flush);
     services.askedWaits().tell(channel);

@@ -29,6 +29,10 @@ public final class ThreadTimeMeter {
     idleNanos += Math.min(askedNanos, tookNanos);
   }
 
+  public long idleNanos() {
+    return idleNanos;
+  }
+
   /** Where a thread's processor time cannot be read, it never seems held up. */
   public ThreadTimes threadTimes() {
     long busyNanos = System.nanoTime() - idleNanos;

@@ -97,6 +97,11 @@ final class EngineThread {
   }
 
   /** Only on the engine thread. */
+  long idleNanos() {
+    return timeMeter.idleNanos();
+  }
+
+  /** Only on the engine thread. */
   ThreadTimes threadTimes() {
     return timeMeter.threadTimes();
   }

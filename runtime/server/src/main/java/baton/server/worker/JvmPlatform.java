@@ -170,6 +170,11 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
+  public long idleNanos() {
+    return engine.idleNanos();
+  }
+
+  @Override
   public ThreadTimes threadTimes() {
     return engine.threadTimes();
   }

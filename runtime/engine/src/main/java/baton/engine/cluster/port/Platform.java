@@ -62,6 +62,11 @@ public interface Platform {
   /** For timeouts and metrics. */
   long monotonicNanos();
 
+  /** For how long the worker's thread has rested, or waited for events, in all. */
+  default long idleNanos() {
+    return monotonicNanos();
+  }
+
   /** Asked a few times a second. */
   ThreadTimes threadTimes();
 

@@ -64,6 +64,7 @@ public final class Scheduler {
   private final ActorPackets packets;
   private final Relayed relayed = new Relayed();
   private final TurnPacer pacer;
+  private final PacketPrice price;
   private final WakeTimer timer;
   private final Overlay overlay;
   private final PendingIndex pending;
@@ -100,9 +101,13 @@ public final class Scheduler {
     maxUncutBytes = context.settings().snapshots().maxUncutBytes();
     packets =
         new ActorPackets(context.channel(), context.settings().tuning().maxWorkersWithoutHubs());
-    pacer =
-        new TurnPacer(
-            1_000L * context.settings().process().frameMicros(), context.clock().monotonicNanos());
+    pacer = new TurnPacer(context.clock().monotonicNanos());
+    price =
+        new PacketPrice(
+            1_000L * context.settings().process().frameMicros(),
+            context.channel().roster().size() > 1,
+            context.clock().monotonicNanos(),
+            context.ports().platform().idleNanos());
     timer = new WakeTimer(context.jobs());
     overlay = new Overlay(context.ports().disk());
     pending = new PendingIndex(overlay);
@@ -135,7 +140,8 @@ public final class Scheduler {
     packets.relay().flushUrgent(beganNanos, pacer.urgentGapNanos());
     if (isTurn) {
       runUnlessEnded(this::takeTurn);
-      pacer.took(beganNanos, packets.relay().flush());
+      long priceNanos = price.nanosAt(beganNanos, context.ports().platform().idleNanos());
+      pacer.took(beganNanos, packets.relay().flush(), priceNanos);
     }
     long nowNanos = context.clock().monotonicNanos();
     long dueNanos = actors == null || hasEnded ? ActorContext.NEVER : actors.wakeAtNanos(nowNanos);
@@ -174,6 +180,11 @@ public final class Scheduler {
         }
       }
     }
+  }
+
+  /** Says that a ping to another member took that long. */
+  public void noteRoundTrip(long micros) {
+    price.noteRoundTrip(1_000 * micros);
   }
 
   public void tick() {

@@ -12,13 +12,11 @@ final class TurnPacer {
   /** Between two turns, the thread looks for urgent work about this often. */
   private static final int LOOKS_IN_A_TURN = 4;
 
-  private final long frameNanos;
+  private long frameNanos;
   private long nextTurnNanos;
   private long turnNanos;
 
-  /** A turn itself counts as one more peer message. */
-  TurnPacer(long frameNanos, long nowNanos) {
-    this.frameNanos = frameNanos;
+  TurnPacer(long nowNanos) {
     nextTurnNanos = nowNanos - MAX_SAVED_NANOS;
   }
 
@@ -39,8 +37,12 @@ final class TurnPacer {
         Math.max(turnNanos / LOOKS_IN_A_TURN, LOOKS_IN_A_TURN * frameNanos));
   }
 
-  /** Ends the turn that began at that time. */
-  void took(long beganNanos, int frameCount) {
+  /**
+   * Ends the turn that began at that time, whose peer messages each had that {@link PacketPrice}. A
+   * turn itself counts as one more.
+   */
+  void took(long beganNanos, int frameCount, long priceNanos) {
+    frameNanos = priceNanos;
     turnNanos = frameNanos * (1 + frameCount);
     nextTurnNanos = Math.max(nextTurnNanos, beganNanos - MAX_SAVED_NANOS) + turnNanos;
   }

@@ -17,7 +17,7 @@ public record ProcessSettings(
         @Range(min = 1, max = 1 << 14)
         int maxEffectsInFlight,
     @Help(
-            "A busy worker sends a peer message at most this often, on average. More saves processor time, and lengthens each wait.")
+            "The most time that a worker leaves between peer messages, on average. It leaves less where they are cheap and it has time to spare. More saves processor time, and lengthens each wait.")
         @Range(min = 0, max = 10_000)
         int frameMicros,
     @Help(

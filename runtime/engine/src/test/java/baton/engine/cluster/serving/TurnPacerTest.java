@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class TurnPacerTest {
   private static final long FRAME_NANOS = 150_000;
 
-  private final TurnPacer pacer = new TurnPacer(FRAME_NANOS, 0);
+  private final TurnPacer pacer = new TurnPacer(0);
   private long nowNanos;
 
   @Test
@@ -28,7 +28,7 @@ class TurnPacerTest {
   @Test
   void theThreadLooksForUrgentWorkBetweenTurns() {
     waitAfter(100, 63, 0);
-    pacer.took(nowNanos, 63);
+    pacer.took(nowNanos, 63, FRAME_NANOS);
 
     assertThat(pacer.restNanos(nowNanos)).isEqualTo(16 * FRAME_NANOS);
   }
@@ -41,7 +41,7 @@ class TurnPacerTest {
   private long waitAfter(int turnCount, int framesInEach, long workNanos) {
     long waitNanos = 0;
     for (int turn = 0; turn < turnCount; turn++) {
-      pacer.took(nowNanos, framesInEach);
+      pacer.took(nowNanos, framesInEach, FRAME_NANOS);
       waitNanos = Math.max(0, pacer.nextTurnNanos() - nowNanos - workNanos);
       nowNanos += workNanos + waitNanos;
     }

@@ -1,0 +1,62 @@
+package baton.engine.cluster.serving;
+
+/**
+ * How much of a turn's time one peer message must be given: what it costs, over the share of the
+ * time that the worker's thread is idle. So messages take about as much time as is left idle, and a
+ * thread that has none to spare sends as few as the settings allow.
+ *
+ * <p>The cost is read from the round trips of pings, since much of it is paid outside this process:
+ * in the kernel, in a tunnel, and by the receiver. Where a round trip is long only for its
+ * distance, that overstates it, but each hop is then slow anyway. The gain is in journal page 470.
+ */
+final class PacketPrice {
+  /** A round trip is two sends and two receipts. */
+  private static final int COSTS_IN_A_ROUND_TRIP = 4;
+
+  /** It takes the least of this many round trips, since any of them may have met a pause. */
+  static final int SAMPLE_COUNT = 16;
+
+  /** A turn wakes other threads, even on a worker that has no peer. */
+  static final long MIN_COST_NANOS = 10_000;
+
+  static final long PERIOD_NANOS = 20_000_000;
+
+  private final long maxNanos;
+  private long costNanos;
+  private long priceNanos;
+  private long leastRoundTripNanos = Long.MAX_VALUE;
+  private int sampleCount;
+  private long periodStartNanos;
+  private long idleAtStartNanos;
+
+  /** Messages count as dear until they are measured. */
+  PacketPrice(long maxNanos, boolean hasPeers, long nowNanos, long idleNanos) {
+    this.maxNanos = maxNanos;
+    costNanos = hasPeers ? maxNanos : MIN_COST_NANOS;
+    priceNanos = maxNanos;
+    periodStartNanos = nowNanos;
+    idleAtStartNanos = idleNanos;
+  }
+
+  void noteRoundTrip(long nanos) {
+    leastRoundTripNanos = Math.min(leastRoundTripNanos, nanos);
+    if (++sampleCount == SAMPLE_COUNT) {
+      costNanos = Math.max(MIN_COST_NANOS, leastRoundTripNanos / COSTS_IN_A_ROUND_TRIP);
+      leastRoundTripNanos = Long.MAX_VALUE;
+      sampleCount = 0;
+    }
+  }
+
+  /** {@code idleNanos} is the thread's total so far. */
+  long nanosAt(long nowNanos, long idleNanos) {
+    long elapsedNanos = nowNanos - periodStartNanos;
+    if (elapsedNanos >= PERIOD_NANOS) {
+      double idleShare =
+          Math.clamp(idleNanos - idleAtStartNanos, 1, elapsedNanos) / (double) elapsedNanos;
+      priceNanos = (long) Math.min((double) maxNanos, costNanos / idleShare);
+      periodStartNanos = nowNanos;
+      idleAtStartNanos = idleNanos;
+    }
+    return priceNanos;
+  }
+}
