@@ -14,8 +14,7 @@ from scenarios.upgrade import Operator, add_upgrade_flags
 
 FIELD_MIGRATION = """
   @baton.Migration(2)
-  private Guest(String key, String email) {
-    super(key);
+  private void migrate(String email) {
     address = email;
   }
 }

@@ -9,12 +9,15 @@ import java.lang.annotation.Target;
  * Says how what earlier versions stored becomes what this version needs.
  *
  * <ul>
- *   <li>On a <b>constructor</b>, it remakes each stored object of the class. The parameters are
- *       fields of the old object, by name. Any other field that both versions have keeps its value.
+ *   <li>On a <b>void method</b>, it changes each stored object of the class. The parameters are
+ *       fields of the old object, by name. The fields that both versions have keep their values
+ *       until the method changes them, and no constructor runs.
+ *   <li>On a <b>constructor</b>, as a record needs, it makes each stored object anew from such
+ *       parameters, exactly as {@code new} would. Nothing else of the old object is kept.
  *   <li>On an <b>enum</b>, it says that nothing stored depends on the old numbers or names of its
  *       constants, or that other migrations deal with it.
- *   <li>On a <b>method</b> of a run, it moves the runs that wait at {@link #from} in earlier code
- *       to the wait {@link #to} of this version.
+ *   <li>On a <b>method of a run that names waits</b>, it moves the runs that wait at {@link #from}
+ *       in earlier code to the wait {@link #to} of this version.
  * </ul>
  *
  * <p>A migration uses no other entity, no effect and no {@link Request}.

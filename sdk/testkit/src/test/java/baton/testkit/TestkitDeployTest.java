@@ -33,8 +33,7 @@ class TestkitDeployTest {
   void aDeployIsReviewedAndItsMigrationTriedAndRun() throws IOException {
     Testkit kit = Testkit.compiled(version("long cents = 5012;"));
     assertThat(kit.run(new Call("Account", null, "open", "[\"a\"]")).committed()).isTrue();
-    String migration =
-        "long euros; @Migration(2) Account(String key, long cents) { super(key); euros = cents / %d; }";
+    String migration = "long euros; @Migration(2) void migrate(long cents) { euros = cents / %d; }";
 
     assertThatThrownBy(() -> kit.deploy(version("long euros;")))
         .isInstanceOf(DeployRefused.class)

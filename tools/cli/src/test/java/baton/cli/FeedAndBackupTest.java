@@ -181,14 +181,14 @@ class FeedAndBackupTest {
 
     String field = "private String email = \"\";";
     String toLetters =
-        "int letters; @Migration(2) Tally(String key, String email) { super(key); letters = email.length(); }";
+        "int letters; @Migration(2) void migrate(String email) { letters = email.length(); }";
     deployTally(text -> text.replace(field, toLetters).replace("email = next;", ""));
     Exported second = export(data);
     assertThat(second.entities.get("Tally/k0").path("letters").asInt()).isEqualTo(15);
     assertThat(follow(first, second)).isEqualTo(second.entities);
 
     String toText =
-        "String text; @Migration(3) Tally(String key, int letters) { super(key); text = \"#\" + letters; }";
+        "String text; @Migration(3) void migrate(int letters) { text = \"#\" + letters; }";
     deployTally(text -> text.replace(field, toText).replace("email = next;", ""));
     addSome();
     Exported last = export(data);

@@ -59,7 +59,7 @@ class MigrationUnderLoadTest {
           Customer(String key) { super(key); }
         }
         public static class Account extends Customer {
-          «¦long dailyLimit; final int[] buyerOfSeat = new int[3];»
+          «¦long dailyLimit; int[] buyerOfSeat = new int[3];»
           final List<Line> lines = new ArrayList<>();
           int rights;
           Account(String key) {
@@ -68,8 +68,8 @@ class MigrationUnderLoadTest {
             lines.add(new Line("tea", 400));
             «¦limit = 900; applyDefaults(this); Arrays.fill(buyerOfSeat, -1);»
           }
-          ‹@Migration(2) private Account(String key, int rights) {
-            this(key);
+          ‹@Migration(2) private void migrate(int rights) {
+            limit = 900; applyDefaults(this); buyerOfSeat = new int[] {-1, -1, -1};
             this.rights = rights << 1;
           }›
           «¦static void applyDefaults(Account account) { account.dailyLimit = 500; }»

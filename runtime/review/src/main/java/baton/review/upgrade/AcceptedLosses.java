@@ -21,7 +21,7 @@ public record AcceptedLosses(Set<String> dropped, boolean isEdited, Set<String> 
     return !dropped.isEmpty() || !droppedWaits.isEmpty();
   }
 
-  boolean allowsDropping(String field) {
+  public boolean allowsDropping(String field) {
     return dropped.contains(field);
   }
 }

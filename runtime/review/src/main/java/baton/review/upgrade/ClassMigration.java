@@ -21,7 +21,10 @@ final class ClassMigration {
   final Class<?> successor;
   final Map<String, Field> oldFields;
 
-  /** For each old field that has a successor whose type fits, the name of that. */
+  /**
+   * For each old field that has a successor whose type fits, the name of that. A constructor
+   * carries over only what it takes.
+   */
   final SortedMap<String, String> keptAs = new TreeMap<>();
 
   private final ClassMapping mapping;
@@ -51,7 +54,8 @@ final class ClassMigration {
         (name, was) -> {
           if (byAnyName.get(name) instanceof Field now
               && mapping.fits(DeclaredType.of(was, type), DeclaredType.of(now, successor))
-              && kotlin.fits(was, now)) {
+              && kotlin.fits(was, now)
+              && (!isConstructor() || takes(name) || isImplicit(name))) {
             keptAs.put(name, newNames.get(now));
           }
         });
@@ -59,6 +63,26 @@ final class ClassMigration {
 
   boolean exists() {
     return migration != null;
+  }
+
+  boolean isConstructor() {
+    return exists() && migration.source().equals(CompiledMigration.CONSTRUCTOR);
+  }
+
+  /** Those of {@link #keptAs} that get their stored values without the migration's doing. */
+  SortedMap<String, String> restoredAs() {
+    SortedMap<String, String> restored = new TreeMap<>(keptAs);
+    restored.keySet().removeIf(name -> isConstructor() && !isImplicit(name));
+    return restored;
+  }
+
+  private static boolean isImplicit(String name) {
+    return HiddenMembers.isField(name) || FieldUses.isOuter(name);
+  }
+
+  /** Whether the migration is a method that may assign that field of the successor. */
+  boolean assigns(Field field) {
+    return exists() && List.of(migration.assigned()).contains(field.getName());
   }
 
   boolean boxesAField() {
@@ -96,23 +120,24 @@ final class ClassMigration {
     String name = DeployChanges.nameFor(type);
     if (newVersion < oldVersion) {
       obstacles.add(
-          "%s is stored at version %d, and this code has version %d. To go back, give it a constructor with @Migration(%d) that undoes the last. If you have only deleted that one, put @Migration(%2$d) on the class."
+          "%s is stored at version %d, and this code has version %d. To go back, give it a @Migration(%d) that undoes the last. If you have only deleted that one, put @Migration(%2$d) on the class."
               .formatted(name, oldVersion, newVersion, nextNumber()));
     } else if (newVersion > oldVersion && !exists()) {
       obstacles.add(
-          "%s is stored at version %d, and this code has version %d. Deploy one migration at a time, beginning with a constructor that has @Migration(%d)."
+          "%s is stored at version %d, and this code has version %d. Deploy one migration at a time, beginning with @Migration(%d)."
               .formatted(name, oldVersion, newVersion, nextNumber()));
     } else if (exists()) {
       checkParameters(name, obstacles);
-      checkSharedPart(name, obstacles);
     }
     for (Class<?> parent = type.getSuperclass();
-        StoredClasses.isOwn(parent) && newVersion == oldVersion;
+        StoredClasses.isOwn(parent);
         parent = parent.getSuperclass()) {
       if (mapping.successor(parent) instanceof Class<?> heir
-          && StoredClasses.versionOf(heir) != StoredClasses.versionOf(parent)) {
+          && StoredClasses.versionOf(heir) != StoredClasses.versionOf(parent)
+          && (newVersion == oldVersion
+              || (exists() && List.of(migration.skipped()).contains(heir.getName())))) {
         obstacles.add(
-            "%s has another version, so its stored subclass %s needs a migration too. Give it a constructor with @Migration(%d)."
+            "%s has another version, so its stored subclass %s needs a migration too. Give it a @Migration(%d) that calls the one of %1$s."
                 .formatted(DeployChanges.nameFor(parent), name, nextNumber()));
       }
     }
@@ -131,7 +156,8 @@ final class ClassMigration {
           KotlinType stored = kotlin.old().layersOf(field).getLast();
           kotlin
               .next()
-              .typesOfParameter(successor, List.of(migration.parameters()), name)
+              .typesOfParameter(
+                  successor, migration.source(), List.of(migration.parameters()), name)
               .filter(
                   taken ->
                       !stored.isDelegate()
@@ -152,35 +178,6 @@ final class ClassMigration {
                     oldFields.keySet().stream()
                         .filter(each -> !HiddenMembers.isField(each))
                         .toList()));
-      }
-    }
-  }
-
-  /** These would run, and silently give other values than their author means. */
-  private void checkSharedPart(String className, List<String> obstacles) {
-    for (String problem : migration.problems()) {
-      obstacles.add("The migration of %s %s".formatted(className, problem));
-    }
-    for (String name : migration.unclear()) {
-      if (keptAs.containsValue(name)) {
-        obstacles.add(
-            "The migration of %s calls a constructor that may set %s from an argument or its default, and nothing shows whether that or the stored value is meant. Make %2$s a parameter and pass it for a plain assignment, and change it in the body if you must. Or call super(), and do the rest in the body. An argument that no field takes as it is may also be 0, null or \"\", which leaves the fields that are not parameters as stored."
-                .formatted(className, name));
-      }
-    }
-    for (String name : migration.readInBody()) {
-      if (keptAs.containsValue(name)) {
-        obstacles.add(
-            "The migration of %s uses both the parameter %s and this.%2$s, which is the same stored object and not an empty one. Use only one of them, and change it in place."
-                .formatted(className, name));
-      }
-    }
-    for (String pair : migration.derived()) {
-      String[] names = pair.split(" ");
-      if (!keptAs.containsValue(names[0]) && keptAs.containsValue(names[1])) {
-        obstacles.add(
-            "%s.%s is new, and its initialiser reads %s, which has its stored value only in the body of the migration. Assign %2$s there, or make %3$s a parameter and pass it on."
-                .formatted(className, names[0], names[1]));
       }
     }
   }

@@ -234,6 +234,8 @@ public final class DeployChanges {
         // object.
       } else if (migrates && !fits && change.takes(name)) {
         sentences.add("Hands %s to the migration.".formatted(nameFor(type, name)));
+      } else if (migrates && change.isConstructor() && !fits && newField != null) {
+        notTaken(nameFor(type, name));
       } else if (newField == null || (migrates && !fits)) {
         losesValues |= !mayRemove(type, nameFor(type, name), migrates);
       } else if (sources.putIfAbsent(newField, name) instanceof String other) {
@@ -253,9 +255,9 @@ public final class DeployChanges {
                   && !HiddenMembers.isField(name)
                   && !FieldUses.isOuter(field.getName())) {
                 added.add(field);
-                if (!isStored || migrates) {
+                if (!isStored || change.isConstructor()) {
                   sentences.add("Adds %s.".formatted(nameFor(change.successor, name)));
-                } else if (!mayAdd(type, change.successor, name, field)) {
+                } else if (!mayAdd(change, name, field)) {
                   open.add(field);
                 }
               }
@@ -263,7 +265,7 @@ public final class DeployChanges {
     if (!migrates && (losesValues || !open.isEmpty()) && canHaveMigration(change.successor)) {
       open.addAll(losesValues ? added : List.of());
       templates.add(
-          "To migrate the stored objects, complete this, and put it after the other constructors of %s:\n%s"
+          "To migrate the stored objects, complete this, and put it in %s:\n%s"
               .formatted(
                   nameFor(change.successor), new MigrationTemplate(change, kotlin, open).text()));
     }
@@ -289,6 +291,15 @@ public final class DeployChanges {
     return consent.allowsDropping(field);
   }
 
+  private void notTaken(String field) {
+    sentences.add("Drops the value of %s in every stored object.".formatted(field));
+    if (!consent.allowsDropping(field)) {
+      obstacles.add(
+          "%s would lose its stored values, since a migration that is a constructor makes the object anew from its parameters. Make it one of those, or write the migration as a method. To drop the values for good, deploy with --drop %1$s."
+              .formatted(field));
+    }
+  }
+
   private void merged(Class<?> type, String first, String second) {
     if (stored.hasInstances(type)) {
       obstacles.add(
@@ -308,8 +319,12 @@ public final class DeployChanges {
     }
   }
 
-  /** Whether the stored objects of a class can get the field without a migration. */
-  private boolean mayAdd(Class<?> type, Class<?> successor, String name, Field field) {
+  /**
+   * Whether the stored objects of a class get a value for the field, by itself or from a method.
+   */
+  private boolean mayAdd(ClassMigration change, String name, Field field) {
+    Class<?> type = change.type;
+    Class<?> successor = change.successor;
     String fullName = nameFor(successor, name);
     String empty =
         !field.getType().isPrimitive()
@@ -325,12 +340,18 @@ public final class DeployChanges {
       problem = "gets its first value from more than a simple initialiser";
     } else if (field.isAnnotationPresent(HasInitialiser.class)) {
       try {
-        long bytes = recordInitialValue(type, next.retired().storedName(successor, name), field);
+        String storedName =
+            change.exists()
+                ? TypeDictionary.ADDED + name
+                : next.retired().storedName(successor, name);
+        long bytes = recordInitialValue(type, storedName, field);
         if (bytes > LargeInitialValues.MOST_UNSEARCHED_BYTES && !isEntity(type)) {
           large.add(new LargeInitialValues.Added(fullName, type.getName(), bytes));
         }
         sentences.add(
-            "Adds %s, which has its initial value in stored objects.".formatted(fullName));
+            change.exists()
+                ? "Adds %s.".formatted(fullName)
+                : "Adds %s, which has its initial value in stored objects.".formatted(fullName));
         return true;
       } catch (IllegalStateException cannotRun) {
         problem = "its initialiser " + cannotRun.getMessage();
@@ -338,6 +359,15 @@ public final class DeployChanges {
     } else if (!field.getType().isPrimitive()
         && kotlin.next().layersOf(field).stream().noneMatch(KotlinType::allowsNull)) {
       problem = "its type does not allow null";
+    }
+    if (change.assigns(field)) {
+      sentences.add("Adds %s.".formatted(fullName));
+      return true;
+    } else if (change.exists() && problem != null) {
+      obstacles.add(
+          "%s is new, and %s, so the migration must assign it. It cannot be final, or a val, while that method is there."
+              .formatted(fullName, problem));
+      return false;
     }
     boolean hasNoOtherWay = !canHaveMigration(successor);
     if (problem == null

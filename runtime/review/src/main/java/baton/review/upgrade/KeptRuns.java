@@ -112,7 +112,7 @@ public final class KeptRuns {
                 .findFirst()
                 .orElseThrow(
                     () -> new IllegalStateException("Baton's compiler is not on the class path."))
-                .link(presentJar, newJar, names);
+                .link(presentJar, newJar, names, consent);
     if (!classes.isEmpty() && linked.jar() != null) {
       next = new JarLoader(linked.jar());
     }

@@ -1,5 +1,6 @@
 package baton.review.upgrade;
 
+import baton.abi.codec.CompiledMigration;
 import baton.abi.jar.JarLoader;
 import baton.review.kotlin.KotlinMetadata;
 import java.lang.classfile.ClassFile;
@@ -16,6 +17,7 @@ import kotlin.metadata.Attributes;
 import kotlin.metadata.ClassKind;
 import kotlin.metadata.KmClass;
 import kotlin.metadata.KmConstructor;
+import kotlin.metadata.KmFunction;
 import kotlin.metadata.KmProperty;
 import kotlin.metadata.KmValueParameter;
 import kotlin.metadata.jvm.JvmExtensionsKt;
@@ -74,27 +76,32 @@ public final class KotlinClasses {
         .orElse(null);
   }
 
-  /** In each secondary constructor that has those parameters. An empty name matches any. */
-  Stream<KotlinType> typesOfParameter(Class<?> type, List<String> parameters, String name) {
-    return named(type.getName()).stream()
-        .flatMap(
-            owner ->
-                owner.getConstructors().stream()
-                    .filter(Attributes::isSecondary)
-                    .map(KmConstructor::getValueParameters)
-                    .filter(
-                        declared ->
-                            declared.size()
-                                == parameters.size() - (Attributes.isInner(owner) ? 1 : 0))
-                    .filter(
-                        declared ->
-                            areNamed(
-                                declared,
-                                parameters.subList(
-                                    parameters.size() - declared.size(), parameters.size())))
-                    .flatMap(List::stream)
-                    .filter(each -> each.getName().equals(name))
-                    .map(each -> KotlinType.of(each.getType(), owner)));
+  /**
+   * In each constructor or function with that name for the JVM, and with those parameters. An empty
+   * name of a parameter matches any.
+   */
+  Stream<KotlinType> typesOfParameter(
+      Class<?> type, String method, List<String> parameters, String name) {
+    KmClass owner = named(type.getName()).orElse(null);
+    if (owner == null) {
+      return Stream.empty();
+    }
+    boolean isConstructor = method.equals(CompiledMigration.CONSTRUCTOR);
+    List<String> written =
+        parameters.subList(isConstructor && Attributes.isInner(owner) ? 1 : 0, parameters.size());
+    Stream<List<KmValueParameter>> candidates =
+        isConstructor
+            ? owner.getConstructors().stream()
+                .filter(Attributes::isSecondary)
+                .map(KmConstructor::getValueParameters)
+            : owner.getFunctions().stream()
+                .filter(each -> JvmExtensionsKt.getSignature(each).getName().equals(method))
+                .map(KmFunction::getValueParameters);
+    return candidates
+        .filter(declared -> declared.size() == written.size() && areNamed(declared, written))
+        .flatMap(List::stream)
+        .filter(each -> each.getName().equals(name))
+        .map(each -> KotlinType.of(each.getType(), owner));
   }
 
   private static boolean areNamed(List<KmValueParameter> declared, List<String> names) {

@@ -4,19 +4,10 @@ import baton.Entity;
 import baton.abi.codec.Constructed;
 import baton.abi.codec.StoredClasses;
 import baton.steps.calls.HiddenMembers;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.constantpool.Utf8Entry;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +16,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Writes the migration that a refusal prints. It takes every old field that would otherwise be
- * lost. Each value that only its author knows is a {@code TODO}, which does not compile in Java and
- * throws in Kotlin, so an unfinished one cannot be deployed.
+ * Writes the migration that a refusal prints: a constructor for a record or the like, and otherwise
+ * a method. It takes every old field that would otherwise be lost. Each value that only its author
+ * knows is a {@code TODO}, which does not compile in Java and throws in Kotlin, so an unfinished
+ * one cannot be deployed.
  */
 final class MigrationTemplate {
   private static final Set<String> KOTLIN_KEYWORDS =
@@ -59,84 +51,52 @@ final class MigrationTemplate {
   }
 
   String text() {
-    List<String> arguments = new ArrayList<>();
-    List<String> passed = passedNames();
-    for (String name : passed == null ? inheritedNames() : passed) {
-      arguments.add(isEntity && arguments.isEmpty() ? keyName() : valueOf(name));
-    }
-    List<String> statements = new ArrayList<>();
-    StoredClasses.fieldsOf(successor)
-        .forEach(
-            (name, field) -> {
-              if (!isVisible(name, field) || (passed != null && passed.contains(name))) {
-                return;
-              }
-              boolean isFinal = isFinal(field);
-              boolean mustAssign = isFinal && passed == null && isLeftToConstructors(field);
-              if (mustAssign || (open.contains(field) && !isFinal)) {
-                statements.add(
-                    "this.%s = %s%s".formatted(quoted(field.getName()), valueOf(name), end()));
-              } else if (open.contains(field)) {
-                statements.add(
-                    "%s%s // Fill this.%s, which has only its initial value."
-                        .formatted(todo(), end(), field.getName()));
-              }
-            });
+    Map<String, Field> fields = StoredClasses.fieldsOf(successor);
+    fields.entrySet().removeIf(each -> !isVisible(each.getKey(), each.getValue()));
+    List<String> components = componentNames();
+    boolean isValue =
+        !isEntity
+            && components != null
+            && Set.copyOf(components).equals(fields.keySet())
+            && (successor.getRecordComponents() != null || open.stream().anyMatch(this::isFinal));
+    List<String> parts =
+        isValue
+            ? components.stream().map(this::valueOf).toList()
+            : fields.values().stream().filter(open::contains).map(this::statementFor).toList();
     change.oldFields.forEach(
         (name, field) -> {
           if (isVisible(name, field) && !change.keptAs.containsKey(name)) {
             parameters.put(name, field);
           }
         });
-    String call =
-        arguments.isEmpty() && passed == null
-            ? null
-            : (passed == null ? "super(" : "this(") + String.join(", ", arguments) + ")";
-    if (statements.isEmpty() && arguments.stream().noneMatch(each -> each.startsWith("TODO"))) {
-      statements.add(todo() + end());
-    }
-    return (isKotlin ? inKotlin(call, statements) : inJava(call, statements))
+    return "@Migration(%d)\nprivate %s"
+        .formatted(change.nextNumber(), isValue ? constructor(parts) : method(parts))
         .indent(2)
         .stripTrailing();
+  }
+
+  private String statementFor(Field field) {
+    String assignment = "this.%s = %s%s".formatted(quoted(field.getName()), todo(), end());
+    if (!isFinal(field)) {
+      return assignment;
+    } else if (field.isAnnotationPresent(Constructed.class)) {
+      return assignment + (isKotlin ? " // Make it a var." : " // Take away its final.");
+    }
+    return "%s%s // Fill this.%s, which has only its initial value."
+        .formatted(todo(), end(), field.getName());
   }
 
   private static boolean isVisible(String name, Field field) {
     return !HiddenMembers.isField(name) && !field.isSynthetic();
   }
 
-  /** The parameters of the constructor that the migration must call, or null if there is none. */
-  private List<String> passedNames() {
+  /** Of a record, or of Kotlin's primary constructor. Null if the class has neither. */
+  private List<String> componentNames() {
     return isKotlin
         ? nextKotlin.primaryParametersOf(successor)
         : successor.getRecordComponents() == null
             ? null
             : Stream.of(successor.getRecordComponents()).map(RecordComponent::getName).toList();
-  }
-
-  /**
-   * The parameters of the superclass's shortest constructor. One without a name matches no field.
-   */
-  private List<String> inheritedNames() {
-    Class<?> parent = successor.getSuperclass();
-    if (!StoredClasses.isOwn(parent) || parent.getName().startsWith("baton.")) {
-      return isEntity ? List.of("") : List.of();
-    }
-    MethodModel shortest =
-        constructorsOf(parent)
-            .min(Comparator.comparingInt(each -> each.methodTypeSymbol().parameterCount()))
-            .orElseThrow();
-    return shortest
-        .findAttribute(Attributes.methodParameters())
-        .map(
-            names ->
-                names.parameters().stream()
-                    .map(each -> each.name().map(Utf8Entry::stringValue).orElse(""))
-                    .toList())
-        .orElse(Collections.nCopies(shortest.methodTypeSymbol().parameterCount(), ""));
-  }
-
-  private String keyName() {
-    return change.oldFields.containsKey("key") ? "entityKey" : "key";
   }
 
   private String quoted(String name) {
@@ -150,38 +110,6 @@ final class MigrationTemplate {
             each ->
                 each.fieldName().equalsString(field.getName())
                     && each.flags().has(AccessFlag.FINAL));
-  }
-
-  /** Whether it has no initialiser, whose line would lie outside those of a constructor. */
-  private boolean isLeftToConstructors(Field field) {
-    if (field.getDeclaringClass() != successor) {
-      return false;
-    }
-    for (MethodModel constructor : constructorsOf(successor).toList()) {
-      List<Integer> lines = new ArrayList<>(List.of(0));
-      int lineOfWrite = -1;
-      for (CodeElement each : constructor.code().orElseThrow()) {
-        if (each instanceof LineNumber number) {
-          lines.add(number.line());
-        } else if (lineOfWrite < 0
-            && each instanceof FieldInstruction write
-            && write.opcode() == Opcode.PUTFIELD
-            && write.name().equalsString(field.getName())) {
-          lineOfWrite = lines.getLast();
-        }
-      }
-      if (lineOfWrite >= 0) {
-        return lines.size() == 1 || lineOfWrite == lines.get(1)
-            ? field.isAnnotationPresent(Constructed.class)
-            : lineOfWrite > lines.get(1) && lineOfWrite <= lines.getLast();
-      }
-    }
-    return false;
-  }
-
-  private Stream<MethodModel> constructorsOf(Class<?> type) {
-    return nextKotlin.classModelOf(type).methods().stream()
-        .filter(each -> each.methodName().equalsString("<init>"));
   }
 
   private String end() {
@@ -203,44 +131,53 @@ final class MigrationTemplate {
     return isKotlin ? "TODO()" : "TODO";
   }
 
-  private String inJava(String call, List<String> statements) {
-    List<String> declared = new ArrayList<>(isEntity ? List.of("String " + keyName()) : List.of());
-    parameters.forEach(
-        (name, field) -> declared.add(javaName(DeclaredType.of(field, change.type)) + " " + name));
-    if (mayClash(declared.size())) {
-      declared.add("Migration marker");
-    }
-    return "@Migration(%d)\nprivate %s(%s) {\n%s}"
+  private String method(List<String> statements) {
+    return "%s migrateTo%d(%s) %s"
         .formatted(
+            isKotlin ? "fun" : "void",
             change.nextNumber(),
-            successor.getSimpleName(),
-            String.join(", ", declared),
-            Stream.concat(Stream.ofNullable(call).map(each -> each + ";"), statements.stream())
-                .map(each -> "  " + each + "\n")
-                .collect(Collectors.joining()));
+            String.join(", ", declarations()),
+            block(statements.isEmpty() ? List.of(todo() + end()) : statements));
   }
 
-  private String inKotlin(String call, List<String> statements) {
-    List<String> declared = new ArrayList<>(isEntity ? List.of(keyName() + ": String") : List.of());
-    parameters.forEach((name, field) -> declared.add(quoted(name) + ": " + kotlinName(field)));
+  private String constructor(List<String> arguments) {
+    List<String> declared = declarations();
     if (mayClash(declared.size())) {
-      declared.add("marker: Migration?");
+      declared.add(isKotlin ? "marker: Migration?" : "Migration marker");
     }
-    return "@Migration(%d)\nprivate constructor(%s)%s%s"
+    String call = "this(%s)".formatted(String.join(", ", arguments));
+    List<String> statements = new ArrayList<>(isKotlin ? List.of() : List.of(call + ";"));
+    if (!arguments.contains(todo())) {
+      statements.add(todo() + end());
+    }
+    return "%s(%s)%s%s"
         .formatted(
-            change.nextNumber(),
+            isKotlin ? "constructor" : successor.getSimpleName(),
             String.join(", ", declared),
-            call == null ? "" : " : " + call,
-            statements.isEmpty()
-                ? ""
-                : statements.stream().collect(Collectors.joining("\n  ", " {\n  ", "\n}")));
+            isKotlin ? " : " + call : "",
+            statements.isEmpty() ? "" : " " + block(statements));
+  }
+
+  private static String block(List<String> statements) {
+    return statements.stream().collect(Collectors.joining("\n  ", "{\n  ", "\n}"));
+  }
+
+  private List<String> declarations() {
+    List<String> declared = new ArrayList<>();
+    parameters.forEach(
+        (name, field) ->
+            declared.add(
+                isKotlin
+                    ? quoted(name) + ": " + kotlinName(field)
+                    : javaName(DeclaredType.of(field, change.type)) + " " + name));
+    return declared;
   }
 
   /** Whether the class has a constructor of that length, from which a marker must tell this one. */
   private boolean mayClash(int length) {
-    return constructorsOf(successor)
-        .map(MethodModel::methodTypeSymbol)
-        .anyMatch(each -> each.parameterCount() == length);
+    return nextKotlin.classModelOf(successor).methods().stream()
+        .filter(each -> each.methodName().equalsString("<init>"))
+        .anyMatch(each -> each.methodTypeSymbol().parameterCount() == length);
   }
 
   private String kotlinName(Field field) {

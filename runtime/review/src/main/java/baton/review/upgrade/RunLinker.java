@@ -19,5 +19,9 @@ public interface RunLinker {
    *     those of waits, and of the lambdas and anonymous classes in the code that waits. With each
    *     is the number of the last migration that is not for it.
    */
-  Linked link(byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses);
+  Linked link(
+      byte[] presentJar,
+      byte[] nextJar,
+      SortedMap<String, Integer> storedClasses,
+      AcceptedLosses consent);
 }

@@ -140,7 +140,7 @@ public final class Upgrade {
         replaced = old.codecs().withZeros(replaced, change.type);
       }
       if (change.exists()) {
-        replaced = old.codecs().withMigration(replaced, change.type, change.keptAs);
+        replaced = old.codecs().withMigration(replaced, change.type, change.restoredAs());
       }
     }
     return replaced;

@@ -3,11 +3,9 @@ package baton.abi.codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Notes which value of one stored form holds which, as a {@link ValueReader} meets them. The order
@@ -66,15 +64,10 @@ public final class OldObjects {
   }
 
   /** Each comes after those that it holds, unless they hold it too. The entity is the last. */
-  public List<OldObject> partsFirst(Predicate<String> isBatonsField) {
+  public List<OldObject> partsFirst() {
     List<OldObject> order = new ArrayList<>();
     Deque<Node> path = new ArrayDeque<>(List.of(entity));
-    Map<ReplacedCodec, Integer> countsOnPath = new HashMap<>();
     while (path.peek() instanceof Node node) {
-      if (!node.isVisited && node.old != null) {
-        node.old.noteHolders(countsOnPath.keySet(), isBatonsField);
-        countsOnPath.merge(node.old.layout, 1, Integer::sum);
-      }
       node.isVisited = true;
       if (node.visitedParts < node.parts.size()) {
         Node part = node.parts.get(node.visitedParts++);
@@ -82,7 +75,6 @@ public final class OldObjects {
           path.push(part);
         }
       } else if (path.pop().old != null) {
-        countsOnPath.compute(node.old.layout, (_, count) -> count == 1 ? null : count - 1);
         order.add(node.old);
       }
     }

@@ -7,7 +7,6 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,11 +20,11 @@ final class ReplacedCodec extends ClassCodec {
   /** The present fields that go on from an old one, by that one's name. */
   final Map<String, Field> kept = new HashMap<>();
 
+  /** The present fields, by the names that their initial values would have. */
+  private final Map<String, Field> added = new HashMap<>();
+
   /** The names of the old fields that are kept, or are parameters. */
   private final Set<String> wanted = new HashSet<>();
-
-  /** The present fields that only the migration fills, as in {@code readOfOthers}. */
-  final Set<String> unfilled = new HashSet<>();
 
   /** These two are null once the migration has ended. */
   final CompiledMigration migration;
@@ -44,10 +43,7 @@ final class ReplacedCodec extends ClassCodec {
     if (migration != null) {
       Map<String, Field> fields = StoredClasses.fieldsOf(type);
       entry.replacement().keptAs().forEach((was, now) -> kept.put(was, fields.get(now)));
-      fields.values().stream()
-          .filter(field -> !kept.containsValue(field))
-          .forEach(
-              field -> unfilled.add(field.getDeclaringClass().getName() + " " + field.getName()));
+      fields.forEach((name, field) -> added.put(TypeDictionary.ADDED + name, field));
       wanted.addAll(kept.keySet());
       Arrays.stream(migration.parameters()).filter(name -> !name.isEmpty()).forEach(wanted::add);
     }
@@ -75,6 +71,9 @@ final class ReplacedCodec extends ClassCodec {
     for (InitialValue initial : entry.initialValues()) {
       if (wanted.contains(initial.field())) {
         values.put(initial.field(), in.readInitialValue(initial.field(), initial.storedForm()));
+      } else if (added.get(initial.field()) instanceof Field field) {
+        MigratingCodec.set(
+            object, field, in.readUnfrozenValue(initial.field(), initial.storedForm()));
       }
     }
     found.add(new OldObject(this, object, values, in.frozenOwner()));
@@ -84,13 +83,5 @@ final class ReplacedCodec extends ClassCodec {
     if (migration == null) {
       throw new SupersededForm(entry.description().name());
     }
-  }
-
-  boolean isPassed(Field field) {
-    return List.of(migration.passed()).contains(field.getName());
-  }
-
-  boolean isWithheld(Field field) {
-    return List.of(migration.withheld()).contains(field.getName());
   }
 }

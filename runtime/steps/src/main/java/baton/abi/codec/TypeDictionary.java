@@ -29,6 +29,12 @@ public final class TypeDictionary {
   /** A deploy adds this to the jar that it logs. A cluster's first jar starts from nothing. */
   public static final String RESOURCE = "META-INF/baton/dictionary";
 
+  /**
+   * In a replaced layout, this precedes the name of a field that is new in the migration's version.
+   * An old field may have that name too.
+   */
+  public static final String ADDED = "+";
+
   private static final TypeDescription MOVED_RUNS = new TypeDescription(Sort.SWEEP, "moved runs");
 
   public static final TypeDictionary EMPTY = new TypeDictionary(List.of(), new BitSet());

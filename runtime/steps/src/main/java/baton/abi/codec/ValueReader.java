@@ -220,6 +220,15 @@ public final class ValueReader {
     return value;
   }
 
+  /** The same for a migration to fill, which freezes the value afterwards if it must. */
+  Object readUnfrozenValue(String field, byte[] storedForm) {
+    long owner = frozenOwner;
+    frozenOwner = 0;
+    Object value = readInitialValue(field, storedForm);
+    frozenOwner = owner;
+    return value;
+  }
+
   /** Says that the value which is being read would now be written in another form. */
   void noteEarlierForm() {
     hasEarlierName = true;

@@ -21,6 +21,7 @@ import baton.steps.calls.InternalCall;
 import baton.steps.release.CompilerRelease;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The state of the running visit, and what generated code does to it.
@@ -80,6 +81,9 @@ public final class Execution extends Context {
    * The object whose migration is running. Null unless this is the execution of a {@link Migrator}.
    */
   OldObject migrating;
+
+  /** The objects of the same entity whose migrations have yet to begin. */
+  Set<Object> unmigrated = Set.of();
 
   boolean isMovingARun;
 
@@ -173,7 +177,7 @@ public final class Execution extends Context {
     return migrator.migrate(new Cell(typeOf(stub), stub.key()), state, census);
   }
 
-  /** A constructor's migration sees no hidden field, unlike one that moves a run. */
+  /** A migration of fields sees no hidden field, unlike one that moves a run. */
   void refuseIfRemaking(String what) {
     if (!isMovingARun) {
       refuseIfMigrating(what);

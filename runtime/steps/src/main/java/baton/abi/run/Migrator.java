@@ -91,7 +91,9 @@ final class Migrator {
     Limits limits = limitsFor(found.sizeBytes());
     execution.meter.begin(limits);
     execution.meter.limitDepth(program.depthLimit());
-    List<OldObject> parts = found.partsFirst(HiddenMembers::isField);
+    List<OldObject> parts = found.partsFirst();
+    execution.unmigrated = Collections.newSetFromMap(new IdentityHashMap<>());
+    parts.forEach(old -> execution.unmigrated.add(old.object()));
     if (parts.isEmpty() && execution.awaitsMove(cell.entity)) {
       execution.cell = cell;
       execution.isMovingARun = true;
@@ -142,23 +144,20 @@ final class Migrator {
   private void migrate(OldObject old, OldObjects stored) {
     Object object = old.object();
     execution.migrating = old;
+    execution.unmigrated.remove(object);
     // From here on, a write to any other object that exists already makes an entry.
     execution.journal.beginEpoch();
     int savepoint = execution.journal.savepoint();
     attempt(
         object,
         () -> {
-          if (old.fieldReadTooEarly().orElse(null) instanceof String field) {
-            throw execution.meter.unsupported(
-                "a read of %s, which is empty until its holder is migrated. Migrate the holder in an earlier deploy"
-                    .formatted(field));
-          }
-          old.migrate(Migrator::isHidden, () -> requireUnchanged(stored, savepoint));
+          old.migrate(Migrator::isHidden);
+          checkWrites(old, stored, savepoint);
           if (object instanceof Entity entity
               && HiddenState.summaryOf(entity).dueMillis() != PendingSummary.NONE) {
             execution.refuseIfMigrating("a timer");
           }
-          old.finish(execution.values::freezeNew);
+          old.finish(Migrator::isHidden, execution.values::freezeNew);
         });
   }
 
@@ -167,12 +166,20 @@ final class Migrator {
     return HiddenMembers.isField(field) && !field.equals(HiddenMembers.RUN_FIELD_PREFIX + "Result");
   }
 
-  /** Whatever the code for new objects does to others, it has done for this one long ago. */
-  private void requireUnchanged(OldObjects stored, int savepoint) {
-    if (execution.journal.savepoint() > savepoint
-        && execution.journal.targetsSince(savepoint).stream().anyMatch(stored::includes)) {
-      throw execution.meter.unsupported(
-          "an initialiser, or a constructor that the migration calls, changes a stored object again");
+  /**
+   * A write to an object that awaits its migration would be lost in that. And whatever a
+   * constructor does to others, as to register its object, it has done for this one long ago.
+   */
+  private void checkWrites(OldObject old, OldObjects stored, int savepoint) {
+    if (execution.journal.savepoint() == savepoint) {
+      return;
+    }
+    for (Object changed : execution.journal.targetsSince(savepoint)) {
+      Migrations.refuseIfUnmigrated(execution, changed);
+      if (old.isMadeAnew() && stored.includes(changed)) {
+        throw execution.meter.unsupported(
+            "a constructor that changes a stored object. Copy that first, or write the migration as a method");
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Reads {@code @Migration} on classes and constructors. */
+/** Reads {@code @Migration} on classes, and on the members that migrate their stored objects. */
 public final class MigrationMarks {
   public static final String DESCRIPTOR = "Lbaton/Migration;";
 
@@ -26,23 +26,33 @@ public final class MigrationMarks {
         .findAny();
   }
 
-  public static boolean isOn(MethodNode constructor) {
-    return constructor.name.equals("<init>")
-        && numberIn(constructor.visibleAnnotations).isPresent();
+  /** A method that names a wait moves runs instead. */
+  public static boolean isOn(MethodNode member) {
+    return numberIn(member.visibleAnnotations).isPresent()
+        && (member.access & Opcodes.ACC_BRIDGE) == 0
+        && (member.name.equals("<init>") || !namesAWait(member));
   }
 
-  /** Whether it is one, and the class has another constructor for new objects. */
+  /** Whether its annotation has {@code from} or {@code to}. */
+  public static boolean namesAWait(MethodNode member) {
+    return Stream.ofNullable(member.visibleAnnotations)
+        .flatMap(List::stream)
+        .anyMatch(each -> each.desc.equals(DESCRIPTOR) && each.values.size() > 2);
+  }
+
+  /** Whether it is such a constructor, and the class has another for new objects. */
   public static boolean isOnlyAMigration(ClassNode type, MethodNode method) {
-    return isOn(method)
+    return method.name.equals("<init>")
+        && isOn(method)
         && type.methods.stream().anyMatch(each -> each.name.equals("<init>") && !isOn(each));
   }
 
-  public static int numberOf(Method constructor) {
-    return numberIn(constructor.node().visibleAnnotations).orElseThrow();
+  public static int numberOf(Method migration) {
+    return numberIn(migration.node().visibleAnnotations).orElseThrow();
   }
 
   /** Lowest number first. */
-  public static List<Method> constructorsOf(ClassNode type) {
+  public static List<Method> allOf(ClassNode type) {
     return type.methods.stream()
         .filter(MigrationMarks::isOn)
         .map(node -> new Method(type, node))
@@ -50,29 +60,39 @@ public final class MigrationMarks {
         .toList();
   }
 
-  /** The constructor that leads to the class's present version, if it still has that. */
+  /** The one that leads to the class's present version, if it still has that. */
   public static Optional<Method> latestOf(ClassNode type) {
     int declared = numberIn(type.visibleAnnotations).orElse(1);
-    return constructorsOf(type).reversed().stream()
+    return allOf(type).reversed().stream()
         .findFirst()
         .filter(latest -> numberOf(latest) >= declared);
+  }
+
+  public static int versionOf(ClassNode type) {
+    return latestOf(type)
+        .map(MigrationMarks::numberOf)
+        .or(() -> numberIn(type.visibleAnnotations))
+        .orElse(1);
   }
 
   /**
    * The old field that each parameter takes. It is empty for an entity's key and for a parameter of
    * the type {@code Migration}, and null where the class file has no name.
    */
-  public static List<String> fieldsTakenBy(Method constructor, Hierarchy hierarchy) {
+  public static List<String> fieldsTakenBy(Method migration, Hierarchy hierarchy) {
     List<String> names = new ArrayList<>();
     int slot = 1;
-    for (Type parameter : Type.getArgumentTypes(constructor.node().desc)) {
-      boolean isKey = names.isEmpty() && hierarchy.isEntity(constructor.owner().name);
+    for (Type parameter : Type.getArgumentTypes(migration.node().desc)) {
+      boolean isKey =
+          migration.isConstructor()
+              && names.isEmpty()
+              && hierarchy.isEntity(migration.owner().name);
       names.add(
           isKey || parameter.getDescriptor().equals(DESCRIPTOR)
               ? ""
-              : constructor.is(Opcodes.ACC_SYNTHETIC)
+              : migration.is(Opcodes.ACC_SYNTHETIC)
                   ? null
-                  : JsonMembers.nameOf(constructor.node(), names.size(), slot));
+                  : JsonMembers.nameOf(migration.node(), names.size(), slot));
       slot += parameter.getSize();
     }
     return names;

@@ -95,7 +95,7 @@ public enum Rule {
   MIGRATION(
       "B024",
       "A deploy finds a class's migration by its number, and the old fields by the names of its parameters.",
-      "Number the migrations of each class from 2, and put each on one constructor.");
+      "Number the migrations of each class from 2, and put each on one method or constructor, which uses all its parameters.");
 
   private final String code;
   private final String why;

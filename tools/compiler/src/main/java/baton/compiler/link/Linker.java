@@ -15,6 +15,7 @@ import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.runs.LowerRuns;
 import baton.compiler.runs.RunMigration;
 import baton.compiler.runs.WaitingCode;
+import baton.review.upgrade.AcceptedLosses;
 import baton.review.upgrade.RunLinker;
 import baton.steps.calls.RunVersions;
 import baton.steps.calls.WaitName;
@@ -51,7 +52,11 @@ public final class Linker implements RunLinker {
   }
 
   @Override
-  public Linked link(byte[] presentJar, byte[] nextJar, SortedMap<String, Integer> storedClasses) {
+  public Linked link(
+      byte[] presentJar,
+      byte[] nextJar,
+      SortedMap<String, Integer> storedClasses,
+      AcceptedLosses consent) {
     JarLoader present = new JarLoader(presentJar);
     ClassPath presentInput = inputOf(presentJar);
     // A jar carries only the classes of its dependencies that it uses, and kept code may use
@@ -74,9 +79,10 @@ public final class Linker implements RunLinker {
     if (!mistyped.isEmpty()) {
       return new Linked(null, mistyped);
     }
-    Trial trial = trial(next, versions);
+    MigratedFields migrated = new MigratedFields(presentInput, unlinked, consent);
+    Trial trial = trial(next, versions, migrated);
     if (!trial.hasPassed()) {
-      return new Linked(null, obstacles(trial, next, versions, unlinked));
+      return new Linked(null, obstacles(trial, next, versions, unlinked, migrated));
     }
     try {
       byte[] jar =
@@ -138,7 +144,7 @@ public final class Linker implements RunLinker {
                     "The jar lacks the class files that it was compiled from."));
   }
 
-  private static Trial trial(ClassPath next, List<KeptVersion> versions) {
+  private static Trial trial(ClassPath next, List<KeptVersion> versions, MigratedFields migrated) {
     Trial trial = new Trial(new TreeSet<>(), new TreeSet<>(), new HashSet<>(), new HashMap<>());
     Application unlinked = new Application(next, Map.of());
     versions.stream()
@@ -169,6 +175,7 @@ public final class Linker implements RunLinker {
               linked.hierarchy().resolveMethod(kept.owner(), kept.nameOfCopy(run), run.node().desc),
               linked);
       trial.problems.addAll(SignatureCheck.run(code, kept.old(), linked));
+      trial.problems.addAll(migrated.reachedBy(code, linked));
       code.classes().forEach(type -> trial.usedClasses.add(type.name));
     }
     return trial;
@@ -200,12 +207,16 @@ public final class Linker implements RunLinker {
 
   /** Each wait is tried by itself, so that nobody is told to give up runs that could go on. */
   private static List<String> obstacles(
-      Trial whole, ClassPath next, List<KeptVersion> versions, Application unlinked) {
+      Trial whole,
+      ClassPath next,
+      List<KeptVersion> versions,
+      Application unlinked,
+      MigratedFields migrated) {
     Set<String> obstacles = new LinkedHashSet<>(whole.ofMigrations);
     for (KeptVersion version : versions) {
       for (String stored : version.storedClasses()) {
         KeptVersion part = version.storing(List.of(stored));
-        Trial trial = trial(next, List.of(part));
+        Trial trial = trial(next, List.of(part), migrated);
         obstacles.addAll(trial.ofMigrations);
         if (!trial.problems.isEmpty()) {
           obstacles.add(refusal(part, trial, unlinked));

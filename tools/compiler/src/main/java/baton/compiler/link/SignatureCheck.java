@@ -9,14 +9,11 @@ import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.ALOAD;
-import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
-import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
@@ -34,10 +31,8 @@ import baton.compiler.runs.WaitingCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,11 +126,10 @@ final class SignatureCheck {
       if (!(hierarchy.resolve(access) instanceof Field now
           && now.is(ACC_STATIC) == was.is(ACC_STATIC)
           && !(isWrite && now.is(ACC_FINAL))
-          && !isRemade(now.owner(), was.node().name)
           && Objects.equals(was.node().signature, now.node().signature)
           && keepsKotlinType(was.owner(), now.owner(), access.name, access.desc)
           && canAccess(user, now.owner(), now.node().access))) {
-        broken.add("the field %s is gone, is migrated, or is declared otherwise".formatted(was));
+        broken.add("the field %s is gone, or is declared otherwise".formatted(was));
       }
     }
   }
@@ -162,11 +156,7 @@ final class SignatureCheck {
             : call.opcode() == INVOKESPECIAL && now.is(ACC_ABSTRACT);
     return now.isStatic() == was.isStatic()
         && !isAbstract
-        && !(now.isConstructor()
-            && newMigrationOf(was.owner(), now.owner()).isPresent()
-            && !placesIn(was).equals(placesIn(now)))
         && !isOnlyAMigration(now, was)
-        && !passesRemadeField(now)
         && takesNullAsBefore(was, now)
         && !(now.isConstructor() && !now.owner().name.equals(call.owner()))
         && Objects.equals(was.node().signature, now.node().signature)
@@ -177,73 +167,21 @@ final class SignatureCheck {
   }
 
   /**
-   * It often has the old constructor's signature, but leaves the fields that stored objects keep.
+   * It often has the old constructor's signature, but takes fields. Only in a record or a data
+   * class are those sure to be what the old constructor took.
    */
   private static boolean isOnlyAMigration(Method now, Method was) {
-    return now.isConstructor()
-        && MigrationMarks.isOn(now.node())
+    List<String> fields =
+        was.owner().fields.stream()
+            .filter(field -> (field.access & ACC_STATIC) == 0)
+            .map(field -> field.name)
+            .toList();
+    boolean isOfValue =
+        was.owner().recordComponents != null
+            || was.owner().methods.stream().anyMatch(each -> each.name.equals("copy$default"));
+    return MigrationMarks.isOn(now.node())
         && !MigrationMarks.isOn(was.node())
-        && Instructions.calls(now.node()).stream()
-            .anyMatch(
-                call -> call.name.equals("<init>") && call.owner.equals(now.owner().superName));
-  }
-
-  /**
-   * A constructor or an accessor passes a field's value as it is. A migration takes the old one.
-   */
-  private boolean passesRemadeField(Method now) {
-    if (MigrationMarks.latestOf(now.owner()).filter(SignatureCheck::computes).isEmpty()) {
-      return false;
-    }
-    boolean isConstructor = now.isConstructor() && !MigrationMarks.isOn(now.node());
-    return now.owner().fields.stream()
-        .filter(field -> (field.access & ACC_STATIC) == 0)
-        .map(field -> field.name)
-        .filter(
-            name ->
-                isConstructor
-                    ? placesIn(now).contains(name)
-                    : now.node().name.matches("(?i)([gs]et)?" + Pattern.quote(name)))
-        .anyMatch(name -> isRemade(now.owner(), name));
-  }
-
-  /**
-   * A field that a migration takes or reads may have another meaning afterwards, such as another
-   * unit.
-   */
-  private boolean isRemade(ClassNode owner, String field) {
-    return hierarchy.subtypes(owner.name).stream()
-        .flatMap(
-            type ->
-                old.find(type.name) instanceof ClassNode before
-                    ? newMigrationOf(before, type).stream()
-                    : Stream.empty())
-        .anyMatch(
-            migration ->
-                MigrationMarks.fieldsTakenBy(migration, hierarchy).contains(field)
-                    || reads(migration, owner, field));
-  }
-
-  /** One that only passes parameters and constants on, as for a new component, rescales nothing. */
-  private static boolean computes(Method migration) {
-    return Stream.of(migration.node().instructions.toArray())
-        .map(AbstractInsnNode::getOpcode)
-        .anyMatch(opcode -> opcode > ALOAD && opcode != INVOKESPECIAL && opcode != RETURN);
-  }
-
-  private boolean reads(Method method, ClassNode owner, String field) {
-    return Stream.of(method.node().instructions.toArray())
-        .anyMatch(
-            each ->
-                each instanceof FieldInsnNode access
-                    && access.getOpcode() == GETFIELD
-                    && access.name.equals(field)
-                    && hierarchy.isSubtype(access.owner, owner.name));
-  }
-
-  private static Optional<Method> newMigrationOf(ClassNode was, ClassNode now) {
-    int before = MigrationMarks.latestOf(was).map(MigrationMarks::numberOf).orElse(1);
-    return MigrationMarks.latestOf(now).filter(latest -> MigrationMarks.numberOf(latest) > before);
+        && !(isOfValue && placesIn(now).equals(fields));
   }
 
   private static boolean takesNullAsBefore(Method was, Method now) {

@@ -49,7 +49,7 @@ public record RunMigration(Method method, int number, String from, String to) {
       for (AnnotationNode annotation :
           Objects.requireNonNullElse(node.visibleAnnotations, List.<AnnotationNode>of())) {
         if (annotation.desc.equals(MigrationMarks.DESCRIPTOR)
-            && !method.isConstructor()
+            && !MigrationMarks.isOn(node)
             && !method.is(ACC_BRIDGE)) {
           Map<Object, Object> values = new HashMap<>(Map.of("from", "", "to", ""));
           for (int i = 0; i < annotation.values.size(); i += 2) {

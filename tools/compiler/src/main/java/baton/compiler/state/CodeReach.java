@@ -6,6 +6,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.CallTarget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,9 +26,9 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * The instance fields that some instructions may use, themselves or through what they call. It goes
- * by the class hierarchy, so it errs towards more. Lambdas must have been lowered.
+ * by the class hierarchy, so it errs towards more.
  */
-final class CodeReach {
+public final class CodeReach {
   /** By their contracts these change nothing, and nearly any code may lead to them. */
   private static final Set<String> OF_OBJECT =
       Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
@@ -42,7 +43,7 @@ final class CodeReach {
   private final Set<Object> seen = new HashSet<>();
   private final Deque<AbstractInsnNode> open;
 
-  CodeReach(Application application, Collection<AbstractInsnNode> start) {
+  private CodeReach(Application application, Collection<AbstractInsnNode> start) {
     hierarchy = application.hierarchy();
     open = new ArrayDeque<>(start);
     while (open.poll() instanceof AbstractInsnNode instruction) {
@@ -56,6 +57,8 @@ final class CodeReach {
         if (seen.add(List.of(call.getOpcode(), call.owner, call.name, call.desc))) {
           hierarchy.targets(call).forEach(this::follow);
         }
+      } else if (CallTarget.of(instruction) instanceof CallTarget body) {
+        open.add(new MethodInsnNode(body.opcode(), body.owner(), body.name(), body.descriptor()));
       } else if (instruction instanceof FieldInsnNode access) {
         note(access);
       } else if (instruction.getOpcode() == NEW
@@ -68,6 +71,16 @@ final class CodeReach {
             .forEach(this::follow);
       }
     }
+  }
+
+  public static CodeReach of(Application application, Stream<Method> methods) {
+    return new CodeReach(
+        application,
+        methods.flatMap(each -> Stream.of(each.node().instructions.toArray())).toList());
+  }
+
+  public boolean uses(Field field) {
+    return read.contains(field) || writes.containsKey(field);
   }
 
   /** The methods that it has gone into. */

@@ -23,6 +23,7 @@ import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.abi.codec.Reassigned;
 import baton.abi.journal.Journal;
+import baton.abi.run.Migrations;
 import baton.abi.util.Identity;
 import baton.abi.values.Barriers;
 import baton.compiler.application.Field;
@@ -36,7 +37,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -77,6 +80,7 @@ public final class FieldBarriers {
     List<ClassNode> tracked = classes.all().stream().filter(type -> !classes.isFree(type)).toList();
     tracked.stream().filter(classes::isRoot).forEach(pass::giveMarkAndIdentity);
     classes.application.methods().forEach(pass::guardReads);
+    pass.guardUnmigrated();
     tracked.forEach(pass::defineUndo);
     classes.hierarchy.forgetAnswers();
     return tracked.stream()
@@ -116,23 +120,45 @@ public final class FieldBarriers {
    * whose owner has changed the original. A clone reads every field.
    */
   private void guardReads(Method method) {
-    for (AbstractInsnNode instruction : method.node().instructions.toArray()) {
-      boolean reads =
-          instruction instanceof FieldInsnNode access
-              ? access.getOpcode() == GETFIELD
-                  && hierarchy.resolve(access) instanceof Field field
-                  && guarded.contains(field.node())
-              : instruction instanceof MethodInsnNode call
-                  && call.getOpcode() == INVOKESPECIAL
-                  && call.name.equals("clone")
-                  && call.desc.startsWith("()");
-      if (reads) {
-        String barrier =
-            instruction instanceof FieldInsnNode ? "beforeReadingField" : "beforeCloning";
-        Code check = new Code().op(DUP).call(Barriers.class, barrier);
-        method.node().instructions.insertBefore(instruction, check.instructions());
+    for (AbstractInsnNode read : readsIn(method, field -> guarded.contains(field.node()))) {
+      String barrier = read instanceof FieldInsnNode ? "beforeReadingField" : "beforeCloning";
+      Code check = new Code().op(DUP).call(Barriers.class, barrier);
+      method.node().instructions.insertBefore(read, check.instructions());
+    }
+  }
+
+  /** An entity needs no such barrier, since the migrations of its parts cannot enter it. */
+  private void guardUnmigrated() {
+    Set<ClassNode> owners =
+        classes.all().stream()
+            .filter(type -> MigrationMethods.isDefinedIn(type) && !hierarchy.isEntity(type.name))
+            .flatMap(type -> hierarchy.superclasses(type.name).stream())
+            .collect(Collectors.toSet());
+    for (Method method : owners.isEmpty() ? List.<Method>of() : classes.application.methods()) {
+      for (AbstractInsnNode read :
+          readsIn(
+              method,
+              field -> owners.contains(field.owner()) && !field.node().name.startsWith("baton$"))) {
+        Code check = new Code().op(DUP).call(Migrations.class, "beforeReading");
+        method.node().instructions.insertBefore(read, check.instructions());
       }
     }
+  }
+
+  /** The reads of such fields, and each {@code super.clone()}. */
+  private List<AbstractInsnNode> readsIn(Method method, Predicate<Field> isGuarded) {
+    return Stream.of(method.node().instructions.toArray())
+        .filter(
+            instruction ->
+                instruction instanceof FieldInsnNode access
+                    ? access.getOpcode() == GETFIELD
+                        && hierarchy.resolve(access) instanceof Field field
+                        && isGuarded.test(field)
+                    : instruction instanceof MethodInsnNode call
+                        && call.getOpcode() == INVOKESPECIAL
+                        && call.name.equals("clone")
+                        && call.desc.startsWith("()"))
+        .toList();
   }
 
   private static int indexOfSuperCall(Method constructor, MethodFlow flow) {

@@ -80,7 +80,7 @@ public final class FieldInitialisers {
     text = new CodeText(bodies);
     this.application = application;
     List<Method> all = application.methods().stream().filter(Method::isConstructor).toList();
-    anyConstruction = reachOf(all.stream());
+    anyConstruction = CodeReach.of(application, all.stream());
     Stream.concat(all.stream(), anyConstruction.methods())
         .forEach(
             method ->
@@ -97,17 +97,12 @@ public final class FieldInitialisers {
     }
   }
 
-  private CodeReach reachOf(Stream<Method> methods) {
-    return new CodeReach(
-        application,
-        methods.flatMap(each -> Stream.of(each.node().instructions.toArray())).toList());
-  }
-
   private CodeReach constructionOf(ClassNode type) {
     return constructions.computeIfAbsent(
         type,
         _ ->
-            reachOf(
+            CodeReach.of(
+                application,
                 hierarchy.subtypes(type.name).stream()
                     .flatMap(
                         each ->

@@ -254,8 +254,7 @@ final class EditedModel {
             "$MIGRATION",
             itemVersion == 1
                 ? ""
-                : "@Migration(%d) private Item(String key, Migration marker) { super(key); }"
-                    .formatted(itemVersion))
+                : "@Migration(%d) private void migrate() { }".formatted(itemVersion))
         .replace("$HIDDEN", hidden)
         .replace("$TIER_TEXTS", tierTexts)
         .replace(

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ class KotlinMigrationsTest {
         var balance = «opening¦Cents(opening)»
         var note: String«?¦» = «null¦""»
         val lines = mutableListOf<Line>()
-        «¦val tags = mutableListOf<String>().apply { for (each in 1..2) add("t$each") }»
+        «¦var tags = mutableListOf<String>().apply { for (each in 1..2) add("t$each") }»
         init { lines.add(Line("tea", 400«¦, 1»)) }
         ACCOUNT
         fun buy() { lines.add(Line("jam", 5«¦, 1»)) }
@@ -50,7 +51,7 @@ class KotlinMigrationsTest {
   private static String printedFor(String className, List<String> refusal) {
     String advice =
         refusal.stream()
-            .filter(each -> each.contains("constructors of " + className))
+            .filter(each -> each.contains("put it in " + className))
             .findAny()
             .orElseThrow();
     return advice.substring(advice.indexOf("@Migration"));
@@ -73,8 +74,12 @@ class KotlinMigrationsTest {
     assertThat(deploys.write("open", "[]")).isEqualTo("null");
     String next = source.replaceAll(EditMatrix.EDIT, "$2");
 
-    byte[] leftOut = jarOf(next.replace("ARGUMENTS", "!on, low"));
-    assertThat(deploys.deploy(() -> leftOut)).anyMatch(each -> each.contains("may set high"));
+    byte[] leftOut =
+        jarOf(
+            next.replace(", high: Long) :", ") :")
+                .replace("ARGUMENTS, width = high - low", "!on, low, width = 0"));
+    assertThat(deploys.deploy(() -> leftOut))
+        .anyMatch(each -> each.contains("Range.high would lose"));
 
     byte[] passed = jarOf(next.replace("ARGUMENTS", "!on, low, high"));
     assertThat(deploys.deploy(() -> passed)).isEmpty();
@@ -90,27 +95,26 @@ class KotlinMigrationsTest {
     String line = printedFor("Line", refusal);
     String account = printedFor("Account", refusal);
 
-    byte[] unfinished = jarOf("$2", line, account);
+    assertThatThrownBy(() -> jarOf("$2", line, account)).hasMessageContaining("never uses");
+    String filled =
+        account
+            .replace("tags = TODO()", "tags = mutableListOf(\"t1\", \"t2\")")
+            .replace("balance = TODO()", "balance = Cents(balance)")
+            .replace("note = TODO()", "note = note ?: \"none\"");
+
+    byte[] unfinished = jarOf("$2", line, filled);
     assertThat(deploys.deploy(() -> unfinished))
         .singleElement()
         .asString()
         .contains("cannot be migrated", "NotImplementedError");
 
-    byte[] unchecked = jarOf("$2", line, account.replace("String?", "String"));
+    byte[] unchecked = jarOf("$2", line, filled.replace("String?", "String"));
     assertThat(deploys.deploy(() -> unchecked))
         .singleElement()
         .asString()
         .contains("takes note as String, but it is stored as String?");
 
-    byte[] completed =
-        jarOf(
-            "$2",
-            line.replace("TODO()", "1"),
-            account
-                .replace("owner, TODO()", "owner, 0")
-                .replace("TODO() // Fill", "// Fill")
-                .replace("balance = TODO()", "balance = Cents(balance)")
-                .replace("note = TODO()", "note = note ?: \"none\""));
+    byte[] completed = jarOf("$2", line.replace("TODO()", "1"), filled);
     assertThat(deploys.deploy(() -> completed)).isEmpty();
     assertThat(deploys.read("show", "[]"))
         .isEqualTo(

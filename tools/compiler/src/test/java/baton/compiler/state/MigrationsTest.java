@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stored objects go on through the migrations that their author wrote. */
 class MigrationsTest {
@@ -58,7 +59,7 @@ class MigrationsTest {
         String owner = "nobody";
         final java.time.Instant opened = Request.time();
         Account(String key) { super(key); owner = "ann"; balance = «5012¦new Money(0, 0)»; }
-        «¦@Migration(2) private Account(String key, long balance) { super(key); this.balance = new Money(balance / 100, (int) (balance % 100)); }»
+        «¦@Migration(2) private void migrate(long balance) { this.balance = new Money(balance / 100, (int) (balance % 100)); }»
         String show() { return balance + owner + opened; }
       }
       """;
@@ -76,8 +77,7 @@ class MigrationsTest {
           «String name;¦String first; String last; long total; int bonus = 7;»
           final List<Long> paid = new ArrayList<>();
           Account(String key) { super(key); «name = "Ann Lee";¦» paid.add(3L); paid.add(4L); }
-          «¦@Migration(2) private Account(String key, String name) {
-            super(key);
+          «¦@Migration(2) private void migrate(String name) {
             first = name.split(" ")[0];
             last = name.split(" ")[1];
             paid.forEach(each -> total += each);
@@ -89,7 +89,7 @@ class MigrationsTest {
   }
 
   @Test
-  void aConstructorThatItCallsCannotChangeWhatStays() {
+  void aMethodRunsNoConstructor() {
     assertMigrates(
         """
         class Account extends Entity {
@@ -98,11 +98,30 @@ class MigrationsTest {
           final int[] seats = new int[2];
           Account(String key) { super(key); count = «5¦0»; Arrays.fill(seats, «9¦-1»); «¦prepare(this);» }
           «¦static void prepare(Account account) { account.limit = 500; }
-          @Migration(2) private Account(String key, long count) { this(key); limit += count; }»
+          @Migration(2) private void migrate() { prepare(this); limit += count; }»
           String show() { return Arrays.toString(seats) + count«¦ + " " + limit»; }
         }
         """,
         "[9, 9]5 505");
+  }
+
+  @Test
+  void aHolderFindsTheKeysThatWereMigrated() {
+    assertMigrates(
+        """
+        record Line(long cents«¦, int quantity») {
+          «¦@Migration(2) Line(long cents) { this(cents * 2, 1); }»
+        }
+        class Account extends Entity {
+          final Map<Line, String> notes = new HashMap<>(Map.of(new Line(1), "a", new Line(2), "b"));
+          final Set<Line> lines = Set.of(new Line(3), new Line(4), new Line(5));
+          «¦String found;»
+          Account(String key) { super(key); }
+          «¦@Migration(2) void migrate() { found = notes.get(new Line(4, 1)) + lines.contains(new Line(10, 1)); }»
+          String show() { return «""¦found»; }
+        }
+        """,
+        "btrue");
   }
 
   @Test
@@ -131,14 +150,14 @@ class MigrationsTest {
           Link head;
           «¦int length; Link self;»
           Link(Link next) { this.next = next; }
-          «¦@Migration(2) private Link(Migration marker) { length = next == null ? 1 : next.length + 1; self = this; }»
+          «¦@Migration(2) private void migrate() { length = next == null ? 1 : next.length + 1; self = this; }»
         }
         class Account extends Entity {
           Link first;
           Link same;
           «¦int count;»
           Account(String key) { super(key); for (int i = 0; i < 500; i++) first = new Link(first); same = first; first.head = first; }
-          «¦@Migration(2) private Account(String key, Migration marker) { super(key); count = first.length; }»
+          «¦@Migration(2) private void migrate() { count = first.length; }»
           String show() { return «""¦count + " " + (first == same && first.head == first && first.self == first)»; }
         }
         """,
@@ -152,8 +171,7 @@ class MigrationsTest {
         class Terms {
           int days = 30;
           «¦final List<Integer> notices = new ArrayList<>();»
-          Terms() { «¦notices.add(1);» }
-          «¦@Migration(2) private Terms(Migration marker) { notices.add(days); }»
+          «¦@Migration(2) private void migrate() { notices.add(days); }»
         }
         class Copy extends Entity {
           Terms terms;
@@ -206,7 +224,7 @@ class MigrationsTest {
         class Account extends Entity implements Sender {
           «¦long copies;»
           Account(String key) { super(key); send(new Mail("ann")); }
-          «¦@Migration(2) private Account(String key, Migration marker) { super(key); copies = 2; }»
+          «¦@Migration(2) private void migrate() { copies = 2; }»
           String show() { return ""«¦ + copies»; }
         }
         """;
@@ -236,7 +254,7 @@ class MigrationsTest {
                 MAIN + source.replace("FIELDS", second).replace("SHOWN", "count"), "Account.gone"))
         .isEmpty();
     String third =
-        "String all; @Migration(2) Account(String key, long count, String tag, int none) { super(key); all = count + tag + none; }";
+        "String all; @Migration(2) void migrate(long count, String tag, int none) { all = count + tag + none; }";
 
     assertThat(deploys.deploy(MAIN + source.replace("FIELDS", third).replace("SHOWN", "all")))
         .isEmpty();
@@ -250,7 +268,7 @@ class MigrationsTest {
       class Account extends Entity {
         int rights;
         Account(String key) { super(key); rights = 1 << Right.READ.ordinal(); }
-        «¦@Migration(2) private Account(String key, int rights) { super(key); this.rights = rights << 1; }»
+        «¦@Migration(2) private void migrate(int rights) { this.rights = rights << 1; }»
         String show() { return "" + Right.values()[Integer.numberOfTrailingZeros(rights)]; }
       }
       """;
@@ -283,8 +301,7 @@ class MigrationsTest {
 
     String moved =
         source.replace(
-            "String show",
-            "@Migration(2) Account(String key, Tier tier) { super(key); this.tier = Tier.BASIC; } String show");
+            "String show", "@Migration(2) void migrate() { tier = Tier.BASIC; } String show");
     assertThat(deploys.deploy(MAIN + moved)).isEmpty();
     assertThat(deploys.deploy(MAIN + moved.replace("enum Tier { BASIC, GOLD }", without)))
         .isEmpty();
@@ -313,7 +330,7 @@ class MigrationsTest {
         class Account extends Entity implements Sender, Timed {
           int count; String note;
           Account(String key) { super(key); }
-          «¦@Migration(2) private Account(String key, int count) { super(key); int n = count; BODY }»
+          «¦@Migration(2) private void migrate(int count) { int n = count; BODY }»
           public void wake() {}
           String show() { return "" + count; }
         }
@@ -327,13 +344,17 @@ class MigrationsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "@Migration(2) Account(String key, long euros) { super(key); } | no such field",
-        "@Migration(2) Account(String key, int cents) { super(key); } | takes cents as int, but it is stored as long",
-        "@Migration(2) Account(String key, Migration marker) { super(key); } | Account.cents is gone",
-        "@Migration(3) Account(String key, long cents) { super(key); } | one migration at a time",
-        "@Migration(1) Account(String key, long cents) { super(key); } | B024",
-        "@Migration(2) Account(String key, long cents, List<Long> paid) { super(key); this.paid.addAll(paid); } | the same stored object",
-        "int size = paid.size(); @Migration(2) Account(String key, long cents) { super(key); } | its initialiser reads paid"
+        "@Migration(2) void migrate(long euros) { paid.add(euros); } | no such field",
+        "@Migration(2) void migrate(int cents) { paid.add(0L + cents); } | takes cents as int, but it is stored as long",
+        "@Migration(2) void migrate() { } | Account.cents is gone",
+        "@Migration(3) void migrate(long cents) { paid.add(cents); } | one migration at a time",
+        "@Migration(1) void migrate(long cents) { paid.add(cents); } | B024",
+        "@Migration(2) void migrate(long cents) { } | never uses its parameter cents",
+        "@Migration(2) static void migrate() { } | neither a constructor nor a void instance method",
+        "@Migration(2) long migrate(long cents) { return cents; } | neither a constructor nor",
+        "@Migration(value = 2, from = \"a\") Account(String key, long cents) { super(key); } | only a method can move",
+        "@Migration(2) Account(String key, long cents) { super(key); paid.add(cents); } | Account.paid would lose its stored values",
+        "int size = paid.size(); @Migration(2) void migrate(long cents) { paid.add(cents); } | the migration must assign it"
       })
   void aMigrationThatDoesNotFitIsRefused(String migration, String reason) {
     String source =
@@ -356,7 +377,7 @@ class MigrationsTest {
         class Basket extends ArrayList<String> {
           «¦int count;»
           Basket() { add("gift"); «¦count = 1;» }
-          «¦@Migration(2) Basket(Migration marker) { CALL; count = size(); }»
+          «¦@Migration(2) MEMBER { count = size(); }»
         }
         class Account extends Entity {
           final Basket basket = new Basket();
@@ -364,8 +385,9 @@ class MigrationsTest {
           String show() { return "" + basket«¦ + basket.count»; }
         }
         """;
-    assertThat(refusalOf(source.replace("CALL", "this()"))).contains("on the stored elements");
-    assertMigrates(source.replace("CALL", "super()"), "[gift, tea]2");
+    assertThat(refusalOf(source.replace("MEMBER", "Basket(Migration marker)")))
+        .contains("Write a method instead");
+    assertMigrates(source.replace("MEMBER", "void migrate()"), "[gift, tea]2");
   }
 
   /** The stored part has a balance of -50, a tip of 5, and one item. A refusal begins with "!". */
@@ -373,34 +395,24 @@ class MigrationsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "balance = opening; | long balance, long tip | this(balance + tip, null); | -45[a]0",
-        "balance = opening; | long balance, long tip | this(0, null); fee = balance; | !nothing shows whether",
-        "balance = opening; | long balance, long tip | this(balance, null); fee = balance; | -50[a]-50",
-        "balance = opening; | long balance, long tip | this(balance < 0 ? 1 : 2, null); | 1[a]0",
-        "balance = opening; | long tip | this(tip > 0 ? 1 : 2, null); | !nothing shows whether",
-        "balance = opening; | long tip | this(0, null); | !nothing shows whether",
-        "if (opening > 0) balance = 100; | long tip | this(tip, null); | !nothing shows whether",
-        "if (opening > 0) reset(); | long tip | this(tip, null); | !nothing shows whether",
-        "balance = opening * 2; | long tip | this(7, null); | !nothing shows whether",
-        "balance = opening * 2; | long tip | this(0, null); | -50[a]0",
-        "balance = opening; unused = opening; | long balance, long tip, long unused | this(balance, null); | !nothing shows whether",
-        "reset(); fee = opening; | long balance, long tip | this(balance, null); | -50[a]-50",
-        "balance++; | long tip | this(0, null); | -50[a]0",
-        "if (opening > 0) balance = opening; | long balance, long tip | this(balance, null); | !nothing shows whether",
-        "balance = opening; | long tip | this(tip, null); | !nothing shows whether",
-        "items.addAll(all); | long tip, List<String> items, long unused | this(0, List.copyOf(items)); | !nothing shows whether",
-        "balance = opening; fee = opening / 10; | long tip | this(0, null); | !its initialiser reads balance",
-        "all.add(null); | long tip, List<String> items, long unused | this(0, items); | !changes a stored object again"
+        "balance = opening; items.addAll(all); | this(balance + tip, items); | -45[a]0",
+        "balance = opening * 2; | this(0, null); fee = balance + tip + items.size(); | 0[]-44",
+        "balance = opening; fee = opening / 10; | this(balance < 0 ? 70 : tip, items); | 70[]7",
+        "if (opening > 0) balance = 100; items.addAll(all); | this(tip + balance, items); | 0[a]0",
+        "balance++; | this(tip, items); this.balance += balance; | -49[]0",
+        "items.add(\"b\"); | this(tip, null); this.items.addAll(items); fee = balance; | 0[b, a]-50",
+        "all.add(null); | this(balance + tip, items); | !a constructor that changes a stored object",
+        "balance = opening; | this(tip, items); | !never uses its parameter balance"
       })
-  void whatAConstructorMakesOfOldFieldsStandsOrIsRefused(
-      String constructor, String parameters, String migration, String result) {
+  void aConstructorGivesWhatItWouldGiveANewObject(
+      String constructor, String migration, String result) {
     String source =
         """
         class Part {
-          long balance«= -50, tip = 5, unused;¦, unused; long fee;»
+          long balance«= -50, tip = 5;¦, fee;»
           final List<String> items = new ArrayList<>(«List.of("a")¦»);
           Part(long opening, List<String> all) { «¦%s» }
-          «¦void reset() { balance = 0; } @Migration(2) Part(%s) { %s }»
+          «¦@Migration(2) Part(long balance, long tip, List<String> items) { %s }»
         }
         class Account extends Entity {
           final Part part = new Part(0, null);
@@ -408,12 +420,30 @@ class MigrationsTest {
           String show() { return "" + part.balance + part.items«¦ + part.fee»; }
         }
         """
-            .formatted(constructor, parameters, migration);
+            .formatted(constructor, migration);
     if (result.startsWith("!")) {
       assertThat(refusalOf(source)).contains(result.substring(1));
     } else {
       assertMigrates(source, result);
     }
+  }
+
+  @Test
+  void aConstructorKeepsNoFieldThatItDoesNotTake() {
+    String source =
+        """
+        class Account extends Entity {
+          final long balance;
+          Account(String key) { this(key, 7); }
+          Account(String key, long opening) { super(key); balance = opening * 2; }
+          «¦@Migration(2) Account(String key, Migration marker) { this(key, 0); }»
+          String show() { return "" + balance; }
+        }
+        """;
+    assertThat(refusalOf(source)).contains("Account.balance would lose its stored values");
+
+    assertThat(refusalOf(source, "Account.balance")).isEmpty();
+    assertThat(show()).isEqualTo("0");
   }
 
   @ParameterizedTest
@@ -423,7 +453,7 @@ class MigrationsTest {
         "!on, level # false 9",
         "!on || level > 5, level > 5 ? 2 : 1 # true 2",
         "on, switch (level) { case 9 -> 3; default -> 4; } # true 3",
-        "false, 0 # false 0"
+        "on && false, level * 0 # false 0"
       })
   void whatARecordIsPassedStands(String arguments, String expected) {
     assertMigrates(
@@ -448,7 +478,7 @@ class MigrationsTest {
         class Account extends Entity {
           «List<String> names = List.of("a", "b");¦final Set<String> sorted = new TreeSet<>((a, b) -> b.compareTo(a));»
           Account(String key) { super(key); }
-          «¦@Migration(2) Account(String key, List<String> names) { super(key); sorted.addAll(names); }»
+          «¦@Migration(2) void migrate(List<String> names) { sorted.addAll(names); }»
           String show() { return "" + «names¦sorted»; }
         }
         """;
@@ -470,7 +500,7 @@ class MigrationsTest {
         class Account extends Run<String> {
           «¦String copy;»
           Account(String key) { super(key); start(); }
-          «¦@Migration(2) Account(String key, Migration marker) { super(key); copy = VALUE; }»
+          «¦@Migration(2) void migrate() { copy = VALUE; }»
           protected String run() { return "done"; }
           String show() { return «""¦copy»; }
         }
@@ -483,10 +513,7 @@ class MigrationsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {
-        "Integer n;",
-        "Object n; @Migration(2) Account(String key, Integer n) { super(key); this.n = n; }"
-      })
+      value = {"Integer n;", "Object n; @Migration(2) void migrate(Integer n) { this.n = n; }"})
   void aFieldThatWasAddedEmptyIsZeroOnceItIsBoxed(String boxed) {
     String source =
         "class Account extends Entity { Account(String key) { super(key); } String show() { return \"\" + n; } %s }";
@@ -506,7 +533,7 @@ class MigrationsTest {
         class Account extends Entity {
           final Set<Size> «sizes = new TreeSet<>(List.of(Size.values()))¦sorted = new TreeSet<>()»;
           Account(String key) { super(key); }
-          «¦@Migration(2) Account(String key, Set<Size> sizes) { super(key); for (Size each : sizes) sorted.add(each); }»
+          «¦@Migration(2) void migrate(Set<Size> sizes) { for (Size each : sizes) sorted.add(each); }»
           String show() { return "" + «sizes¦sorted»; }
         }
         """,
@@ -521,72 +548,85 @@ class MigrationsTest {
         class Account extends Entity {
           «Set<Size> sizes = new TreeSet<>(List.of(Size.values()));¦boolean small;»
           Account(String key) { super(key); }
-          «¦@Migration(2) Account(String key, Set<Size> sizes) { super(key); small = sizes.contains(Size.S); }»
+          «¦@Migration(2) void migrate(Set<Size> sizes) { small = sizes.contains(Size.S); }»
           String show() { return ""; }
         }
         """;
     assertThat(refusalOf(source)).contains("no longer in order");
   }
 
-  @Test
-  void aPartMayNotReadWhatItsHoldersMigrationFills() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "total = cart.basis;",
+        "total = cart.fee;",
+        "total = cart.next.cents();",
+        "total = cart.next.hashCode();",
+        "cart.basis = 1;",
+        "try { total = cart.fee; } catch (Throwable e) {}"
+      })
+  void aPartMayNotUseAnObjectThatIsMigratedAfterIt(String body) {
     String source =
         """
+        record Price(long cents) {
+          «¦@Migration(2) Price(long cents, Migration marker) { this(cents * 10); }»
+        }
         class Line {
           Cart cart;
           «¦long total;»
           Line(Cart cart) { this.cart = cart; }
-          «¦@Migration(2) Line(Migration marker) { total = cart.FIELD; }»
+          «¦@Migration(2) void migrate() { BODY }»
         }
         class Cart {
-          long fee = 3;
+          long fee = 3, basis;
           Line line = new Line(this);
-          «¦long basis;»
-          Cart() {}
-          «¦@Migration(2) Cart(Migration marker) { basis = 500 + line.total; }»
+          Price next = new Price(4);
+          «¦CART»
         }
         class Account extends Entity {
           final Cart cart = new Cart();
           Account(String key) { super(key); }
-          String show() { return ""«¦ + cart.basis»; }
+          String show() { return ""; }
         }
         """;
-    assertThat(refusalOf(source.replace("FIELD", "basis"))).contains("Cart.basis, which is empty");
-    assertMigrates(source.replace("FIELD", "fee"), "503");
+    String cart = body.contains("next") ? "" : "@Migration(2) void migrate() { basis = fee *= 2; }";
+
+    assertThat(refusalOf(source.replace("BODY", body).replace("CART", cart)))
+        .contains(cart.isEmpty() ? "Price" : "Cart", "that is not migrated yet");
   }
 
-  /** It should show 7, or be refused. */
   @Test
-  void knownIssueAPartReadsZeroFromAHolderOfItsOwnClass() {
-    assertMigrates(
+  void aCycleOfOneClassIsMigratedByItsHolder() {
+    String source =
         """
         class Link {
           Link other;
-          «¦int own; int seen;»
-          Link() {}
-          «¦@Migration(2) Link(Migration marker) { own = 7; seen = other.own; }»
+          «¦int own; int seen;
+          @Migration(2) void migrate() { own = 7; LINK }»
         }
         class Account extends Entity {
           final Link first = new Link();
           Account(String key) { super(key); first.other = new Link(); first.other.other = first; }
+          «¦@Migration(2) void migrate() { first.other.seen = first.own; }»
           String show() { return ""«¦ + first.other.seen»; }
         }
-        """,
-        "0");
+        """;
+    assertThat(refusalOf(source.replace("LINK", "seen = other.own;")))
+        .contains("Link that is not migrated yet");
+    assertMigrates(source.replace("LINK", ""), "7");
   }
 
-  /** It should show 10, or be refused. */
   @Test
-  void knownIssueAStatementThatConstructorsShareOnOneLineCountsAsAnInitialiser() {
+  void aStatementThatConstructorsShareOnOneLineCountsLikeAnyOther() {
     assertMigrates(
         """
         class Account extends Entity {
-          int credits;
-          Account(String key) { super(key); credits = «1¦10»; } «¦@Migration(2) Account(String key, Migration marker) { super(key); credits = 10; }»
-          String show() { return "" + credits; }
+          int credits«¦, before»;
+          Account(String key) { super(key); credits = «1¦10»; } «¦@Migration(2) Account(String key, int credits) { super(key); this.credits = 10; before = credits; }»
+          String show() { return credits + " "«¦ + before»; }
         }
         """,
-        "1");
+        "10 1");
   }
 
   @Test
@@ -597,24 +637,11 @@ class MigrationsTest {
         class Account extends Entity {
           «TreeSet<Size> sizes = new TreeSet<>(List.of(Size.values()));¦TreeSet<Size> sorted;»
           Account(String key) { super(key); }
-          «¦@Migration(2) Account(String key, TreeSet<Size> sizes) { super(key); sorted = new TreeSet<>(sizes); }»
+          «¦@Migration(2) void migrate(TreeSet<Size> sizes) { sorted = new TreeSet<>(sizes); }»
           String show() { return "" + «sizes¦sorted»; }
         }
         """;
     assertThat(refusalOf(source)).contains("out of order");
-  }
-
-  @Test
-  void aMigrationIsNotTheOnlyConstructor() {
-    String source =
-        """
-        class Account extends Entity {
-          long cents;
-          «¦@Migration(2)» Account(String key) { super(key); «¦cents += 5;» }
-          String show() { return "" + cents; }
-        }
-        """;
-    assertThat(refusalOf(source)).contains("is the only constructor");
   }
 
   @Test
@@ -624,7 +651,7 @@ class MigrationsTest {
         abstract class Customer extends Entity {
           long cents = 5;
           Customer(String key) { super(key); }
-          «¦@Migration(2) Customer(String key, long cents) { super(key); scale(); } void scale() { cents *= 10; }»
+          «¦@Migration(2) void scale() { cents *= 10; }»
         }
         class Account extends Customer {
           Account(String key) { super(key); }
@@ -634,16 +661,9 @@ class MigrationsTest {
         """;
     assertThat(refusalOf(source.replace("MIGRATION", "")))
         .contains("subclass Account needs a migration too");
-    assertThat(
-            refusalOf(
-                source.replace(
-                    "MIGRATION",
-                    "@Migration(2) Account(String key, long cents) { super(key, cents); }")))
-        .contains("calls another migration");
-    assertMigrates(
-        source.replace(
-            "MIGRATION", "@Migration(2) Account(String key, long cents) { super(key); scale(); }"),
-        "50");
+    assertThat(refusalOf(source.replace("MIGRATION", "@Migration(2) void migrate() {}")))
+        .contains("that calls the one of Customer");
+    assertMigrates(source.replace("MIGRATION", "@Migration(2) void migrate() { scale(); }"), "50");
   }
 
   @Test
@@ -722,7 +742,7 @@ class MigrationsTest {
             .replace("enum Right", "@Migration(3) enum Right")
             .replace(
                 "String show() {",
-                "@Migration(3) Account(String key, int rights) { super(key); this.rights = rights >> 1; } String show() {");
+                "@Migration(3) void migrate(int rights) { this.rights = rights >> 1; } String show() {");
 
     assertThat(deploys.deploy(back)).isEmpty();
     assertThat(show()).isEqualTo("READ");
@@ -736,7 +756,7 @@ class MigrationsTest {
         class Account extends Entity {
           «Old price = new Old(7);¦long price;»
           Account(String key) { super(key); }
-          «¦@Migration(2) Account(String key, Old price) { super(key); this.price = price.cents(); }»
+          «¦@Migration(2) void migrate(Old price) { this.price = price.cents(); }»
           String show() { return "" + price; }
         }
         """;

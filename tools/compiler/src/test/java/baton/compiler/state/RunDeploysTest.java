@@ -181,15 +181,16 @@ class RunDeploysTest {
           new Sum(3, 1) ~ record Sum(«int net, int tax¦int tax, int net») {}              ~ new Job.Sum(int, int) is gone
           new Sum()     ~ «record Sum() {}¦»                                              ~ the class Job.Sum is gone
           count         ~ «int¦long» count;                                               ~ the field Job.count is gone
-          new Fee(1).due ~ static class Fee { long due; Fee(«int¦String» n) {} «¦@Migration(2) Fee(int n) {}» } ~ new Job.Fee(int) is gone
+          new Fee(1).due ~ static class Fee { long due; Fee(«int¦String» n) {} «¦@Migration(2) Fee(int due) { this.due = due; }» } ~ new Job.Fee(int) is gone
           switch (Size.values()[0]) { case null -> 0; case S -> 1; default -> 2; } ~ «¦@Migration(2)» enum Size { «S¦@Renamed("S") M» } ~ a switch names Job.Size.S
-          price         ~ long price; «¦@Migration(2) Job(String key, long price) { super(key); this.price = 100 * price; }» ~ the field Job.price is gone, is migrated
-          new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ new Job.Sum(long) is gone
+          price         ~ long price; «¦@Migration(2) void migrate(long price) { this.price = 100 * price; }» ~ it may use Job.price, which is migrated
+          new Sum(5)    ~ record Sum(long «cents¦mills») { «¦@Migration(2) Sum(long cents, Migration m) { this(10 * cents); }» } ~ it may use Job.Sum.mills
           new Pot(5).due ~ static class Pot { long due; «long bonus;¦long gifts;» Pot(long opening«¦, String unit») { due = opening; } «¦@Migration(2) Pot(long bonus) { this(0, "EUR"); gifts = bonus; }» } ~ new Job.Pot(long) is gone
           new Fee().getCents() ~ static class Fee { «long cents¦@Renamed("cents") long net»; long «getCents() { return cents + 1; }¦getNet() { return net; }» } ~ Job.Fee.getCents() is gone
-          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ Job.Sum.price() is gone
-          new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ new Job.Sum(long) is gone
-          price         ~ long price; «¦@Migration(2) Job(String key, Migration m) { super(key); price *= 100; }» ~ the field Job.price is gone, is migrated
+          sum.price()   ~ Sum sum = new Sum(5); record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it may use Job.Sum.price
+          new Sum(5)    ~ record Sum(long price) { «¦@Migration(2) Sum(long price, Migration m) { this(100 * price); }» } ~ it may use Job.Sum.price
+          price         ~ long price; «¦@Migration(2) void migrate() { price *= 100; }» ~ it may use Job.price, which is migrated
+          total()       ~ long «cents¦mills»; long total() { return List.of(1).stream().mapToLong(n -> «cents¦mills»).sum(); } «¦@Migration(2) void migrate(long cents) { mills = 10 * cents; }» ~ it may use Job.mills
           Size.S.ordinal() ~ «¦@Migration(2)» enum Size { «S, L¦L, S» }                                    ~ the constants of Job.Size have other numbers
           """)
   void whatKeptCodeUsesKeepsItsSignatureUntilItsRunsHaveEnded(
@@ -212,6 +213,24 @@ class RunDeploysTest {
 
     assertThat(signalAndLook("a")).startsWith("null ");
     assertThat(deploys.deploy(next)).isEmpty();
+  }
+
+  @Test
+  void keptCodeMayUseAMigratedFieldOnTheAuthorsWord() {
+    String source =
+        SOURCE.formatted(
+            "",
+            "await(\"go\", () -> signals > 0); return «name()¦\"new\"»;",
+            "String «full = \"a b\"¦first»; String name() { return «full¦first»; } «¦@Migration(2) void split(String full) { first = full.substring(0, 1); }»");
+    deploys = new Deploys(source.replaceAll(EditMatrix.EDIT, "$1"));
+    deploys.write("begin", "[\"a\"]");
+    String next = source.replaceAll(EditMatrix.EDIT, "$2");
+    assertThat(deploys.deploy(next)).singleElement().asString().contains("--drop Job.oldMeaning");
+
+    assertThat(deploys.deploy(next, "Job.oldMeaning")).isEmpty();
+
+    assertThat(deploys.deploy(next + " class Later {}")).isEmpty();
+    assertThat(signalAndLook("a")).isEqualTo("null a");
   }
 
   @Test

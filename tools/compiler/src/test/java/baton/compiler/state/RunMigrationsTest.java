@@ -377,7 +377,7 @@ class RunMigrationsTest {
         "long fee = 3; record Line(int n) {}");
     String members =
         "String fee; long total; record Line(int n, int price) { @Migration(2) Line(int n) { this(n, 10); } }"
-            + "@Migration(2) private Job(String key, long fee) { super(key); this.fee = \"f\" + fee; }"
+            + "@Migration(2) private void migrate(long fee) { this.fee = \"f\" + fee; }"
             + MIGRATION
             + "void adopt(Line line) { total = line.n() * line.price() + fee.length(); }";
 
@@ -390,7 +390,7 @@ class RunMigrationsTest {
   void aMethodOfAnotherClassIsNoMigration() {
     waitIn(FIRST, "");
 
-    assertThat(deploy(FIRST, "static class Other { @Migration(2) void adopt() {} }"))
+    assertThat(deploy(FIRST, "static class Other {" + MIGRATION + "void adopt() {} }"))
         .singleElement()
         .asString()
         .contains("B022", "Other.adopt");
@@ -414,7 +414,7 @@ class RunMigrationsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "@Migration(2) void adopt() {}",
+        "@Migration(value = 2, from = \"go\") void adopt() {}",
         "@Migration(value = 2, from = \"go\", to = \"og\") void adopt() {}",
         "@Migration(value = 2, from = \"go\", to = \"go\") static void adopt() {}"
       })

@@ -459,7 +459,7 @@ public final class Reachability {
     types.add(new TypeUse(Hierarchy.ENTITY, List.of()));
     types.add(new TypeUse(OptIns.EFFECT, List.of()));
     own.stream()
-        .flatMap(type -> MigrationMarks.constructorsOf(type).stream())
+        .flatMap(type -> MigrationMarks.allOf(type).stream())
         .forEach(migration -> types.addAll(TypeUse.parametersOf(migration)));
     own.stream()
         .flatMap(type -> type.fields.stream().map(node -> new Field(type, node)))
