@@ -112,9 +112,9 @@ def connect(url: str, seconds: float = PATIENCE_SECONDS) -> http.client.HTTPConn
 
 
 def send(url: str, path: str, body: Json = None, id: str = "", seconds: float = 40) -> tuple[int, str]:
-    """One try. The status is 0 if none came. A body of bytes is sent as it is, and a change with the worker's secret."""
+    """One try. The status is 0 if none came. A body of bytes is sent as it is, and an admin route gets the worker's secret."""
     data = body if body is None or isinstance(body, bytes) else json.dumps(body, ensure_ascii=False).encode()
-    headers = authorization(url, seconds) if data is not None and path.startswith("/v1/admin/") else {}
+    headers = authorization(url, seconds) if path.startswith("/v1/admin/") else {}
     with closing(connect(url, seconds)) as connection:
         try:
             connection.request("GET" if data is None else "POST", path, data, headers | ({"Idempotency-Key": id} if id else {}))

@@ -16,7 +16,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness.host import HOME
-from marks import NEEDS_KAFKA, known_issue, not_in_ci, promise
+from marks import NEEDS_KAFKA, not_in_ci, promise
 from rig import COUNTER, Client, Site, app, attempt, background, baton, begin, connect, jar, response, wait, write
 from toolchains import java_home
 
@@ -251,18 +251,18 @@ def test_another_user_cannot_deploy_through_the_owners_proxy_and_the_owner_can(c
     url = site.url if control else relay_to(site.url)
     status = status_for_nobody(url + "/v1/admin/deploy?replaces=any", "--data-binary", "@-", body=Path(jar(VERSION % 2)).read_bytes())
     promise(site.call("Shop/version") == 1, f"the deploy of the user nobody got {status}")
-    promise(Client(url).deploy(jar(VERSION % 3)) and site.call("Shop/version") == 3, "the worker's own user cannot deploy")
+    flags = [] if control else ["--token-file", f"{site.workers[0].data}/baton-admin-token"]
+    promise(Client(url).deploy(jar(VERSION % 3), *flags) and site.call("Shop/version") == 3, "the worker's own user cannot deploy")
 
 
-@known_issue("own-proxy")
 def test_another_user_cannot_read_through_the_owners_proxy(control):
     site = Site(app(COUNTER)).up()
     status = status_for_nobody((site.url if control else relay_to(site.url)) + "/v1/admin/status")
     promise(status != "200", "the user nobody is given the worker's status")
 
 
-def test_a_command_gives_a_stranger_nothing_that_a_worker_takes(control):
-    """The stranger answers as the worker would, and so names the file of its secret."""
+def test_a_command_gives_another_listener_nothing_that_a_worker_takes(control):
+    """It answers as the worker would, and so names the file of its secret. The control's is the user's own, as a tunnel is."""
     site, heard = Site(app(COUNTER)).up(), []
     refusal = response(401, json.dumps({"tokenFile": f"{site.workers[0].data}/baton-admin-token"}))
 
@@ -276,7 +276,7 @@ def test_a_command_gives_a_stranger_nothing_that_a_worker_takes(control):
     assert not attempt("raise-version")[0] and heard
     connection = connect(site.url)
     connection.request("POST", "/v1/admin/raise-version", headers={"Authorization": heard[0]})
-    promise((connection.getresponse().status != 401) == control, "the stranger can now administer the worker")
+    promise(connection.getresponse().status == 401, "the listener can now administer the worker")
 
 
 def test_commands_find_the_secret_where_the_system_names_no_owner(control):

@@ -1,4 +1,4 @@
-"""The secret that a worker without tokens asks for before a change. The harness trusts whoever names its file."""
+"""The secret that a worker without tokens asks for on an admin route. The harness trusts whoever names its file."""
 import json
 import urllib.error
 import urllib.request
@@ -7,10 +7,10 @@ from pathlib import Path
 
 
 def authorization(url: str, seconds: float = 5) -> dict[str, str]:
-    """The header for a change at that worker, until it restarts. Empty if it does not answer, or has no secret."""
+    """The header for an admin route of that worker, until it restarts. Empty if it does not answer, or has no secret."""
     with suppress(OSError, ValueError, KeyError):
         try:
-            urllib.request.urlopen(url + "/v1/admin/deploy?preview", b"", seconds).close()
+            urllib.request.urlopen(url + "/v1/admin/status", None, seconds).close()
         except urllib.error.HTTPError as refusal:
             return {"Authorization": "Bearer " + Path(json.load(refusal)["tokenFile"]).read_text().strip()}
     return {}

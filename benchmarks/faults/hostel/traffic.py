@@ -67,8 +67,9 @@ class Follower:
 
     def follow(self) -> None:
         while True:
-            address = f"{random.choice(self.urls)}/v1/admin/feed?after={self.mark}"
-            with suppress(*NO_ANSWER), urllib.request.urlopen(address, timeout=6) as feed:
+            url = random.choice(self.urls)
+            request = urllib.request.Request(f"{url}/v1/admin/feed?after={self.mark}", headers=authorization(url))
+            with suppress(*NO_ANSWER), urllib.request.urlopen(request, timeout=6) as feed:
                 lines = []
                 for line in map(json.loads, feed):
                     lines.append(line)

@@ -6,10 +6,14 @@ import random
 import time
 import urllib.request
 
+from harness.secret import authorization
+
 
 def get(url):
     token = os.environ.get("BATON_ADMIN_TOKEN")
-    with urllib.request.urlopen(urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"} if token else {}), timeout=20) as response:
+    worker, is_admin, _ = url.partition("/v1/admin/")
+    headers = {"Authorization": f"Bearer {token}"} if token else authorization(worker, 20) if is_admin else {}
+    with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=20) as response:
         return json.load(response)
 
 

@@ -16,6 +16,7 @@ import time
 
 from harness.cluster import Cluster, compiled, sized_like_cluster_up
 from harness.host import BATON, HOME
+from harness.secret import authorization
 from pending.client import Client, call, have_committed
 
 # How many entities of each kind, and what must then be shown.
@@ -78,7 +79,7 @@ def idle_reader(url):
     reader = socket.socket()
     reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
     reader.connect(("127.0.0.1", int(url.rsplit(":", 1)[1])))
-    reader.sendall(b"GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    reader.sendall(f"GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\nAuthorization: {authorization(url)['Authorization']}\r\n\r\n".encode())
     return reader
 
 

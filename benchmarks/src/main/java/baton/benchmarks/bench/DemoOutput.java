@@ -1,5 +1,6 @@
 package baton.benchmarks.bench;
 
+import baton.benchmarks.cluster.HttpGets;
 import baton.benchmarks.report.BenchReport;
 import baton.benchmarks.report.MeasuredRun;
 import baton.benchmarks.report.RunSamples;
@@ -30,10 +31,12 @@ final class DemoOutput implements ProgressListener {
   }
 
   void serving(URI url) {
-    say(
-        "It serves, with a console at "
-            + url
-            + "/console. Now for some buyers, wallets and seats.");
+    String link =
+        HttpGets.secretOf(url)
+            .map(secret -> secret.consoleLink(url.toString()))
+            .orElse(url + "/console");
+    say("It serves, with a console at " + link);
+    say("Now for some buyers, wallets and seats.");
   }
 
   @Override

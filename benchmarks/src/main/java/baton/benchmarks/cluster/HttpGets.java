@@ -1,10 +1,13 @@
 package baton.benchmarks.cluster;
 
+import baton.server.http.AdminSecret;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,13 +23,38 @@ public final class HttpGets {
 
   /** The body, or nothing unless the status was 200. */
   public static CompletableFuture<Optional<String>> get(URI worker, String path) {
-    HttpRequest request = HttpRequest.newBuilder(worker.resolve(path)).timeout(TIMEOUT).build();
+    return bodyOf(HttpRequest.newBuilder(worker.resolve(path)), 200);
+  }
+
+  /** The same for an admin route of a worker that this user has started with no token. */
+  public static Optional<String> getAsOperator(URI worker, String path) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(worker.resolve(path));
+    secretOf(worker)
+        .ifPresent(secret -> request.header("Authorization", "Bearer " + secret.token()));
+    return bodyOf(request, 200).join();
+  }
+
+  /** Of such a worker, which is trusted to name its file. Empty if it does not. */
+  public static Optional<AdminSecret> secretOf(URI worker) {
+    String refusal =
+        bodyOf(HttpRequest.newBuilder(worker.resolve("/v1/admin/status")), 401).join().orElse("{}");
+    try {
+      return Optional.of(
+          AdminSecret.read(
+              Path.of(new ObjectMapper().readTree(refusal).path("tokenFile").asText())));
+    } catch (IOException notNamed) {
+      return Optional.empty();
+    }
+  }
+
+  private static CompletableFuture<Optional<String>> bodyOf(
+      HttpRequest.Builder request, int status) {
     return CLIENT
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .sendAsync(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
         .handle(
             (response, _) ->
                 Optional.ofNullable(response)
-                    .filter(r -> r.statusCode() == 200)
+                    .filter(r -> r.statusCode() == status)
                     .map(HttpResponse::body));
   }
 

@@ -94,7 +94,7 @@ final class FeedFollower implements AutoCloseable {
   private JsonNode ask(String path) throws IOException, InterruptedException {
     long start = System.nanoTime();
     for (int tries = 0; System.nanoTime() - start < TIMEOUT.toNanos(); tries++) {
-      Optional<String> body = HttpGets.get(workers.get(tries % workers.size()), path).join();
+      Optional<String> body = HttpGets.getAsOperator(workers.get(tries % workers.size()), path);
       if (body.isPresent()) {
         return HttpEncoding.JSON.readTree(body.get());
       }

@@ -123,9 +123,6 @@ final class RouteTimes implements AutoCloseable {
 
   private JsonNode post(String path, String body) throws IOException, InterruptedException {
     HttpRequest.Builder request = request(path).POST(BodyPublishers.ofString(body));
-    if (path.startsWith("/v1/admin/")) {
-      request.header("Authorization", "Bearer " + adminToken);
-    }
     return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());
   }
 
@@ -137,7 +134,10 @@ final class RouteTimes implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(String path) {
-    return HttpRequest.newBuilder(url.resolve(path));
+    HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(path));
+    return path.startsWith("/v1/admin/")
+        ? request.header("Authorization", "Bearer " + adminToken)
+        : request;
   }
 
   @Override

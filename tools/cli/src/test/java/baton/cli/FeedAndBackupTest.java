@@ -745,7 +745,8 @@ class FeedAndBackupTest {
       idle.connect(new InetSocketAddress("127.0.0.1", port));
       idle.getOutputStream()
           .write(
-              "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\n\r\n"
+              "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\n\r\n"
+                  .formatted(WorkerEndpoint.authorizationAt(port))
                   .getBytes(StandardCharsets.UTF_8));
       Await.until(
           () ->
@@ -895,7 +896,9 @@ class FeedAndBackupTest {
 
   private HttpResponse<String> get(String path) throws Exception {
     return http.send(
-        HttpRequest.newBuilder(URI.create(url + path)).build(),
+        HttpRequest.newBuilder(URI.create(url + path))
+            .header("Authorization", WorkerEndpoint.authorizationAt(port))
+            .build(),
         HttpResponse.BodyHandlers.ofString());
   }
 

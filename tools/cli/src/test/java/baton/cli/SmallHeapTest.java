@@ -178,20 +178,24 @@ class SmallHeapTest {
         Await.pause();
       }
     }
-    HttpRequest feed = HttpRequest.newBuilder(URI.create(url + "/v1/admin/feed")).build();
+    HttpRequest feed =
+        HttpRequest.newBuilder(URI.create(url + "/v1/admin/feed"))
+            .header("Authorization", WorkerEndpoint.authorizationAt(port))
+            .build();
     try (Stream<String> lines = http.send(feed, HttpResponse.BodyHandlers.ofLines()).body()) {
       assertThat(lines.anyMatch(line -> line.contains("Table/t"))).isTrue();
     }
   }
 
-  private Socket idleReader() throws IOException {
+  private Socket idleReader() throws Exception {
     Socket reader = new Socket();
     reader.setReceiveBufferSize(4_096);
     reader.connect(new InetSocketAddress("127.0.0.1", port));
     reader
         .getOutputStream()
         .write(
-            "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\n\r\n"
+                .formatted(WorkerEndpoint.authorizationAt(port))
                 .getBytes(StandardCharsets.UTF_8));
     return reader;
   }

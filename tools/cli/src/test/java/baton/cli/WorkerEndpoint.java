@@ -6,6 +6,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The HTTP port of a worker on this host. */
@@ -32,7 +34,16 @@ class WorkerEndpoint implements AutoCloseable {
   }
 
   JsonNode get(String path) throws Exception {
-    return send(to(path));
+    return send(to(path).header("Authorization", authorizationAt(port)));
+  }
+
+  /** The value of an operator's header, at a worker that has no token. */
+  static String authorizationAt(int port) throws Exception {
+    try (WorkerEndpoint worker = new WorkerEndpoint(port)) {
+      JsonNode file = worker.send(worker.to("/v1/admin/status")).path("tokenFile");
+      return "Bearer "
+          + (file.isTextual() ? Files.readString(Path.of(file.asText())).strip() : "none");
+    }
   }
 
   @Override

@@ -73,6 +73,11 @@ public final class AdminSecret {
     return token;
   }
 
+  /** Opens the console of the worker at that URL. A browser sends the fragment to no server. */
+  public String consoleLink(String url) {
+    return url + "/console#token=" + token;
+  }
+
   /**
    * A token that is good only at that address. It is safe to send to a listener that nobody vouches
    * for, which may have named the file of another worker.

@@ -2,10 +2,8 @@ package baton.server.http;
 
 import baton.server.http.exchange.AccessLevel;
 import baton.server.http.exchange.Refusal;
-import baton.server.net.LocalUsers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -20,9 +18,8 @@ import java.util.stream.Stream;
 /**
  * The rules for a request on a route for which the worker was given no token.
  *
- * <p>A change by an operator needs the worker's {@link AdminSecret}. An operator's read needs that,
- * or a connection on loopback that the kernel says is the worker's own user's. That is not enough
- * for a change, since a proxy that this user runs makes such connections for everybody.
+ * <p>An operator needs the worker's {@link AdminSecret}, even to read. The user who owns the
+ * connection shows nothing, since a proxy of the worker's own user connects for everybody.
  *
  * <p>Only the network guards the rest, and a browser is inside the network: any web page can post
  * to it (cross-site request forgery), or point its own host name at it and read the answers too
@@ -46,7 +43,6 @@ final class TokenlessAccess {
             .map(name -> name.toLowerCase(Locale.ROOT))
             .collect(Collectors.toUnmodifiableSet());
     servesOtherHosts = !settings.address().getAddress().isLoopbackAddress();
-    var _ = LocalUsers.canTell();
   }
 
   /** Throws a 401 or a 403 unless the request is allowed. */
@@ -66,22 +62,10 @@ final class TokenlessAccess {
       throw forbidden("from another host this needs an admin token, and the worker has none");
     }
     requireNoOtherSite(headers, /* mayUsePrivateName= */ false);
-    if (request.method().equals(HttpMethod.POST)) {
-      throw needsSecret(Refusal.Kind.UNAUTHORIZED, "this may change something");
-    } else if (!LocalUsers.canTell()) {
-      throw needsSecret(Refusal.Kind.UNAUTHORIZED, "this system does not say who is calling");
-    }
-    switch (LocalUsers.ownerOfCaller(client, server)) {
-      case TRUSTED -> {}
-      case STRANGER -> throw needsSecret(Refusal.Kind.FORBIDDEN, "another user runs the worker");
-      case UNKNOWN ->
-          throw needsSecret(
-              Refusal.Kind.FORBIDDEN,
-              "the caller's user is unknown, as it is behind a redirected port");
-    }
+    throw needsSecret();
   }
 
-  /** A proxy on this host connects from loopback for clients that are elsewhere. */
+  /** Only such a client is told where the secret is. A proxy connects from loopback too. */
   private static boolean isLocal(SocketAddress client, HttpHeaders headers) {
     return client instanceof InetSocketAddress address
         && address.getAddress().isLoopbackAddress()
@@ -109,12 +93,14 @@ final class TokenlessAccess {
     return !name.contains(".") || PRIVATE_SUFFIXES.stream().anyMatch(name::endsWith);
   }
 
-  private Refusal needsSecret(Refusal.Kind kind, String why) {
+  private Refusal needsSecret() {
     if (secret.isEmpty()) {
-      return new Refusal(kind, why + ", so it needs an admin token, and the worker has none");
+      return new Refusal(
+          Refusal.Kind.UNAUTHORIZED, "this needs an admin token, and the worker has none");
     }
     String file = secret.get().file().toString();
-    return new Refusal(kind, why + ", so send the admin token that is in " + file, file);
+    return new Refusal(
+        Refusal.Kind.UNAUTHORIZED, "this needs the admin token that is in " + file, file);
   }
 
   private static Refusal forbidden(String why) {

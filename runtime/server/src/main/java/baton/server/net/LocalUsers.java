@@ -83,11 +83,6 @@ public final class LocalUsers {
     return owners.contains(Owner.TRUSTED) && !owners.contains(Owner.STRANGER);
   }
 
-  /** False unless it is known that this user or root listens there. */
-  public static boolean isOwnListener(InetSocketAddress address) {
-    return isGuarded(address) && ownerOfListener(address) == Owner.TRUSTED;
-  }
-
   private static boolean isGuarded(SocketAddress server) {
     return canTell()
         && server instanceof InetSocketAddress at

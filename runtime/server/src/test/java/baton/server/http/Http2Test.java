@@ -73,7 +73,11 @@ class Http2Test extends ServerFixture {
         .isEqualTo(413);
     assertThat(client.ask("GET", "/v1/admin/status", "", ":authority: evil.test").status())
         .isEqualTo(403);
-    assertThat(client.ask("GET", "/v1/admin/status", "").status()).isEqualTo(200);
+    assertThat(
+            client
+                .ask("GET", "/v1/admin/status", "", "authorization: Bearer " + secret.token())
+                .status())
+        .isEqualTo(200);
     assertThat(client.ask("HEAD", "/healthz", "").body()).isEmpty();
   }
 

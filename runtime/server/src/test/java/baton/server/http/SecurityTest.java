@@ -119,7 +119,7 @@ class SecurityTest extends ServerFixture {
 
   /** This connection is the worker's own user's, as that of a proxy would be. */
   @Test
-  void withoutTokensEveryChangeNeedsTheWorkersSecret() throws IOException {
+  void withoutTokensEveryAdminRouteNeedsTheWorkersSecret() throws IOException {
     var refusal = connect().ask(post("/v1/admin/leave", ""));
     var here = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
     var elsewhere = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
@@ -130,9 +130,12 @@ class SecurityTest extends ServerFixture {
         .contains("\"tokenFile\":\"/data/baton-admin-token\"")
         .doesNotContain(secret.token());
     assertThat(new HttpRouter(HttpSettings.loopback(0), backend, budget, metrics).routeNames())
-        .filteredOn(route -> route.startsWith("POST /v1/admin/"))
-        .hasSizeGreaterThan(5)
-        .allSatisfy(route -> assertThat(status("POST", route.split(" ", -1)[1])).isEqualTo(401));
+        .filteredOn(route -> route.contains(" /v1/admin/"))
+        .hasSizeGreaterThan(15)
+        .allSatisfy(
+            route ->
+                assertThat(status(route.split(" ", -1)[0], route.split(" ", -1)[1]))
+                    .isEqualTo(401));
     assertThat(status("POST", "/v1/admin/leave", asOperator())).isEqualTo(409);
     assertThat(status("POST", "/v1/admin/leave", "Authorization: Bearer " + secret.tokenFor(here)))
         .isEqualTo(409);

@@ -10,11 +10,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +33,7 @@ class TokenlessAccessTest {
           0.0.0.0,   10.0.0.9,  CALLERS,   w.shop.svc.cluster.local:80, X, y,          true
           0.0.0.0,   10.0.0.9,  CALLERS,   Shop.example:80, X, y,                      true
           0.0.0.0,   10.0.0.9,  OPERATORS, localhost,   X, y,                          false
-          0.0.0.0,   127.0.0.1, OPERATORS, localhost,   X, y,                          true
+          0.0.0.0,   127.0.0.1, OPERATORS, localhost,   X, y,                          false
           0.0.0.0,   127.0.0.1, OPERATORS, evil.example,   X, y,                          false
           0.0.0.0,   127.0.0.1, OPERATORS, localhost,   X-Forwarded-For, 10.0.0.9,     false
           127.0.0.1, 127.0.0.1, CALLERS,   [::1]:80,    X, y,                          true
@@ -50,8 +46,7 @@ class TokenlessAccessTest {
       String host,
       String header,
       String value,
-      boolean isAllowed)
-      throws IOException {
+      boolean isAllowed) {
     var settings =
         new HttpSettings(
             new InetSocketAddress(listener, 80),
@@ -63,17 +58,16 @@ class TokenlessAccessTest {
             false);
     HttpHeaders headers = new DefaultHttpHeaders().add("Host", host).add(header, value);
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/", headers);
-    Refusal refusal;
-    try (var server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
-        var own = new Socket(server.getInetAddress(), server.getLocalPort())) {
-      var from = new InetSocketAddress(client, own.getLocalPort());
-      refusal =
-          catchThrowableOfType(
-              Refusal.class,
-              () ->
-                  new TokenlessAccess(settings)
-                      .check(accessLevel, request, from, server.getLocalSocketAddress()));
-    }
+    Refusal refusal =
+        catchThrowableOfType(
+            Refusal.class,
+            () ->
+                new TokenlessAccess(settings)
+                    .check(
+                        accessLevel,
+                        request,
+                        new InetSocketAddress(client, 1),
+                        settings.address()));
 
     assertThat(refusal == null).isEqualTo(isAllowed);
   }

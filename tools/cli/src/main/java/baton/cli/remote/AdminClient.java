@@ -318,6 +318,14 @@ final class AdminClient {
               "Aborted with " + json.at("/error/type").asText() + ": " + problem + ".");
       case 404 ->
           throw new UsageException("Refused: " + problem + ".", new NoSuchElementException());
+      case 401 ->
+          throw new UsageException(
+              "Refused: %s.%s"
+                  .formatted(
+                      problem,
+                      json.has("tokenFile")
+                          ? " Through a proxy or a redirected port, give that file as --token-file."
+                          : ""));
       case 403 -> throw new UsageException("Refused: " + problem + ".", new SecurityException());
       default -> throw new UsageException("Refused: " + problem + ".");
     };

@@ -1,7 +1,6 @@
 package baton.cli.remote;
 
 import baton.server.http.AdminSecret;
-import baton.server.net.LocalUsers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -38,15 +37,14 @@ final class FoundSecrets {
   }
 
   /**
-   * Only this user's own listener, which may be a proxy, gets the secret itself. Any other gets a
-   * token that no worker at another address takes.
+   * The secret itself is never sent, since the listener may be a stranger's, or a tunnel to another
+   * host. It gets a token that no worker at another address takes.
    */
   HttpRequest.Builder addTo(HttpRequest.Builder request, URI worker) {
     if (byWorker.get(worker) instanceof AdminSecret secret
         && addressOf(worker) instanceof InetSocketAddress address
         && isLoopback(address)) {
-      String token = LocalUsers.isOwnListener(address) ? secret.token() : secret.tokenFor(address);
-      request.setHeader("Authorization", "Bearer " + token);
+      request.setHeader("Authorization", "Bearer " + secret.tokenFor(address));
     }
     return request;
   }

@@ -124,6 +124,12 @@ public final class DevCommand implements Callable<Integer> {
         requireAccepted(first.get());
         WorkerFrontEnd.overHttp(worker, httpSettings);
         System.out.printf("Serving %s at %s://%s%n", application, httpSettings.scheme(), address);
+        // Others may be able to read a file that the output goes to.
+        httpSettings
+            .secret()
+            .filter(_ -> System.console() != null && System.console().isTerminal())
+            .map(secret -> secret.consoleLink(httpSettings.scheme() + "://" + address))
+            .ifPresent(link -> System.out.println("Its console is at " + link));
       }
       reloadUntilEnd(worker, new Reload(compiled.get().fingerprint(), first));
       WorkerFrontEnd.awaitEnd(worker);

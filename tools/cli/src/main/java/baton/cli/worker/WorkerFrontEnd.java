@@ -27,7 +27,7 @@ final class WorkerFrontEnd {
     } catch (IOException failure) {
       LoggerFactory.getLogger(WorkerFrontEnd.class)
           .warn(
-              "Cannot write {}, so this worker takes no deploy or other change until it restarts: {}",
+              "Cannot write {}, so this worker serves no admin route until it restarts: {}",
               secret.file(),
               failure.getMessage());
     }

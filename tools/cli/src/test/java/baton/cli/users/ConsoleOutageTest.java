@@ -4,6 +4,8 @@ import static baton.cli.users.NodeProjects.require;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.cli.FreePorts;
+import baton.server.http.AdminSecret;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -37,7 +39,7 @@ class ConsoleOutageTest {
             terminal,
             "baton cluster up src --dir cluster --workers 1 --worker-memory 700 --port " + port);
         require(terminal, "baton call Till.open --timeout 120 --url http://127.0.0.1:" + port);
-        browser.get("http://127.0.0.1:" + port + "/console");
+        openByLink(port);
         Browsers.await(() -> textOf("effect-backlogs"), "Refund");
         Browsers.await(() -> textOf("log-nodes"), " of ");
 
@@ -82,7 +84,7 @@ class ConsoleOutageTest {
         String status = "baton status --url http://127.0.0.1:" + port;
         Browsers.await(() -> terminal.run(status).text(), "Only 1 of the 2 workers");
 
-        browser.get("http://127.0.0.1:" + port + "/console");
+        openByLink(port);
         Browsers.await(() -> textOf("phase"), "serving");
         assertThat(textOf("phase")).isEqualTo("serving, 1 of 2 workers");
         assertThat(browser.findElement(By.id("phase")).getDomAttribute("class")).contains("bad");
@@ -101,6 +103,12 @@ class ConsoleOutageTest {
 
   private String metrics() {
     return (String) browser.executeScript("return fetch('metrics').then(answer => answer.text())");
+  }
+
+  private void openByLink(int port) throws IOException {
+    Path file = folder.resolve("cluster/worker-0/" + AdminSecret.FILE_NAME);
+    browser.get(AdminSecret.read(file).consoleLink("http://127.0.0.1:" + port));
+    assertThat(browser.getCurrentUrl()).endsWith("/console");
   }
 
   private String textOf(String id) {

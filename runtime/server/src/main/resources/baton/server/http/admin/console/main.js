@@ -83,4 +83,15 @@ byId('sign-in').onsubmit = event => {
   poll();
 };
 
-poll();
+/** A link may bring the token in its fragment, which then leaves the address bar. */
+function signInByLink() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token) {
+    keepToken(token);
+    history.replaceState(null, '', location.pathname);
+  }
+  poll();
+}
+
+window.onhashchange = signInByLink;
+signInByLink();
