@@ -116,8 +116,10 @@ final class EditedModel {
   private boolean isCommissionSwapped;
   private boolean wasLastEditHarmless;
 
-  /** Each new field comes with a migration, which leaves it null. */
+  /** Each new field comes with a migration, which makes it null. */
   private int itemVersion = 1;
+
+  private Named newest;
 
   private int nameCount;
   private Random random;
@@ -146,6 +148,7 @@ final class EditedModel {
       case 2 -> {
         addField();
         itemVersion++;
+        newest = fields.getLast();
       }
       case 3 -> tiers.add(random.nextInt(tiers.size() + 1), new Named(newName()));
       case 4 -> rule = rule.equals("Half") ? "Full" : "Half";
@@ -254,7 +257,7 @@ final class EditedModel {
             "$MIGRATION",
             itemVersion == 1
                 ? ""
-                : "@Migration(%d) private void migrate() { }".formatted(itemVersion))
+                : "@Migration(%d) private void migrate() { %s }".formatted(itemVersion, fields.contains(newest) ? newest.name + " = null;" : ""))
         .replace("$HIDDEN", hidden)
         .replace("$TIER_TEXTS", tierTexts)
         .replace(
