@@ -37,7 +37,7 @@ class TestkitDeployTest {
 
     assertThatThrownBy(() -> kit.deploy(version("long euros;")))
         .isInstanceOf(DeployRefused.class)
-        .hasMessageContaining("private Account(String key, long cents)");
+        .hasMessageContaining("private void migrateTo2(long cents)");
     assertThatThrownBy(() -> kit.deploy(version(migration.formatted(0))))
         .hasMessageContaining("Account/a cannot be migrated");
     assertThat(kit.state().get("Account/a")).contains("5012");

@@ -257,7 +257,9 @@ final class EditedModel {
             "$MIGRATION",
             itemVersion == 1
                 ? ""
-                : "@Migration(%d) private void migrate() { %s }".formatted(itemVersion, fields.contains(newest) ? newest.name + " = null;" : ""))
+                : "@Migration(%d) private void migrate() { %s }"
+                    .formatted(
+                        itemVersion, fields.contains(newest) ? newest.name + " = null;" : ""))
         .replace("$HIDDEN", hidden)
         .replace("$TIER_TEXTS", tierTexts)
         .replace(
