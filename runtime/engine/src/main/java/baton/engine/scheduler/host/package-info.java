@@ -1,8 +1,11 @@
 /**
  * A host, which runs the requests that meet at busy objects, one after another with no network
- * between their steps. {@code BatchHost} orders them, {@code HostRun} runs one, and {@code
- * Residents} borrows and returns the objects. {@code HostDecoder} and {@code HostEncoder} do the
- * work before and after that, and the encoder may have other threads.
+ * between their steps. {@code BatchHost} takes its messages and its turns. A request is taken on by
+ * {@code HostedRequests}, and the {@code Dispatcher} decides its next step. The {@code Sealer} gets
+ * the positions, the {@code BatchRunner} uses them, and {@code HostRun} runs one request. {@code
+ * RunEndings} acts on the verdict, and {@code Escalation} on repeated strikes. {@code Residents}
+ * borrows and returns the objects. {@code HostDecoder} and {@code HostEncoder} do the work before
+ * and after that, and the encoder may have other threads.
  *
  * <p>A host <em>seals</em> a batch by fixing its members, and then asks for their positions. A
  * request that misses an object is struck alone. It <em>pins</em> what it needs, which only an
