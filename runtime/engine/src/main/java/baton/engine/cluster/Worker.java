@@ -311,6 +311,11 @@ public final class Worker {
         .map(generation -> generation.memberRole().overdue(limit));
   }
 
+  /** Empty outside a generation. */
+  public Optional<Roster> roster() {
+    return roles.generation().map(Generation::roster);
+  }
+
   /** Its own settings, with the values of its latest leader for those that must agree. */
   public Settings settings() {
     return settings.current();

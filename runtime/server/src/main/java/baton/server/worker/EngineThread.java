@@ -50,24 +50,38 @@ final class EngineThread {
   private final Watchdog watchdog;
   private final DelayReporter delays;
   private final ThreadTimeMeter timeMeter = new ThreadTimeMeter();
+  private final boolean isScratch;
+  private Thread thread;
   private long restNanos;
   private volatile WorkerStatus status;
 
   /** When the worker last served, or null if it has not since it joined. */
   private volatile Long servedNanos;
 
-  EngineThread(Settings settings) {
+  /** A scratch worker's thread closes its sockets when it ends. Others end with the process. */
+  EngineThread(Settings settings, boolean isScratch) {
+    this.isScratch = isScratch;
     delays = new DelayReporter(settings.process().delayMillis());
     watchdog = new Watchdog(delays, settings.process().delayMillis());
   }
 
   void start(Supplier<Worker> worker) {
-    Thread thread = new RunnerThread("engine", () -> run(worker.get()));
+    thread = new RunnerThread("engine", () -> runAndClose(worker));
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler((_, problem) -> fail(problem));
     sockets.setOwningThread(thread);
     thread.start();
     watchdog.watch(thread);
+  }
+
+  boolean isScratch() {
+    return isScratch;
+  }
+
+  /** Returns whether the thread has ended in that time. */
+  boolean stop(Duration patience) throws InterruptedException {
+    end.complete(null);
+    return thread.join(patience);
   }
 
   /** Any thread may post. The event never runs inside another. */
@@ -143,6 +157,19 @@ final class EngineThread {
 
   void fail(Throwable problem) {
     end.completeExceptionally(problem);
+  }
+
+  private void runAndClose(Supplier<Worker> worker) {
+    try {
+      run(worker.get());
+    } finally {
+      if (isScratch) {
+        sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!sockets.isTerminated()) {
+          sockets.runNow();
+        }
+      }
+    }
   }
 
   private void run(Worker worker) {

@@ -17,12 +17,15 @@ import baton.server.spans.Spans;
 import baton.server.timing.Schedstat;
 import baton.steps.RequestLog;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -42,7 +45,8 @@ final class JvmPlatform implements Platform {
   private final ApplicationLog applicationLog = new ApplicationLog();
   private final HeapPressure heapPressure = HeapPressure.ofThisJvm();
   private final SleepMeter sleepMeter = SleepMeter.ofThisMachine();
-  private final Executor jobs;
+  private final List<ExecutorService> executors = new ArrayList<>();
+  private final ExecutorService jobs;
   private final Map<HostKind, Executor> hostThreads = new EnumMap<>(HostKind.class);
   private final Map<CodecThread, Executor> codecThreads = new EnumMap<>(CodecThread.class);
   private final Executor replays = newSerialExecutor("replay");
@@ -72,6 +76,7 @@ final class JvmPlatform implements Platform {
                 .daemon()
                 .uncaughtExceptionHandler((_, problem) -> engine.fail(problem))
                 .factory());
+    executors.add(jobs);
     for (HostKind kind : HostKind.values()) {
       hostThreads.put(kind, newSerialExecutor(kind == HostKind.FAST ? "host" : "slow-host"));
     }
@@ -83,6 +88,16 @@ final class JvmPlatform implements Platform {
 
   RecentEvents events() {
     return events;
+  }
+
+  /** Ends its threads, and returns whether each has ended in that time. */
+  boolean stop(Duration patience) throws InterruptedException {
+    executors.forEach(ExecutorService::shutdownNow);
+    boolean hasEnded = true;
+    for (ExecutorService executor : executors) {
+      hasEnded &= executor.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS);
+    }
+    return hasEnded;
   }
 
   @Override
@@ -116,7 +131,8 @@ final class JvmPlatform implements Platform {
 
   /** Its thread starts with its first job. */
   private Executor newSerialExecutor(String name) {
-    return Executors.newSingleThreadExecutor(task -> newRunnerThread(name, task));
+    executors.add(Executors.newSingleThreadExecutor(task -> newRunnerThread(name, task)));
+    return executors.getLast();
   }
 
   private Thread newRunnerThread(String name, Runnable task) {
@@ -217,7 +233,8 @@ final class JvmPlatform implements Platform {
     boolean needsOperator =
         notice == LifecycleEvent.REPLAY_NEEDS_LARGER_WORKER
             || notice == LifecycleEvent.IDENTITY_IN_USE;
-    LOG.atLevel(needsOperator ? Level.WARN : Level.INFO).log("{}: {}", what, detail);
+    Level level = engine.isScratch() ? Level.DEBUG : needsOperator ? Level.WARN : Level.INFO;
+    LOG.atLevel(level).log("{}: {}", what, detail);
     events.add(what, detail);
   }
 
@@ -234,6 +251,8 @@ final class JvmPlatform implements Platform {
 
   @Override
   public void logged(RequestLog log) {
-    applicationLog.add(log);
+    if (!engine.isScratch()) {
+      applicationLog.add(log);
+    }
   }
 }

@@ -12,6 +12,7 @@ import baton.steps.bytes.Tag;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +51,7 @@ final class LoadPoller {
    *     null if it is in no generation
    * @param answersPerSecond null from a worker of 0.3.0, which does not tell
    * @param isOutOfService whether it does not serve, and so does not know its backlogs
+   * @param warmth a {@link Warmth} in lower case, or null from a worker of 0.3
    * @param generation the one whose partitions its backlogs are of; empty from a worker of 0.3.0
    */
   record Report(
@@ -62,6 +64,7 @@ final class LoadPoller {
       long diskStalledMillis,
       Double answersPerSecond,
       boolean isOutOfService,
+      String warmth,
       @JsonIgnore Optional<Long> generation) {
     boolean hasBacklogsOf(long present) {
       return !isOutOfService && generation.orElse(present) == present;
@@ -80,7 +83,8 @@ final class LoadPoller {
       @Tag(7) long diskStalledMillis,
       @Tag(8) Optional<Long> answered,
       @Tag(9) boolean isOutOfService,
-      @Tag(10) Optional<Long> generation) {}
+      @Tag(10) Optional<Long> generation,
+      @Tag(11) Optional<String> warmth) {}
 
   private record ReceivedReport(long nanos, long visits, Optional<Long> answered, Report report) {}
 
@@ -89,12 +93,17 @@ final class LoadPoller {
   private final BiConsumer<String, byte[]> sender;
   private final Map<String, ReceivedReport> receivedByAddress = new ConcurrentHashMap<>();
   private long askedNanos = System.nanoTime() - MIN_GAP_NANOS;
+  private volatile Warmth warmth = Warmth.UNREHEARSED;
 
   /** Any thread may use the sender. */
   LoadPoller(Supplier<WorkerStatus> status, ClusterMember self, BiConsumer<String, byte[]> sender) {
     this.self = self;
     this.status = status;
     this.sender = sender;
+  }
+
+  void report(Warmth present) {
+    warmth = present;
   }
 
   /** The answers come later. */
@@ -135,7 +144,7 @@ final class LoadPoller {
     }
   }
 
-  private static byte[] answer(WorkerStatus now) {
+  private byte[] answer(WorkerStatus now) {
     Answer answer =
         new Answer(
             now.counters().getOrDefault("visits", 0L),
@@ -154,7 +163,8 @@ final class LoadPoller {
             now.gauges().getOrDefault("disk_stalled_millis", 0L),
             Optional.of(now.counters().getOrDefault(AdmissionQueue.ANSWERED, 0L)),
             !now.ready(),
-            Optional.of(now.generation()));
+            Optional.of(now.generation()),
+            Optional.of(warmth.name().toLowerCase(Locale.ROOT)));
     return new ByteWriter().writeLong(ANSWER).writeBytes(CODEC.encode(answer)).toByteArray();
   }
 
@@ -188,6 +198,7 @@ final class LoadPoller {
               answer.diskStalledMillis(),
               answersPerSecond,
               answer.isOutOfService(),
+              answer.warmth().orElse(null),
               answer.generation());
     }
     receivedByAddress.put(address, new ReceivedReport(now, visits, answer.answered(), report));

@@ -16,7 +16,17 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Loads compiled applications into this process. */
-final class LoadedPrograms implements ProgramLoader {
+class LoadedPrograms implements ProgramLoader {
+  /** Gives that program for any code. */
+  static ProgramLoader always(Program program) {
+    return new LoadedPrograms() {
+      @Override
+      public Program load(byte[] code) {
+        return program;
+      }
+    };
+  }
+
   @Override
   public Program load(byte[] code) {
     return Boolean.getBoolean("baton.trace")

@@ -63,7 +63,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
       Files.write(file, new byte[FILE_BYTES]); // A sparse file could fail later, on a full disk.
     }
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      notes = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.global());
+      notes = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
     }
     // Whatever ran beside a stuck request did not end the process.
     lastCrash = read(this::isStuck).or(() -> read(_ -> true));

@@ -1,6 +1,7 @@
 package baton.server.worker;
 
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.server.aborts.ClusterAborts;
 import baton.server.net.PeerIdentity;
@@ -12,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -34,12 +36,14 @@ final class PeerTransports {
   private final ClusterAborts aborts;
   private final TraceContexts traceContexts;
   private final PendingCollector collector;
+  private final StateSampler sampler;
 
   PeerTransports(
       EngineThread engine,
       ClusterMember self,
       PeerIdentity identity,
       MappedCrashMarkers markers,
+      Disk disk,
       int silenceMillis) {
     this.markers = markers;
     this.engine = engine;
@@ -50,6 +54,7 @@ final class PeerTransports {
         (address, peerMessage) -> heartbeatLoop.execute(() -> heartbeat.send(address, peerMessage));
     loadPoller = new LoadPoller(engine::status, self, aside);
     collector = new PendingCollector(engine, self, aside);
+    sampler = new StateSampler(disk, self, aside);
     aborts = new ClusterAborts(self, engine::members, aside);
     traceContexts = new TraceContexts(self, engine::members, aside);
   }
@@ -68,6 +73,15 @@ final class PeerTransports {
 
   PendingCollector collector() {
     return collector;
+  }
+
+  StateSampler sampler() {
+    return sampler;
+  }
+
+  /** The engine's thread closes the other transport. */
+  void stop() {
+    heartbeatLoop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
   void listen() {
@@ -117,6 +131,7 @@ final class PeerTransports {
       if (loadPoller.receive(fromAddress, peerMessage)
           || traceContexts.receive(peerMessage)
           || aborts.receive(fromAddress, peerMessage)
+          || sampler.receive(fromAddress, peerMessage)
           || collector.receive(fromAddress, peerMessage)) {
         return;
       }

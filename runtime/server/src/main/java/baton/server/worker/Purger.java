@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -46,6 +47,7 @@ final class Purger {
   private final String name;
   private final DroppedValueRemover droppedValues;
   private final FeedStarts feedStarts;
+  private final ReentrantLock copies = new ReentrantLock(/* fair= */ true);
   private String latestId;
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
@@ -57,6 +59,11 @@ final class Purger {
     this.name = name;
     droppedValues = new DroppedValueRemover(engine, reader);
     feedStarts = new FeedStarts(reader);
+  }
+
+  /** Whoever keeps copies of entities holds this, and lets go as soon as a purge waits for it. */
+  ReentrantLock copies() {
+    return copies;
   }
 
   synchronized CompletableFuture<String> purge(String id, boolean includesLog) {
@@ -74,6 +81,7 @@ final class Purger {
         .daemon()
         .start(
             () -> {
+              copies.lock();
               try {
                 // It is looked for first, but holds up no other erasure.
                 Optional<String> sender =
@@ -91,6 +99,8 @@ final class Purger {
               } catch (InterruptedException | RuntimeException failure) {
                 result.completeExceptionally(
                     new Admin.Refused("the purge did not finish: " + failure.getMessage()));
+              } finally {
+                copies.unlock();
               }
             });
     return result;

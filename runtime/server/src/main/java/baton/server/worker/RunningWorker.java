@@ -1,8 +1,10 @@
 package baton.server.worker;
 
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.WorkerPorts;
@@ -13,7 +15,6 @@ import baton.server.aborts.ClusterAborts;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.files.PurgeableLog;
-import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.net.PeerIdentity;
 import baton.server.net.Sockets;
@@ -21,17 +22,23 @@ import baton.server.spans.OtlpSpans;
 import baton.server.spans.Spans;
 import baton.server.spans.TraceContexts;
 import baton.server.timing.TimedLog;
+import baton.steps.program.Program;
 import io.netty.channel.DefaultChannelId;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
-/** A worker whose threads have been started. They end with the process. */
+/**
+ * A worker whose threads have been started. Unless it is a scratch one, they end with the process.
+ */
 public final class RunningWorker {
   /**
    * What a worker is started on.
@@ -49,16 +56,23 @@ public final class RunningWorker {
       URI collector) {}
 
   private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
 
   private final EngineThread engine;
   private final Departure departure;
-  private final Backend backend;
+  private final WorkerBackend backend;
+  private final WorkerAdmin admin;
+  private final JvmPlatform platform;
   private final CompletableFuture<Void> end;
+
+  /** Null if it is {@link #alone}. */
+  private PeerTransports peers;
 
   private RunningWorker(
       EngineThread engine,
       ClusterMember self,
       Parts parts,
+      ProgramLoader programLoader,
       Duration drainTime,
       BiConsumer<String, byte[]> sender,
       TraceContexts contexts,
@@ -67,18 +81,19 @@ public final class RunningWorker {
       PendingCollector pending) {
     this.engine = engine;
     departure = new Departure(engine, drainTime);
-    ProgramLoader programLoader = new LoadedPrograms();
     CodeVersions codeVersions = new CodeVersions(parts.log(), programLoader);
     Spans spans =
         parts.collector() == null
             ? Spans.NONE
             : new OtlpSpans(
                 parts.collector(), self.name(), contexts, parts.webhooks().hasReceivers());
-    JvmPlatform platform =
+    platform =
         new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans, parts.logClock());
     end = engine.end().thenRun(parts.markers()::discard);
-    VisitWatch.start(parts.settings(), parts.markers(), engine::fail);
-    Admin admin =
+    if (!engine.isScratch()) {
+      VisitWatch.start(parts.settings(), parts.markers(), engine::fail);
+    }
+    admin =
         new WorkerAdmin(
             engine,
             departure,
@@ -111,34 +126,61 @@ public final class RunningWorker {
 
   public static RunningWorker inCluster(
       String name, String zone, PeerIdentity identity, Duration drainTime, Parts parts) {
-    EngineThread engine = new EngineThread(parts.settings());
+    EngineThread engine = new EngineThread(parts.settings(), /* isScratch= */ false);
+    MemberLookUps.start(engine::members);
+    return withPeers(engine, name, zone, identity, drainTime, parts, new LoadedPrograms());
+  }
+
+  /**
+   * A member of a cluster that will be thrown away. It runs that program whatever its log holds,
+   * prints nothing, and can be {@linkplain #stop stopped}.
+   */
+  public static RunningWorker scratch(
+      String name, PeerIdentity identity, Parts parts, Program program) {
+    EngineThread engine = new EngineThread(parts.settings(), /* isScratch= */ true);
+    return withPeers(
+        engine, name, "", identity, Duration.ZERO, parts, LoadedPrograms.always(program));
+  }
+
+  private static RunningWorker withPeers(
+      EngineThread engine,
+      String name,
+      String zone,
+      PeerIdentity identity,
+      Duration drainTime,
+      Parts parts,
+      ProgramLoader programLoader) {
     long incarnation = ClusterMember.incarnationOn(ThisMachine.id(), new SecureRandom().nextLong());
     ClusterMember self = new ClusterMember(name, identity.address().toString(), zone, incarnation);
+    int silenceMillis = parts.settings().membership().silenceMillis();
     PeerTransports peers =
-        new PeerTransports(
-            engine, self, identity, parts.markers(), parts.settings().membership().silenceMillis());
+        new PeerTransports(engine, self, identity, parts.markers(), parts.disk(), silenceMillis);
     peers.listen();
-    MemberLookUps.start(engine::members);
-    return new RunningWorker(
-        engine,
-        self,
-        parts,
-        drainTime,
-        peers::send,
-        peers.traceContexts(),
-        peers.aborts(),
-        peers.loadPoller(),
-        peers.collector());
+    RunningWorker worker =
+        new RunningWorker(
+            engine,
+            self,
+            parts,
+            programLoader,
+            drainTime,
+            peers::send,
+            peers.traceContexts(),
+            peers.aborts(),
+            peers.loadPoller(),
+            peers.collector());
+    worker.peers = peers;
+    return worker;
   }
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
   public static RunningWorker alone(String name, Parts parts) {
-    EngineThread engine = new EngineThread(parts.settings());
+    EngineThread engine = new EngineThread(parts.settings(), /* isScratch= */ false);
     ClusterMember self = new ClusterMember(name, name, "", new SecureRandom().nextLong());
     return new RunningWorker(
         engine,
         self,
         parts,
+        new LoadedPrograms(),
         Duration.ZERO,
         (address, _) -> engine.post(worker -> worker.refused(address)),
         new TraceContexts(self, engine::members, (_, _) -> {}),
@@ -149,6 +191,43 @@ public final class RunningWorker {
 
   public Backend backend() {
     return backend;
+  }
+
+  /** At most a tick old, and null before the first. */
+  public WorkerStatus status() {
+    return engine.status();
+  }
+
+  /** A few of the calls that clients have lately sent to this worker. */
+  public List<byte[]> recentCalls() {
+    return backend.recentCalls().all();
+  }
+
+  /** Reads the stores of a cluster's members, in the generation that this worker is in, if any. */
+  public CompletableFuture<Optional<StateSampler.View>> storedState() {
+    CompletableFuture<Optional<Roster>> roster = new CompletableFuture<>();
+    engine.post(worker -> roster.complete(worker.roster()));
+    return roster.thenApplyAsync(present -> present.map(peers.sampler()::viewOf));
+  }
+
+  /** Whoever keeps copies of entities holds this, and lets go as soon as a purge waits for it. */
+  public ReentrantLock copiesLock() {
+    return admin.purger().copies();
+  }
+
+  /** For {@code baton status}. */
+  public void report(Warmth warmth) {
+    peers.loadPoller().report(warmth);
+  }
+
+  /**
+   * Stops a {@link #scratch} worker as a crash would. Returns whether its threads have all ended,
+   * so that its disk may be closed.
+   */
+  public boolean stop() throws InterruptedException {
+    boolean hasEnded = engine.stop(STOP_PATIENCE);
+    peers.stop();
+    return platform.stop(STOP_PATIENCE) && hasEnded;
   }
 
   /** For a worker that is {@link #alone}. It asks again for as long as its recovery takes. */

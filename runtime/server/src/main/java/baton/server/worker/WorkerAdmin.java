@@ -64,10 +64,12 @@ final class WorkerAdmin implements Admin {
       CodeVersions codeVersions) {
     logReader = new LogReader(log, LOG_TIMEOUT);
     purger = new Purger(engine, log, logReader, disk, self.name());
-    Thread.ofPlatform()
-        .name("purge schedule")
-        .daemon()
-        .start(new PurgeSchedule(engine, self, purger, logReader, disk, codeVersions));
+    if (!engine.isScratch()) {
+      Thread.ofPlatform()
+          .name("purge schedule")
+          .daemon()
+          .start(new PurgeSchedule(engine, self, purger, logReader, disk, codeVersions));
+    }
     this.engine = engine;
     this.departure = departure;
     this.self = self;
@@ -78,6 +80,10 @@ final class WorkerAdmin implements Admin {
     logNodes = log instanceof KafkaLog kafka ? kafka.monitor()::nodes : List::of;
     lateAppends = log instanceof KafkaLog kafka ? kafka::lateAppends : Optional::empty;
     metrics = new WorkerMetrics(engine, self, logNodes, codeVersions);
+  }
+
+  Purger purger() {
+    return purger;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class WorkerBackend implements Backend {
   private final Spans spans;
   private final AtomicInteger inInbox = new AtomicInteger();
   private final StallDetector stalls = new StallDetector();
+  private final RecentCalls recentCalls = new RecentCalls();
 
   WorkerBackend(
       EngineThread engine,
@@ -50,6 +51,10 @@ final class WorkerBackend implements Backend {
     this.engine = engine;
     this.departure = departure;
     this.codeVersions = codeVersions;
+  }
+
+  RecentCalls recentCalls() {
+    return recentCalls;
   }
 
   @Override
@@ -114,6 +119,7 @@ final class WorkerBackend implements Backend {
     int count = callGroup.submissions().size();
     inInbox.addAndGet(count);
     stalls.submitted(count, System.nanoTime());
+    recentCalls.offer(callGroup.submissions().getFirst());
     engine.post(
         worker -> {
           inInbox.addAndGet(-count);

@@ -50,6 +50,9 @@ class TagsTest {
           hidden("net.Hello$Signed"),
           hidden("spans.TraceContexts$Shared"),
           hidden("worker.LoadPoller$Answer"),
+          hidden("worker.StateSampler$Bytes"),
+          hidden("worker.StateSampler$Keys"),
+          hidden("worker.StateSampler$KeysQuestion"),
           hidden("worker.PendingCollector$Share"),
           hidden("worker.PendingCollector$Question"));
 

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -34,16 +35,16 @@ import java.util.stream.Stream;
  * that encoding needs none. Safe to share between threads.
  */
 public final class CodecTable {
-  private final List<TypeCodec> byTag = new ArrayList<>(BuiltInCodecs.byTag());
-  private final Map<Class<?>, TypeCodec> byClass = new IdentityHashMap<>(BuiltInCodecs.byClass());
-  private final Map<Object, TypeCodec> constants = new IdentityHashMap<>(BuiltInCodecs.constants());
-  private final Map<TypeDescription, TypeCodec> byName = new HashMap<>();
-  private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
-  private final Map<Class<?>, TypeCodec> classCodecs = new IdentityHashMap<>();
-  private final Map<String, Object> constantNames = new TreeMap<>();
-  private final Map<Object, List<Object>> captures = new IdentityHashMap<>();
-  private final Map<Class<?>, TypeCodec> hashCodes = new LinkedHashMap<>();
-  private final Map<TypeCodec, Sort> firstSorts = new HashMap<>();
+  private final List<TypeCodec> byTag;
+  private final Map<Class<?>, TypeCodec> byClass;
+  private final Map<Object, TypeCodec> constants;
+  private final Map<TypeDescription, TypeCodec> byName;
+  private final Map<String, Class<?>> classesByName;
+  private final Map<Class<?>, TypeCodec> classCodecs;
+  private final Map<String, Object> constantNames;
+  private final Map<Object, List<Object>> captures;
+  private final Map<Class<?>, TypeCodec> hashCodes;
+  private final Map<TypeCodec, Sort> firstSorts;
   private final Set<Class<?>> escapedHashes;
   private final List<Class<?>> classes;
   final CompilerRelease compiler;
@@ -58,6 +59,9 @@ public final class CodecTable {
    * the dictionary.
    */
   private final TypeCodec[] byStoredTag;
+
+  /** By stored tag: 1 if this table's writers have put that kind into stored state. */
+  private final AtomicIntegerArray storedTags;
 
   private int build;
 
@@ -91,6 +95,16 @@ public final class CodecTable {
       ConstantEvaluator evaluator,
       Set<Class<?>> escapedHashes,
       CompilerRelease compiler) {
+    byTag = new ArrayList<>(BuiltInCodecs.byTag());
+    byClass = new IdentityHashMap<>(BuiltInCodecs.byClass());
+    constants = new IdentityHashMap<>(BuiltInCodecs.constants());
+    byName = new HashMap<>();
+    classesByName = new ConcurrentHashMap<>();
+    classCodecs = new IdentityHashMap<>();
+    constantNames = new TreeMap<>();
+    captures = new IdentityHashMap<>();
+    hashCodes = new LinkedHashMap<>();
+    firstSorts = new HashMap<>();
     this.compiler = compiler;
     this.escapedHashes = escapedHashes;
     this.retired = retired;
@@ -122,6 +136,32 @@ public final class CodecTable {
     TypeDictionary numbered = inherited.with(own.stream().map(codec -> codec.description).toList());
     byStoredTag = number(own, numbered);
     dictionary = renameConstants(numbered, name -> presentNames.getOrDefault(name, name));
+    storedTags = new AtomicIntegerArray(byStoredTag.length);
+  }
+
+  /** Shares the original's codecs, but keeps its own note of what has been stored. */
+  public CodecTable(CodecTable original, Set<Class<?>> escapedHashes) {
+    byTag = original.byTag;
+    byClass = original.byClass;
+    constants = original.constants;
+    byName = original.byName;
+    classesByName = original.classesByName;
+    classCodecs = original.classCodecs;
+    constantNames = original.constantNames;
+    captures = original.captures;
+    hashCodes = original.hashCodes;
+    firstSorts = original.firstSorts;
+    classes = original.classes;
+    compiler = original.compiler;
+    retired = original.retired;
+    stateCodecs = original.stateCodecs;
+    referenceCodecs = original.referenceCodecs;
+    dictionary = original.dictionary;
+    byStoredTag = original.byStoredTag;
+    build = original.build;
+    fieldTypes = original.fieldTypes;
+    this.escapedHashes = original.recordsEscapedHashes() ? escapedHashes : null;
+    storedTags = new AtomicIntegerArray(byStoredTag.length);
   }
 
   /**
@@ -228,7 +268,6 @@ public final class CodecTable {
     }
     for (TypeCodec codec : own) {
       codec.storedTag = tags.get(codec.description);
-      codec.isUnstored = true;
     }
     return readers.toArray(TypeCodec[]::new);
   }
@@ -336,7 +375,7 @@ public final class CodecTable {
     for (List<TypeCodec> codecs :
         List.of(byTag.subList(Tags.FIRST_OWN, byTag.size()), List.of(stateCodecs))) {
       for (TypeCodec codec : codecs) {
-        if (!codec.isUnstored) {
+        if (storedTags.get(codec.storedTag) != 0) {
           numbers.set(codec.storedTag - Tags.FIRST_OWN);
         }
       }
@@ -351,6 +390,12 @@ public final class CodecTable {
       dictionary.sweepNumber().ifPresent(numbers::set);
     }
     return numbers;
+  }
+
+  void noteStored(TypeCodec codec) {
+    if (storedTags.get(codec.storedTag) == 0) {
+      storedTags.set(codec.storedTag, 1);
+    }
   }
 
   /** Says that a committed snapshot has all that the sweep for this version has stored anew. */

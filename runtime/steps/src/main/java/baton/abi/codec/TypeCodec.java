@@ -15,9 +15,6 @@ abstract class TypeCodec {
   /** Its tag in stored state. For one of the application's, that comes from the dictionary. */
   int storedTag;
 
-  /** Whether it is the application's, and this process has never written it into stored state. */
-  volatile boolean isUnstored;
-
   /** Whether sharing and cycles among its values survive. */
   final boolean hasIdentity;
 

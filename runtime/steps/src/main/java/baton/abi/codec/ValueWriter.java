@@ -475,8 +475,8 @@ public final class ValueWriter {
   }
 
   private void note(TypeCodec codec) {
-    if (isForStorage && codec.isUnstored) {
-      codec.isUnstored = false;
+    if (isForStorage) {
+      codecs.noteStored(codec);
     }
   }
 }

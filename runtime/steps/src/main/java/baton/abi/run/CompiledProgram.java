@@ -65,8 +65,8 @@ public final class CompiledProgram implements Program {
   private final ProgramIndex index;
   private final Steps steps;
   private final List<EntityType> entityTypes;
-  private final Map<Class<?>, EntityType> typesByClass = new IdentityHashMap<>();
-  private final LazyConstants lazyConstants = new LazyConstants(() -> new Execution(this, null));
+  private final Map<Class<?>, EntityType> typesByClass;
+  private final LazyConstants lazyConstants;
   private final CodecTable codecs;
   private final Catalogue catalogue;
   private final Endpoint[] endpoints;
@@ -97,6 +97,8 @@ public final class CompiledProgram implements Program {
     if (indexBytes == null) {
       throw new IllegalArgumentException("The jar was not compiled by Baton.");
     }
+    typesByClass = new IdentityHashMap<>();
+    lazyConstants = new LazyConstants(() -> new Execution(this, null));
     this.loader = loader;
     this.isTracing = isTracing;
     isOfEarlierCompiler = CompilerVersion.isEarlier(loader);
@@ -131,6 +133,31 @@ public final class CompiledProgram implements Program {
         Arrays.stream(endpoints)
             .map(each -> each.owner().getSimpleName() + "." + each.method().getName())
             .toArray(String[]::new);
+  }
+
+  private CompiledProgram(CompiledProgram original) {
+    loader = original.loader;
+    isTracing = original.isTracing;
+    isOfEarlierCompiler = original.isOfEarlierCompiler;
+    compiler = original.compiler;
+    index = original.index;
+    steps = original.steps;
+    entityTypes = original.entityTypes;
+    typesByClass = original.typesByClass;
+    lazyConstants = original.lazyConstants;
+    catalogue = original.catalogue;
+    endpoints = original.endpoints;
+    workflowOfEndpoint = original.workflowOfEndpoint;
+    endpointNames = original.endpointNames;
+    history = original.history;
+    depthLimit = original.depthLimit;
+    movesRuns = original.movesRuns;
+    codecs = new CodecTable(original.codecs, escapedHashes);
+  }
+
+  @Override
+  public Program forScratchState() {
+    return new CompiledProgram(this);
   }
 
   LazyConstants lazyConstants() {

@@ -165,6 +165,14 @@ public interface Program {
     return new BitSet();
   }
 
+  /**
+   * The same classes, and so the same machine code, for state that will be thrown away. What its
+   * runners store does not show in this program's {@link #storedKinds}.
+   */
+  default Program forScratchState() {
+    return this;
+  }
+
   /** The bytes of an entry of the compiled jar, or null if there is none. */
   default byte[] resource(String name) {
     return null;

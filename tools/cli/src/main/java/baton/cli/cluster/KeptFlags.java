@@ -72,7 +72,7 @@ final class KeptFlags {
           "--otlp-url",
           "--drain-seconds");
   private static final Set<String> OTHER_FILE_FLAGS =
-      Set.of("--kafka-config", "--tls-cert", "--tls-key");
+      Set.of("--kafka-config", "--tls-cert", "--tls-key", "--rehearse");
 
   private KeptFlags() {}
 

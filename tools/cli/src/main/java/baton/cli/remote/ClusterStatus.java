@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** One worker's answer to {@code GET /v1/admin/status}, as an operator wants to read it. */
 final class ClusterStatus {
@@ -114,6 +116,7 @@ final class ClusterStatus {
       lines.add(ROW.formatted("worker", "address", "partitions", "standby lag in snapshots"));
       json.path("members").forEach(member -> lines.add(memberRow(member)));
       lines.add("");
+      lines.addAll(warmthLines());
       lines.addAll(versionLines());
     }
     if (!json.path("logNodes").isEmpty()) {
@@ -136,6 +139,26 @@ final class ClusterStatus {
           "The code lacks the fixes of this release's compiler. Deploy the same class files again, with this release's command.");
     }
     lines.addAll(problems.isEmpty() ? List.of("No problem found.") : problems);
+    return lines;
+  }
+
+  /** Empty if no worker says, as under 0.3. */
+  private List<String> warmthLines() {
+    Map<String, List<String>> namesByWarmth = new TreeMap<>();
+    for (JsonNode member : json.path("members")) {
+      if (member.at("/report/warmth").textValue() instanceof String warmth) {
+        namesByWarmth
+            .computeIfAbsent(warmth, _ -> new ArrayList<>())
+            .add(member.path("name").asText());
+      }
+    }
+    List<String> lines = new ArrayList<>();
+    namesByWarmth.forEach(
+        (warmth, names) ->
+            lines.add(
+                names.size() == memberCount()
+                    ? "Every worker is %s.".formatted(warmth)
+                    : "These workers are %s: %s.".formatted(warmth, String.join(", ", names))));
     return lines;
   }
 

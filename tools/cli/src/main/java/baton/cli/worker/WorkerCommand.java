@@ -8,6 +8,7 @@ import baton.command.Launcher;
 import baton.command.NativeLibraries;
 import baton.command.PeerFiles;
 import baton.command.StartTimes;
+import baton.command.TextFiles;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
 import baton.engine.cluster.port.Disk;
@@ -28,12 +29,15 @@ import baton.server.net.Address;
 import baton.server.net.PeerIdentity;
 import baton.server.net.PeerTls;
 import baton.server.output.ProcessOutput;
+import baton.server.rehearsal.Rehearsal;
+import baton.server.rehearsal.SampleRequests;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
 import baton.server.worker.RunningWorker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -108,6 +112,13 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
           "Before it leaves, it serves this long with /readyz at 503, for load balancers to notice. Default: 10.")
   int drainSeconds = 10;
 
+  @Option(
+      names = "--rehearse",
+      paramLabel = "FILE",
+      description =
+          "Sample requests for rehearsals, one entry of /v1/batch a line. They never run on the real state.")
+  Path sampleFile;
+
   @Override
   public void requireProperValues(List<String> flags) {
     WorkerCommand worker = new WorkerCommand();
@@ -119,12 +130,30 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     worker.checkDrain();
     worker.effects.checkTimeout();
     var _ = worker.spans.collector();
+    var _ = worker.samples();
     var _ = worker.tuning.applyTo(Settings.DEFAULT, worker.expectedWorkers, Long.MAX_VALUE);
   }
 
   private void checkDrain() {
     if (drainSeconds < 0) {
       throw new UsageException("--drain-seconds must not be negative.");
+    }
+  }
+
+  private SampleRequests samples() {
+    try {
+      if (sampleFile == null) {
+        return SampleRequests.NONE;
+      } else if (Files.size(sampleFile) > SampleRequests.MAX_BYTES) {
+        throw new IllegalArgumentException(
+            "it has over %d MB; a few hundred lines are enough."
+                .formatted(SampleRequests.MAX_BYTES >> 20));
+      }
+      return SampleRequests.parse(TextFiles.read(sampleFile));
+    } catch (IllegalArgumentException wrong) {
+      throw new UsageException("--rehearse " + sampleFile + ": " + wrong.getMessage(), wrong);
+    } catch (IOException unreadable) {
+      throw new UsageException("--rehearse " + sampleFile + " cannot be read.", unreadable);
     }
   }
 
@@ -135,6 +164,7 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
     HttpSettings httpSettings = http.settings(folder, address.host());
     Webhooks webhooks = effects.webhooks();
     URI collector = spans.collector();
+    SampleRequests samples = samples();
     Optional<PeerTls> tls = loadPeerTls();
     Settings settings = tuning.applyTo(MemoryBounds.settings(), expectedWorkers);
     KafkaSettings kafka = topic.at(logNodes);
@@ -178,6 +208,8 @@ public final class WorkerCommand implements Callable<Integer>, WorkerFlagCheck {
       HttpServer server = WorkerFrontEnd.overHttp(worker, httpSettings);
       times.ended("connecting");
       LOG.info("{}", times);
+      Duration rehearsalTime = Duration.ofSeconds(settings.process().rehearsalSeconds());
+      Rehearsal.start(worker, folder.resolve("baton-rehearsal"), samples, rehearsalTime);
       ProcessOutput.atExit("leave", worker::leave);
       WorkerFrontEnd.awaitEnd(worker);
       server.close();

@@ -29,6 +29,11 @@ public record ProcessSettings(
             "Replays calls that another JDK ran, even if the log's digests do not cover all that "
                 + "they wrote. A stored value may then change.")
         boolean replayOnAnyJdk,
+    @Help(
+            "The longest that a quiet worker rehearses, after a start or a deploy, so that its code "
+                + "is compiled before the load comes. Zero turns rehearsals off.")
+        @Range(min = 0, max = 3_600)
+        int rehearsalSeconds,
     @Range(min = 0, max = 20_000) int drillAfterMillis,
     @Range(min = 1) int maxDrillRuns) {
   public static final ProcessSettings DEFAULT =
@@ -37,6 +42,7 @@ public record ProcessSettings(
           /* frameMicros= */ 250,
           /* delayMillis= */ 250,
           /* replayOnAnyJdk= */ false,
+          /* rehearsalSeconds= */ 75,
           /* drillAfterMillis= */ 10_000,
           /* maxDrillRuns= */ 64);
 
@@ -47,6 +53,7 @@ public record ProcessSettings(
         frameMicros,
         delayMillis,
         replayOnAnyJdk,
+        rehearsalSeconds,
         drillAfterMillis,
         maxDrillRuns);
   }

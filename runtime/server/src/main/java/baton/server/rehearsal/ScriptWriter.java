@@ -1,0 +1,149 @@
+package baton.server.rehearsal;
+
+import baton.server.rehearsal.CallPattern.KeyOf;
+import baton.server.rehearsal.CallPattern.Slot;
+import baton.server.rehearsal.PatternSearch.Found;
+import baton.server.worker.StateSampler;
+import baton.steps.calls.CallJson;
+import baton.steps.calls.Endpoint;
+import baton.steps.program.Program;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes a script: an uneven load in which most calls commit. It runs each call as it adds it, and
+ * so learns which entities the script's cluster must begin with.
+ */
+final class ScriptWriter {
+  private static final int CALL_COUNT = 40_000;
+  private static final int TRIES_OF_A_WORKFLOW = 150;
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(5);
+  private static final Duration LONGEST_WRITING = Duration.ofSeconds(10);
+  private static final int CALLS_FOR_AN_ABORT = 20;
+
+  // The rarest class among a call's keys is the one that its callers meet at. One key of it is hot,
+  // a few more are busy, and all of them change now and then, as when another event goes on sale.
+  private static final int HOT_PERCENT = 30;
+  private static final int BUSY_PERCENT = 40;
+  private static final int BUSY_KEY_COUNT = 8;
+  private static final int CALLS_WITH_THE_SAME_HOT_KEY = 10_000;
+
+  private final Program program;
+  private final BooleanSupplier mayGoOn;
+  private final Random random = new Random();
+  private final KeyPools pools = new KeyPools(random);
+  private final ScratchState state;
+  private final PatternSearch search;
+  private final List<ScriptedCall> calls = new ArrayList<>();
+
+  /** Once {@code mayGoOn} is false, it soon ends with a script that is of no use. */
+  ScriptWriter(
+      Program program, ScratchState state, List<StateSampler.Keys> keys, BooleanSupplier mayGoOn) {
+    this.program = program;
+    this.state = state;
+    this.mayGoOn = mayGoOn;
+    keys.forEach(pools::add);
+    search = new PatternSearch(state, pools, random);
+  }
+
+  /** The operator's samples, recent calls and generated ones have shares of 8, 2 and 1. */
+  Script write(SampleRequests samples, List<byte[]> recentCalls) {
+    BooleanSupplier mayLoad = within(LONGEST_WRITING);
+    samples.loads().stream().takeWhile(_ -> mayLoad.getAsBoolean()).forEach(search::load);
+    List<Found> sampled = patternsLike(samples.calls());
+    List<Found> recent = patternsLike(recentCalls.stream().map(this::decode).toList());
+    List<Found> generated = generate();
+    Lottery<CallPattern> patterns = new Lottery<>(random);
+    patterns.addAll(sampled, 8, _ -> 1, Found::pattern);
+    // Recent calls that change little may be only the checks of a monitor.
+    double recentShare = meanWeightOf(recent) >= meanWeightOf(generated) / 2 ? 2 : 0.1;
+    patterns.addAll(recent, recentShare, Found::weight, Found::pattern);
+    patterns.addAll(generated, 1, Found::weight, Found::pattern);
+    state.beginScript();
+    if (!patterns.isEmpty()) {
+      addCalls(patterns);
+    }
+    return new Script(state.initialState(), calls);
+  }
+
+  private static double meanWeightOf(List<Found> patterns) {
+    return patterns.stream().mapToInt(Found::weight).average().orElse(0);
+  }
+
+  private ScriptedCall decode(byte[] call) {
+    String workflow = program.workflowOf(call);
+    int dot = Math.max(0, workflow.indexOf('.'));
+    CallJson json = CallJson.of(call);
+    return new ScriptedCall(
+        workflow.substring(0, dot), json.key(), workflow.substring(dot + 1), json.arguments());
+  }
+
+  private List<Found> patternsLike(List<ScriptedCall> models) {
+    BooleanSupplier maySearch = within(LONGEST_SEARCH);
+    return models.stream()
+        .takeWhile(_ -> maySearch.getAsBoolean())
+        .map(search::tryLike)
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private List<Found> generate() {
+    BooleanSupplier maySearch = within(LONGEST_SEARCH);
+    for (int pass = 0; pass < TRIES_OF_A_WORKFLOW; pass++) {
+      for (Endpoint workflow : program.catalogue().workflows()) {
+        if (maySearch.getAsBoolean()) {
+          search.tryAny(workflow);
+        }
+      }
+    }
+    return search.generated();
+  }
+
+  private void addCalls(Lottery<CallPattern> patterns) {
+    BooleanSupplier mayWrite = within(LONGEST_WRITING);
+    int abortCount = 0;
+    // Where nearly all calls abort, so will those of the script.
+    for (int tries = 0; calls.size() < CALL_COUNT && mayWrite.getAsBoolean(); tries++) {
+      ScriptedCall call = callOf(patterns.draw());
+      if (state.run(call, pools.freshText()).orElse(null) instanceof ScratchState.Trial trial
+          && (trial.hasCommitted() || abortCount <= tries / CALLS_FOR_AN_ABORT)) {
+        abortCount += trial.hasCommitted() ? 0 : 1;
+        state.apply(trial);
+        calls.add(call);
+      }
+    }
+  }
+
+  private ScriptedCall callOf(CallPattern pattern) {
+    List<String> texts = new ArrayList<>(pattern.textsBy(pools::textFor));
+    int percent = random.nextInt(100);
+    if (percent < HOT_PERCENT + BUSY_PERCENT && rarestKeyIn(pattern) instanceof KeyOf rarest) {
+      List<String> keys = pools.keysOf(rarest.typeName());
+      int hot = calls.size() / CALLS_WITH_THE_SAME_HOT_KEY * (1 + BUSY_KEY_COUNT);
+      int index = percent < HOT_PERCENT ? hot : hot + 1 + random.nextInt(BUSY_KEY_COUNT);
+      texts.set(pattern.slots().lastIndexOf(rarest), keys.get(index % keys.size()));
+    }
+    return pattern.call(texts);
+  }
+
+  /** Null if it has no key. */
+  private Slot rarestKeyIn(CallPattern pattern) {
+    return pattern.slots().stream()
+        .filter(KeyOf.class::isInstance)
+        .min(Comparator.comparingLong(slot -> pools.countOf(((KeyOf) slot).typeName())))
+        .orElse(null);
+  }
+
+  private BooleanSupplier within(Duration time) {
+    long startNanos = System.nanoTime();
+    return () ->
+        System.nanoTime() - startNanos < time.toNanos()
+            && !state.isFull()
+            && mayGoOn.getAsBoolean();
+  }
+}

@@ -1,0 +1,237 @@
+package baton.server.worker;
+
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.format.ProtoCodec;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.server.net.PeerQuery;
+import baton.steps.bytes.Tag;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Gives a rehearsal keys and copies of real entities, from the stores of the members. It reads the
+ * disks directly, so it takes no position and no engine thread has a part in it. The copies may be
+ * of different snapshots.
+ */
+public final class StateSampler {
+  private static final int MAX_ASKED = 16;
+  private static final int KEYS_OF_A_TYPE = 2_048;
+  private static final int MAX_KEY_CHARS = 64;
+  private static final int MAX_KEYS_IN_AN_ANSWER = 8_192;
+  private static final int MAX_VALUE_BYTES = 256 << 10;
+  private static final int MAX_WAITING_QUESTIONS = 256;
+
+  /** Only a whole scan finds the rare types, and those are the likeliest to be hot. */
+  public static final Duration LONGEST_SCAN = Duration.ofSeconds(15);
+
+  /** Workers ask again and again while they are quiet, so a scan ends soon after a load begins. */
+  private static final Duration LONGEST_UNASKED_SCAN = Duration.ofMillis(2_500);
+
+  /** A sample is used for this many times as long as its scan took. */
+  private static final int LIFETIME_IN_SCANS = 10;
+
+  /** Some keys of one entity class, and how many of them the store has. */
+  public record Keys(@Tag(1) String typeName, @Tag(2) long count, @Tag(3) List<String> some) {}
+
+  private record KeysQuestion(@Tag(1) int maxOfAType) {}
+
+  private record Bytes(@Tag(1) byte[] bytes) {}
+
+  private static final PeerQuery.Format<KeysQuestion, Keys> KEYS =
+      new PeerQuery.Format<>(
+          0x3F73_7965_6B00_00FFL,
+          0x2173_7965_6B00_00FFL,
+          ProtoCodec.of(KeysQuestion.class),
+          ProtoCodec.of(Keys.class));
+
+  private static final PeerQuery.Format<Bytes, Bytes> VALUE =
+      new PeerQuery.Format<>(
+          0x3F65_756C_6176_00FFL,
+          0x2165_756C_6176_00FFL,
+          ProtoCodec.of(Bytes.class),
+          ProtoCodec.of(Bytes.class));
+
+  /** The stores of one generation's members. Its methods block. */
+  public final class View {
+    private final Roster roster;
+    private final Placement placement;
+    private final List<ClusterMember> asked;
+
+    private View(Roster roster) {
+      this.roster = roster;
+      placement = roster.placement();
+      List<ClusterMember> members = new ArrayList<>(roster.members());
+      members.removeIf(member -> !answersQuestions(member));
+      Collections.shuffle(members);
+      asked = members.subList(0, Math.min(MAX_ASKED, members.size()));
+    }
+
+    /** One item for each class and worker. A worker that is still scanning is silent. */
+    public PeerQuery.Answers<Keys> keys() {
+      return keysQuery.ask(asked, new KeysQuestion(2 * KEYS_OF_A_TYPE / asked.size())).join();
+    }
+
+    /** Empty also if it is large, or its owner does not answer. */
+    public Optional<byte[]> read(StateKey key) {
+      ClusterMember owner = roster.member(placement.ownerOf(key.key()));
+      List<ClusterMember> owners = answersQuestions(owner) ? List.of(owner) : List.of();
+      return valueQuery.ask(owners, new Bytes(key.encode())).join().items().stream()
+          .findFirst()
+          .map(Bytes::bytes);
+    }
+
+    private static boolean answersQuestions(ClusterMember member) {
+      return member.newestVersion() >= ClusterVersion.V0_4_0;
+    }
+  }
+
+  private final Disk disk;
+  private final PeerQuery<KeysQuestion, Keys> keysQuery;
+  private final PeerQuery<Bytes, Bytes> valueQuery;
+  private final Executor scanner = newThread();
+  private final Executor reader = newThread();
+  private volatile long askedNanos;
+
+  // Only the scanner's thread uses these.
+  private Map<String, Reservoir> sample = Map.of();
+  private long expiryNanos = System.nanoTime();
+
+  /** Any thread may use the sender. */
+  StateSampler(Disk disk, ClusterMember self, BiConsumer<String, byte[]> sender) {
+    this.disk = disk;
+    keysQuery = new PeerQuery<>(KEYS, this::answerKeys, self, sender);
+    valueQuery = new PeerQuery<>(VALUE, this::answerValue, self, sender);
+  }
+
+  /** A question that finds the queue full gets no answer. */
+  private static Executor newThread() {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        5,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(MAX_WAITING_QUESTIONS),
+        Thread.ofPlatform().name("sampler").daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  View viewOf(Roster roster) {
+    return new View(roster);
+  }
+
+  /** Returns false if the peer message is none of its questions or answers. */
+  boolean receive(String fromAddress, byte[] peerMessage) {
+    return keysQuery.receive(fromAddress, peerMessage)
+        || valueQuery.receive(fromAddress, peerMessage);
+  }
+
+  private void answerValue(Bytes key, Consumer<List<Bytes>> answer) {
+    readDisk(
+        reader,
+        () ->
+            answer.accept(
+                disk.read(key.bytes()) instanceof byte[] value && value.length <= MAX_VALUE_BYTES
+                    ? List.of(new Bytes(value))
+                    : List.of()));
+  }
+
+  private void answerKeys(KeysQuestion question, Consumer<List<Keys>> answer) {
+    askedNanos = System.nanoTime();
+    readDisk(
+        scanner,
+        () -> {
+          if (System.nanoTime() - expiryNanos >= 0) {
+            scan();
+          }
+          int fairCount = MAX_KEYS_IN_AN_ANSWER / Math.max(1, sample.size());
+          int maxCount = Math.clamp(question.maxOfAType(), 0, fairCount);
+          answer.accept(sample.values().stream().map(each -> each.keys(maxCount)).toList());
+        });
+  }
+
+  private static void readDisk(Executor thread, Runnable reading) {
+    thread.execute(
+        () -> {
+          try {
+            reading.run();
+          } catch (FatalException damage) {
+            // The disk has noted it, and the worker reports it when it reads there itself.
+          }
+        });
+  }
+
+  private void scan() {
+    long startNanos = System.nanoTime();
+    BitSet all = new BitSet();
+    all.set(0, Partitions.COUNT);
+    sample = new HashMap<>();
+    Disk.Scan scan = disk.scan(all);
+    try {
+      while (isAwaited()
+          && System.nanoTime() - startNanos < LONGEST_SCAN.toNanos()
+          && scan.advance(this::add)) {}
+    } finally {
+      scan.cancel();
+    }
+    long nowNanos = System.nanoTime();
+    expiryNanos = nowNanos + (isAwaited() ? LIFETIME_IN_SCANS * (nowNanos - startNanos) : 0);
+  }
+
+  private boolean isAwaited() {
+    return System.nanoTime() - askedNanos < LONGEST_UNASKED_SCAN.toNanos();
+  }
+
+  private void add(Change change) {
+    if (!change.isRequest()
+        && StateKey.decode(change.key()) instanceof StateKey key
+        && key.isEntity()
+        && key.key().length() <= MAX_KEY_CHARS) {
+      sample.computeIfAbsent(key.typeName(), Reservoir::new).add(key.key());
+    }
+  }
+
+  /** A uniform sample of the keys of one class. */
+  private static final class Reservoir {
+    private final String typeName;
+    private final List<String> keys = new ArrayList<>();
+    private long count;
+
+    Reservoir(String typeName) {
+      this.typeName = typeName;
+    }
+
+    void add(String key) {
+      long place = ThreadLocalRandom.current().nextLong(++count);
+      if (keys.size() < KEYS_OF_A_TYPE) {
+        keys.add(key);
+      } else if (place < KEYS_OF_A_TYPE) {
+        keys.set((int) place, key);
+      }
+    }
+
+    Keys keys(int maxCount) {
+      return new Keys(
+          typeName, count, List.copyOf(keys.subList(0, Math.min(maxCount, keys.size()))));
+    }
+  }
+}
