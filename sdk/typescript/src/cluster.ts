@@ -9,6 +9,15 @@ export interface ClientSettings {
   deadlineMillis?: number | undefined;
 }
 
+/** One attempt at a batch. */
+export interface Post {
+  readonly body: string;
+  /** The longest that any of its calls has waited in earlier attempts. */
+  readonly waitedMillis: number;
+  /** If the answer has a value on each line, this gets them as they come. */
+  readonly onLine: (json: unknown) => void;
+}
+
 export interface JsonResponse {
   readonly status: number;
   readonly headers: Headers;
@@ -50,21 +59,18 @@ export class Cluster {
     this.#restingUntil.set(worker, performance.now() + millis);
   }
 
-  /** A request with a body is the POST of a batch. */
-  open(url: string, signal: AbortSignal, body?: string): Promise<Response> {
-    const ofBatch = { "Content-Type": "application/json", Accept: `${JSON_LINES}, application/json` };
-    const headers = { ...this.#authorization, ...(body !== undefined && ofBatch) };
-    return fetch(url, { headers, signal, cache: "no-store", ...(body !== undefined && { method: "POST", body }) });
+  open(url: string, signal: AbortSignal, post?: Post): Promise<Response> {
+    const headers = {
+      ...this.#authorization,
+      ...(post && { "Content-Type": "application/json", Accept: `${JSON_LINES}, application/json` }),
+      ...(post && post.waitedMillis > 0 && { "Baton-Waited": String(Math.min(post.waitedMillis, 2 ** 31)) }),
+    };
+    return fetch(url, { headers, signal, cache: "no-store", ...(post && { method: "POST", body: post.body }) });
   }
 
-  /** The timeout covers the whole body too. If that is a value on each line, `onLine` gets them as they come. */
-  async exchange(
-    url: string,
-    timeoutMillis: number,
-    body?: string,
-    onLine: (json: unknown) => void = () => {},
-  ): Promise<JsonResponse> {
-    const response = await this.open(url, AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMillis))), body);
+  /** The timeout covers the whole body too. */
+  async exchange(url: string, timeoutMillis: number, post?: Post): Promise<JsonResponse> {
+    const response = await this.open(url, AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMillis))), post);
     const { status, headers } = response;
     if (status !== 200 || response.body === null || !headers.get("Content-Type")?.startsWith(JSON_LINES)) {
       return { status, headers, json: parseExactly(await response.text()), hasLines: false };
@@ -75,7 +81,7 @@ export class Cluster {
       const lines = chunk.value.split("\n");
       lines[0] = unfinished + lines[0];
       unfinished = lines.pop() ?? "";
-      for (const line of lines) onLine(parseExactly(line));
+      for (const line of lines) post?.onLine(parseExactly(line));
     }
     return { status, headers, json: undefined, hasLines: true };
   }

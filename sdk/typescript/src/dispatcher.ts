@@ -88,12 +88,14 @@ export class Dispatcher {
     const start = performance.now();
     // A call leaves this once it is answered, or belongs to its next attempt.
     const open = new Map(batch.entries());
-    const receiveLine = (line: unknown): void => {
+    const onLine = (line: unknown): void => {
       const { entry, reply } = envelopeOf(line);
       this.#receiveReply(open, Number(entry), worker, 200, reply);
     };
+    const waitedMillis = Math.max(...batch.map((delivery) => delivery.retries.waitedMillis));
     try {
-      this.#receive(open, worker, await this.#cluster.exchange(`${worker}/v1/batch`, timeoutMillis, body, receiveLine));
+      const post = { body, waitedMillis, onLine };
+      await this.#receive(open, worker, await this.#cluster.exchange(`${worker}/v1/batch`, timeoutMillis, post));
     } catch (failure) {
       const waitedMillis = performance.now() - start;
       this.#cluster.rest(worker, REST_MILLIS + 4 * waitedMillis);
@@ -123,11 +125,14 @@ export class Dispatcher {
   }
 
   /** Settles the calls that had no line. */
-  #receive(open: Map<number, Delivery>, worker: string, { status, headers, json, hasLines }: JsonResponse): void {
+  async #receive(open: Map<number, Delivery>, worker: string, response: JsonResponse): Promise<void> {
+    const { status, headers, json, hasLines } = response;
     if (!Array.isArray(json) && !hasLines) {
       const seconds = headers.get("Retry-After") ?? "";
       this.#cluster.rest(worker, /^\d{1,4}$/.test(seconds) ? 1_000 * Number(seconds) : REST_MILLIS);
     }
+    if (status === 503)
+      return this.#retryTogether([...open.values()], `${worker}: ${problemIn(envelopeOf(json), status)}`);
     for (const index of open.keys()) {
       this.#receiveReply(open, index, worker, status, Array.isArray(json) ? json[index] : json);
     }
@@ -139,6 +144,24 @@ export class Dispatcher {
     const reply = envelopeOf(json);
     if (!settle(delivery, reply, status)) void this.#retry(delivery, `${worker}: ${problemIn(reply, status)}`, true);
     open.delete(index);
+  }
+
+  /**
+   * The sender itself waits out a refused batch's backoff, and the batch then goes before all that came later.
+   * Otherwise the senders would run through the waiting calls as fast as they are refused.
+   */
+  async #retryTogether(refused: Delivery[], problem: string): Promise<void> {
+    const again: Delivery[] = [];
+    let pauseMillis: number | undefined;
+    for (const delivery of refused) {
+      delivery.id.mayHaveRun = true;
+      const waitMillis = delivery.retries.nextWaitMillis();
+      pauseMillis ??= waitMillis;
+      if (waitMillis === undefined) delivery.reject(new InDoubt(delivery.id.text, problem));
+      else again.push(delivery);
+    }
+    await new Promise((resolve) => setTimeout(resolve, pauseMillis));
+    this.#waiting.unshift(...again);
   }
 
   async #retry(delivery: Delivery, problem: string, mayHaveArrived: boolean): Promise<void> {

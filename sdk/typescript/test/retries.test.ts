@@ -63,6 +63,16 @@ test("a line answers its call at once, and only the calls without one are sent a
   assert.deepEqual(batches, [[slow.id, quick.id], [slow.id]]);
 });
 
+test("a refused batch is sent again whole, before the calls that wait", async (context) => {
+  const refusals = Array.from({ length: 64 }, (): [number, string] => [503, "{}"]);
+  const { urls, batches } = await fakeWorker(context, refusals);
+  const baton = new BatonClient({ urls });
+  await Promise.all(Array.from({ length: 40_000 }, () => baton.call(add())));
+
+  assert.deepEqual(new Set(batches.map((ids) => ids.length)), new Set([1_000]));
+  assert.ok(new Set(batches.slice(0, 64).flat()).size <= 32_000);
+});
+
 test("whatever is no final answer is retried under the same ID", async (context) => {
   const { urls, batches } = await fakeWorker(context, [
     [0, ""],

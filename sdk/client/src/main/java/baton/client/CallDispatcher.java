@@ -16,6 +16,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -162,6 +164,10 @@ final class CallDispatcher {
               .header("Accept", ReplyLines.TYPE + ", application/json")
               .POST(HttpRequest.BodyPublishers.ofByteArray(body(batch)));
       batch.get(0).traceHeaders.forEach(request::header);
+      long waitedMillis = batch.stream().mapToLong(InFlightCall::waitedMillis).max().orElseThrow();
+      if (waitedMillis > 0) {
+        request.header("Baton-Waited", Long.toString(Math.min(waitedMillis, Integer.MAX_VALUE)));
+      }
       long timeoutMillis = Math.max(1, Math.min(timeout, millisLeft));
       receive(
           open,
@@ -250,9 +256,42 @@ final class CallDispatcher {
       boolean isGiven = seconds.matches("\\d{1,4}");
       rotation.rest(worker, isGiven ? Duration.ofSeconds(Long.parseLong(seconds)) : REST);
     }
+    if (response.statusCode() == 503) {
+      retryTogether(open, problemIn(json, worker, response.statusCode()));
+    }
     for (int i = 0; i < open.length; i++) {
       settle(open, i, worker, response.statusCode(), json.isArray() ? json.path(i) : json);
     }
+  }
+
+  /**
+   * The sender itself waits out a refused batch's backoff, and the batch then goes before all that
+   * came later. Otherwise the senders would run through the waiting calls as fast as they are
+   * refused, and each of those would come back by itself.
+   */
+  private void retryTogether(InFlightCall[] refused, String problem) {
+    List<InFlightCall> again = new ArrayList<>();
+    long pauseMillis = 0;
+    for (InFlightCall delivery : refused) {
+      long waitMillis = delivery.setBack(problem, true);
+      if (waitMillis >= 0) {
+        pauseMillis = again.isEmpty() ? waitMillis : pauseMillis;
+        again.add(delivery);
+      }
+    }
+    Arrays.fill(refused, null);
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+    putBack(again);
+  }
+
+  private synchronized void putBack(List<InFlightCall> calls) {
+    for (int i = calls.size() - 1; i >= 0; i--) {
+      waiting.addFirst(calls.get(i));
+    }
+  }
+
+  private static String problemIn(JsonNode reply, URI worker, int status) {
+    return worker + ": " + reply.at("/error/message").asText("HTTP " + status);
   }
 
   private void settle(InFlightCall[] open, int index, URI worker, int status, JsonNode reply) {
@@ -263,7 +302,7 @@ final class CallDispatcher {
     boolean isFinal = status != 408 && delivery.accept(reply);
     open[index] = null;
     if (!isFinal) {
-      retry(delivery, worker + ": " + reply.at("/error/message").asText("HTTP " + status), true);
+      retry(delivery, problemIn(reply, worker, status), true);
     }
   }
 

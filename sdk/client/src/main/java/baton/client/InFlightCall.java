@@ -79,6 +79,10 @@ final class InFlightCall {
     leastTimeoutMillis *= millis > leastTimeoutMillis / 2 ? 2 : 1;
   }
 
+  long waitedMillis() {
+    return retries.waitedMillis();
+  }
+
   long millisLeft() {
     return retries.millisLeft();
   }

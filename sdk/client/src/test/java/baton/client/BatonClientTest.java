@@ -210,6 +210,15 @@ class BatonClientTest {
   }
 
   @Test
+  void aRetrySaysHowLongItHasWaited() {
+    worker.script.addAll(List.of(new Scripted(503, RETRY), new Scripted(200, "[" + RETRY + "]")));
+
+    assertThat(client.call(Call.of(Shop::count, 3))).isEqualTo(3);
+    assertThat(worker.waitedHeaders).hasSize(3).startsWith("null");
+    assertThat(worker.waitedHeaders.subList(1, 3)).map(Long::valueOf).isSorted().doesNotContain(0L);
+  }
+
+  @Test
   void aLineAnswersItsCallBeforeTheResponseEndsAndCallsWithoutOneAreSentAgain() {
     worker.gate = new CountDownLatch(1);
     List<CompletableFuture<Integer>> results =

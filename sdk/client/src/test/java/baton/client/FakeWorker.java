@@ -24,6 +24,7 @@ final class FakeWorker implements AutoCloseable {
 
   final Queue<Scripted> script = new ConcurrentLinkedQueue<>();
   final List<JsonNode> batches = new CopyOnWriteArrayList<>();
+  final List<String> waitedHeaders = new CopyOnWriteArrayList<>();
   final Map<Integer, String> traceparentsByArgument = new ConcurrentHashMap<>();
   volatile CountDownLatch gate = new CountDownLatch(0);
   volatile String authorization;
@@ -52,6 +53,7 @@ final class FakeWorker implements AutoCloseable {
       gate.await();
       JsonNode batch = ClientJson.MAPPER.readTree(exchange.getRequestBody());
       batches.add(batch);
+      waitedHeaders.add(String.valueOf(exchange.getRequestHeaders().getFirst("Baton-Waited")));
       authorization = exchange.getRequestHeaders().getFirst("Authorization");
       String traceparent = exchange.getRequestHeaders().getFirst("traceparent");
       if (traceparent != null) {

@@ -3,6 +3,7 @@ package baton.engine.cluster;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.admission.AdmissionQueue;
+import baton.engine.cluster.admission.Headroom;
 import baton.engine.cluster.admission.ReplyListener;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
@@ -195,6 +196,7 @@ public final class Worker {
         client,
         submissions,
         null,
+        0,
         ReplyListener.gathering(submissions.size(), replies),
         () -> true);
   }
@@ -202,19 +204,21 @@ public final class Worker {
   /**
    * The same in parts, for calls that a catalogue has read. One whose workflow a deploy changes is
    * refused. Once {@code isAwaited} is false, those that have not begun may be handed back.
+   *
+   * @param waitedMillis how long ago their client first sent them, which counts in an overload
    */
   public void submit(
       long client,
       List<Submission> submissions,
       Catalogue readWith,
+      long waitedMillis,
       ReplyListener listener,
       BooleanSupplier isAwaited) {
-    if (room() <= 0 || submissions.isEmpty()) {
+    if (room() <= 0
+        || submissions.isEmpty()
+        || admission.shedsLoad(client, submissions.size(), waitedMillis)) {
       telemetry.count("submissions_refused", submissions.size());
       listener.refuseAll(submissions.size());
-    } else if (admission.shedsLoad(submissions.size())) {
-      telemetry.count("submissions_refused", submissions.size());
-      admission.shed(submissions.size(), listener, isAwaited);
     } else {
       admission.admit(
           client,
@@ -223,6 +227,10 @@ public final class Worker {
           (indexes, part) -> replyGate.pass(part, passed -> listener.answered(indexes, passed)),
           isAwaited);
     }
+  }
+
+  public Headroom headroom() {
+    return admission.headroom();
   }
 
   /** Calls back once every worker runs that code, or it has been refused, or a dry run is over. */

@@ -5,6 +5,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.admission.Headroom;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.ThreadTimes;
 import baton.engine.cluster.settings.Settings;
@@ -54,6 +55,7 @@ final class EngineThread {
   private Thread thread;
   private long restNanos;
   private volatile WorkerStatus status;
+  private volatile Headroom headroom = Headroom.AMPLE;
 
   /** When the worker last served, or null if it has not since it joined. */
   private volatile Long servedNanos;
@@ -123,6 +125,16 @@ final class EngineThread {
   /** At most a tick old, and null before the first. */
   WorkerStatus status() {
     return status;
+  }
+
+  /** As of the last tick or submission. */
+  Headroom headroom() {
+    return headroom;
+  }
+
+  /** Only on the engine thread. */
+  void renewHeadroom(Worker worker) {
+    headroom = worker.headroom();
   }
 
   /** The time of the latest batch that this worker knows of, or zero. */
@@ -230,6 +242,7 @@ final class EngineThread {
   private void tick(Worker worker) {
     worker.tick();
     status = worker.status();
+    renewHeadroom(worker);
     if (status.phase() != WorkerStatus.Phase.RECOVERING) {
       servedNanos = status.ready() ? Long.valueOf(System.nanoTime()) : null;
     }

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.admission.ReplyListener;
 import baton.engine.cluster.control.DeployedCode;
 import baton.server.aborts.AbortTracer;
 import baton.server.aborts.AbortedRequest;
@@ -112,6 +113,11 @@ final class WorkerBackend implements Backend {
   }
 
   @Override
+  public boolean shedsPost(long waitedMillis) {
+    return !engine.headroom().admits(inInbox.get(), waitedMillis);
+  }
+
+  @Override
   public boolean submit(CallGroup callGroup) {
     if (!hasRoom()) {
       return false;
@@ -122,13 +128,15 @@ final class WorkerBackend implements Backend {
     recentCalls.offer(callGroup.submissions().getFirst());
     engine.post(
         worker -> {
-          inInbox.addAndGet(-count);
           worker.submit(
               callGroup.client(),
               callGroup.submissions(),
               callGroup.readWith(),
-              (indexes, replies) -> answer(callGroup, indexes, replies),
+              callGroup.waitedMillis(),
+              new Answers(callGroup),
               callGroup::isAwaited);
+          engine.renewHeadroom(worker);
+          inInbox.addAndGet(-count);
         });
     return true;
   }
@@ -160,12 +168,27 @@ final class WorkerBackend implements Backend {
         .toList();
   }
 
-  private void answer(CallGroup callGroup, int[] indexes, SubmissionReply[] replies) {
-    boolean hasReply = false;
-    for (int i = 0; i < replies.length && !hasReply; i++) {
-      hasReply = replies[i] != null;
+  private final class Answers implements ReplyListener {
+    private final CallGroup callGroup;
+
+    Answers(CallGroup callGroup) {
+      this.callGroup = callGroup;
     }
-    stalls.answered(replies.length, hasReply, System.nanoTime());
-    callGroup.answer(indexes, replies);
+
+    @Override
+    public void answered(int[] indexes, SubmissionReply[] replies) {
+      boolean hasReply = false;
+      for (int i = 0; i < replies.length && !hasReply; i++) {
+        hasReply = replies[i] != null;
+      }
+      stalls.answered(replies.length, hasReply, System.nanoTime());
+      callGroup.answer(indexes, replies);
+    }
+
+    @Override
+    public void refuseAll(int count) {
+      stalls.answered(count, /* hasReply= */ false, System.nanoTime());
+      callGroup.refuse();
+    }
   }
 }

@@ -132,6 +132,7 @@ class EchoBackend implements Backend, Admin, Program {
   /** How many more times it will say that it has room. */
   final AtomicLong looksWithRoom = new AtomicLong(Long.MAX_VALUE);
 
+  volatile long shedsBelowMillis;
   volatile long logTimeMillis;
   private volatile Program program = this;
 
@@ -143,6 +144,11 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public boolean hasRoom() {
     return looksWithRoom.getAndDecrement() > 0;
+  }
+
+  @Override
+  public boolean shedsPost(long waitedMillis) {
+    return waitedMillis < shedsBelowMillis;
   }
 
   @Override

@@ -75,6 +75,33 @@ class HttpConnectionTest extends ServerFixture {
   }
 
   @Test
+  void aWorkerThatShedsLoadParsesOnlyThePostsThatAreShortOrHaveWaited() throws IOException {
+    backend.shedsBelowMillis = 40;
+    String longPost = "x".repeat(1_000);
+    RawClient client = connect();
+
+    assertThat(client.ask(post("/v1/batch", longPost)).status()).isEqualTo(503);
+    assertThat(client.ask(post("/v1/batch", longPost, "Baton-Waited: 39")).status()).isEqualTo(503);
+    assertThat(client.ask(post("/v1/batch", longPost, "Baton-Waited: 40")).status()).isEqualTo(400);
+    assertThat(client.ask(post("/v1/batch", "[]")).status()).isEqualTo(200);
+    assertThat(client.ask(post("/v1/batch", "[]", "Baton-Waited: -1")).body())
+        .contains("Baton-Waited");
+  }
+
+  @Test
+  void aBatchThatTheEngineRefusesGetsOne503() throws Exception {
+    backend.keepsCallGroups = true;
+    RawClient client = connect();
+    String batch = "[{\"id\":\"a\",\"class\":\"Echo\",\"method\":\"fail\"}]";
+    client.send(post("/v1/batch", batch, "Baton-Waited: 7"));
+    CallGroup calls = backend.kept.take();
+    calls.refuse();
+
+    assertThat(calls.waitedMillis()).isEqualTo(7);
+    assertThat(client.read().status()).isEqualTo(503);
+  }
+
+  @Test
   void chunkedBodiesAndContinueWork() throws IOException {
     RawClient client = connect();
     String head = "POST " + SAY + " HTTP/1.1\r\nExpect: 100-continue\r\n";

@@ -42,22 +42,17 @@ public final class AdmissionQueue {
   /** A worker submits wakes and answers under the client numbers below this. */
   private static final long MIN_OUTSIDE_CLIENT = Long.MIN_VALUE + (1L << Integer.SIZE);
 
-  /** One client's queue counts for no more than this towards refusing the others. */
-  private static final int MAX_COUNTED_FOR_A_CLIENT = 1_024;
+  /** A post is welcome while fewer are queued than one for so many of a small queue's places. */
+  private static final int PLACES_FOR_AN_ASSURED_POST = 64;
 
-  /** The wait behind more clients than this is estimated from those whose turns are next. */
-  private static final int SAMPLED_QUEUES = 64;
+  /** Single calls go first for one of this many places. */
+  private static final int SINGLE_CALLS_DIVISOR = 4;
 
   /** A group may always hold this much in replies, however much the others hold. */
   private static final int ASSURED_REPLY_BYTES = 1 << 20;
 
-  /** Refusals beyond this many are not put off. */
-  private static final int MAX_LATE_REFUSALS = 1_024;
-
   /** So much of each call that is under way is bounded by their number. */
   private static final int UNCOUNTED_BYTES = 1 << 10;
-
-  private record LateRefusal(long dueMillis, BooleanSupplier isAwaited, Runnable answer) {}
 
   private static final SubmissionReply QUARANTINED =
       new SubmissionReply(SubmissionReply.Status.QUARANTINED, 0, 0, new byte[0]);
@@ -73,14 +68,13 @@ public final class AdmissionQueue {
   /** Those with answers that their listeners have not heard. It is empty between calls. */
   private final ArrayDeque<SubmissionGroup> untold = new ArrayDeque<>();
 
-  private final ArrayDeque<LateRefusal> lateRefusals = new ArrayDeque<>();
-  private final DrainRate drainRate = new DrainRate();
-  private long overloadedUntilMillis = Long.MIN_VALUE;
-  private int queuedCount;
-  private int countedCount;
+  private final QueueLimit limit;
   private int heldCount;
 
-  /** Of the groups that are held, those of one submission. */
+  // What is queued: all of it, each client's next turn, the groups that it is of, and single calls.
+  private int queuedCount;
+  private int nextTurnsCount;
+  private int groupCount;
   private int singleCount;
 
   private long heldBytes;
@@ -103,6 +97,7 @@ public final class AdmissionQueue {
     this.clock = clock;
     this.telemetry = telemetry;
     quotas = Quotas.of(settings, 1);
+    limit = new QueueLimit(settings);
   }
 
   /** The wakes and answers of each class of entity take turns like a client's calls. */
@@ -112,12 +107,13 @@ public final class AdmissionQueue {
 
   public void generationBegan(AdmissionSettings agreed, int workerCount) {
     settings = agreed;
+    limit.settingsChanged(agreed);
     quotas = Quotas.of(settings, workerCount);
   }
 
   /** How many wakes may wait here at once, and still leave most of the room to clients. */
   public int maxInternalCount() {
-    return Math.max(1, Math.min(settings.maxHeldSubmissions() / 4, quotas.queueCount() / 3));
+    return Math.max(1, Math.min(settings.maxHeldSubmissions() / 4, quotas.internalCount()));
   }
 
   /** From now on, exactly these calls get into no batch. */
@@ -135,46 +131,56 @@ public final class AdmissionQueue {
     return quotas.subBatchCount();
   }
 
-  /**
-   * How many more submissions it would take. A long wait is no reason to refuse what the next batch
-   * has room for, since a batch that is short of work takes nearly as long as a full one.
-   */
+  /** How many more submissions its memory has room for. */
   public int room() {
-    if (heldBytes >= settings.maxHeldBytes()) {
-      return 0;
-    }
-    int maxQueued = isStale() ? quotas.shareCount() : quotas.queueCount();
-    return Math.max(
-        0, Math.min(maxQueued - countedCount, settings.maxHeldSubmissions() - heldCount));
+    return heldBytes >= settings.maxHeldBytes()
+        ? 0
+        : Math.max(0, settings.maxHeldSubmissions() - heldCount);
+  }
+
+  /** For the post of a client that has nothing queued. */
+  public Headroom headroom() {
+    return headroomBehind(nextTurnsCount);
   }
 
   /**
-   * Whether that many submissions of one client must be refused, since they would wait too long for
-   * those of the others. Or else all might be given up before any is answered. It holds from when a
-   * wait has been too long until refusals have ceased for a while.
+   * Whether that client's submissions would wait too long for their first turn, and must be
+   * refused. Since clients take turns, one with a long queue has hardly anybody but itself refused.
+   *
+   * @param waitedMillis the time since its first attempt
    */
-  public boolean shedsLoad(int count) {
-    boolean sheds =
-        clock.realMillis() < overloadedUntilMillis
-            && hasMoreAhead(count, drainRate.countWithin(settings.maxQueueMillis()));
+  public boolean shedsLoad(long client, int count, long waitedMillis) {
+    long ownCount = queues.get(client) instanceof ArrayDeque<?> own ? own.size() : 0;
+    long sharedCount =
+        count == 1
+            ? Math.min(nextTurnsCount, (long) SINGLE_CALLS_DIVISOR * singleCount)
+            : nextTurnsCount;
+    long aheadCount = Math.min(queuedCount, sharedCount + ownCount * queues.size());
+    boolean sheds = !headroomBehind(aheadCount).admits(0, waitedMillis);
     if (sheds) {
-      noteOverload();
+      reachedLimit();
     }
     return sheds;
   }
 
+  /** A few posts are no flood, however long they are: their clients wait before they send more. */
+  private Headroom headroomBehind(long aheadCount) {
+    long assuredPosts = Math.ceilDiv(settings.minSubBatchLimit(), PLACES_FOR_AN_ASSURED_POST);
+    return limit.headroom(aheadCount, (assuredPosts - groupCount) * TURN_COUNT);
+  }
+
+  private void reachedLimit() {
+    if (limit.reached(clock.realMillis())) {
+      telemetry.count("queues_filled", 1);
+    }
+  }
+
   /**
-   * Tells a client to retry what was shed. A long post hears so only after as long as it might have
-   * queued. Or else a client that resends at once has it parsed again and again, by the processors
-   * that should be working off the backlog.
+   * Posts that are refused by the {@link #headroom} never get here, so it must notice by itself.
    */
-  public void shed(int count, ReplyListener listener, BooleanSupplier isAwaited) {
-    Runnable answer = () -> listener.refuseAll(count);
-    if (count > TURN_COUNT && lateRefusals.size() < MAX_LATE_REFUSALS) {
-      lateRefusals.add(
-          new LateRefusal(clock.realMillis() + settings.maxQueueMillis(), isAwaited, answer));
-    } else {
-      answer.run();
+  private void checkLimit() {
+    if (!headroom().admits(0, 0)) {
+      reachedLimit();
     }
   }
 
@@ -217,13 +223,10 @@ public final class AdmissionQueue {
             clock.realMillis(),
             isInternal(client) ? Long.MAX_VALUE : settings.maxQueueMillis());
     groups.add(group);
-    singleCount += group.size() == 1 ? 1 : 0;
     heldCount += submissions.size();
     heldBytes += group.bytes();
     enqueue(group);
-    if (countedCount >= quotas.queueCount()) {
-      telemetry.count("queues_filled", 1);
-    }
+    checkLimit();
     if (group.mayBeOutdated(running)) {
       handBackOutdated();
     }
@@ -246,8 +249,7 @@ public final class AdmissionQueue {
         if (queued.group().isOutdated(queued, running)) {
           outdated.add(queued);
         } else {
-          countIn(queue);
-          queue.add(queued);
+          append(queue, queued);
         }
       }
     }
@@ -282,21 +284,25 @@ public final class AdmissionQueue {
   }
 
   public void tick() {
-    if (isStale()) {
-      noteOverload();
-    }
     handBackWhile(queue -> hasTimedOut(queue) || isAbandoned(queue));
-    // With nothing queued, there is no backlog to spare the processors for.
-    answerRefusalsDueBy(queues.isEmpty() ? Long.MAX_VALUE : clock.realMillis());
+    long longestMillis = 0;
+    for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
+      if (!isInternal(queue.getFirst().client())) {
+        longestMillis = Math.max(longestMillis, waitMillis(queue));
+      }
+    }
+    limit.tick(longestMillis, queuedCount, clock.realMillis());
+    checkLimit();
   }
 
   /** Queues again everything that is in a batch, or deferred. */
   public void generationEnded() {
-    drainRate.interrupted();
     int wasQueued = queuedCount;
     queues.clear();
     queuedCount = 0;
-    countedCount = 0;
+    nextTurnsCount = 0;
+    groupCount = 0;
+    singleCount = 0;
     underWayBytes = 0;
     groups.forEach(this::enqueue);
     telemetry.count("submissions_requeued", queuedCount - wasQueued);
@@ -305,7 +311,6 @@ public final class AdmissionQueue {
   /** Tells every waiting client to try elsewhere. No batch may be holding any. */
   public void handBackAll() {
     handBackWhile(_ -> true);
-    answerRefusalsDueBy(Long.MAX_VALUE);
   }
 
   /**
@@ -324,7 +329,7 @@ public final class AdmissionQueue {
     if (singleCount > 0
         && queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
             > wantedCount) {
-      putSingleCallsFirst(wantedCount / 4);
+      putSingleCallsFirst(wantedCount / SINGLE_CALLS_DIVISOR);
     }
     long nowMillis = clock.realMillis();
     List<List<SubmissionGroup.QueuedSubmission>> turns = new ArrayList<>();
@@ -387,32 +392,8 @@ public final class AdmissionQueue {
     if (!queues.isEmpty()) {
       telemetry.count("sub_batches_capped", 1);
     }
-    drainRate.took(count, wantedCount, !queues.isEmpty(), nowMillis);
     tellListeners();
     return interleave(turns, count);
-  }
-
-  /** Says that the scheduler has no room for what is queued, so that the time counts as backlog. */
-  public void heldBack() {
-    drainRate.heldBack(clock.realMillis());
-  }
-
-  /**
-   * Hands back the groups that have had no turn for too long while others had theirs, which they
-   * have had without a pause since that time. So overload is a quick refusal, and a failover is
-   * still only a delay.
-   */
-  public void refuseLongWaits(long movingSinceMillis) {
-    long latestMillis = clock.realMillis() - settings.maxQueueMillis() / 2;
-    if (movingSinceMillis < latestMillis) {
-      handBackWhile(
-          queue -> {
-            SubmissionGroup group = queue.getFirst().group();
-            return group.admittedMillis() < latestMillis
-                && !group.hasHadTurn()
-                && !isInternal(group.client());
-          });
-    }
   }
 
   public void answer(List<RequestAnswer> answers) {
@@ -429,6 +410,9 @@ public final class AdmissionQueue {
       resolve(queued, group.isFull() ? null : answer.reply());
     }
     telemetry.count(ANSWERED, answers.size() - handedBackCount);
+    if (answers.size() > handedBackCount) {
+      limit.answered(answers.size() - handedBackCount, clock.realMillis());
+    }
     if (handedBackCount > 0) {
       telemetry.count("submissions_handed_back", handedBackCount);
     }
@@ -450,13 +434,8 @@ public final class AdmissionQueue {
         .forEach(client -> queues.putFirst(client, queues.get(client)));
   }
 
-  private boolean isStale() {
-    return !queues.isEmpty()
-        && waitMillis(queues.firstEntry().getValue()) > settings.maxQueueMillis();
-  }
-
   /**
-   * A group that gets its turns keeps its place. Its client would hear of the rest only once the
+   * A group that gets its turns keeps its place. Its client may hear of the rest only once the
    * slowest call that has begun is answered, and would then have to wait all over again.
    */
   private boolean hasTimedOut(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
@@ -470,51 +449,6 @@ public final class AdmissionQueue {
   private boolean isAbandoned(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
     return waitMillis(queue) > settings.maxQueueMillis() / 2
         && !queue.getFirst().group().isAwaited();
-  }
-
-  /** One whose client has gone is due at once, since no budget counts its post any longer. */
-  private void answerRefusalsDueBy(long millis) {
-    for (int left = lateRefusals.size(); left > 0; left--) {
-      LateRefusal refusal = lateRefusals.remove();
-      if (refusal.dueMillis() <= millis || !refusal.isAwaited().getAsBoolean()) {
-        refusal.answer().run();
-      } else {
-        lateRefusals.add(refusal);
-      }
-    }
-  }
-
-  private void noteOverload() {
-    overloadedUntilMillis = clock.realMillis() + settings.queueTimeoutMillis();
-  }
-
-  /**
-   * Whether the others' turns would take more than {@code maxAhead} submissions before a newcomer's
-   * last. A group that is half done counts in full, since another will take its place. No client
-   * counts for all of {@code maxAhead}, so that none can have the others refused by itself. Nor do
-   * all posts together against a single call, or all single calls against a post.
-   */
-  private boolean hasMoreAhead(int count, long maxAhead) {
-    int turnCount = Math.min(TURN_COUNT, drainRate.subBatchLimit());
-    long mostOfIt = maxAhead - maxAhead / 4;
-    long most = Math.min(Math.max(count, turnCount), mostOfIt);
-    long sameKind = countAhead(count == 1, most);
-    return sameKind + Math.min(countAhead(count != 1, most), mostOfIt) > maxAhead;
-  }
-
-  /** Estimates the queues that begin with a single call, or else the others. */
-  private long countAhead(boolean ofSingleCalls, long mostOfAQueue) {
-    long sampled =
-        queues.entrySet().stream()
-            .limit(SAMPLED_QUEUES)
-            .filter(entry -> !isInternal(entry.getKey()))
-            .map(Map.Entry::getValue)
-            .filter(queue -> (queue.getFirst().group().size() == 1) == ofSingleCalls)
-            .mapToLong(
-                queue ->
-                    Math.min(mostOfAQueue, Math.max(queue.size(), queue.getFirst().group().size())))
-            .sum();
-    return sampled * Math.max(SAMPLED_QUEUES, queues.size()) / SAMPLED_QUEUES;
   }
 
   private static boolean isInternal(long client) {
@@ -534,30 +468,33 @@ public final class AdmissionQueue {
 
   private void enqueue(SubmissionGroup group) {
     ArrayDeque<SubmissionGroup.QueuedSubmission> queue = queueOf(group);
-    group.forEachUnresolved(
-        queued -> {
-          countIn(queue);
-          queue.add(queued);
-        });
+    group.queuedCount = 0;
+    group.forEachUnresolved(queued -> append(queue, queued));
   }
 
   private ArrayDeque<SubmissionGroup.QueuedSubmission> queueOf(SubmissionGroup group) {
     return queues.computeIfAbsent(group.client(), _ -> new ArrayDeque<>());
   }
 
-  /** Call it before adding to the queue. */
-  private void countIn(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+  private void append(
+      ArrayDeque<SubmissionGroup.QueuedSubmission> queue, SubmissionGroup.QueuedSubmission queued) {
     areAllLarge = false;
     queuedCount++;
-    countedCount += queue.size() < MAX_COUNTED_FOR_A_CLIENT ? 1 : 0;
+    nextTurnsCount += queue.size() < TURN_COUNT ? 1 : 0;
+    groupCount += queued.group().queuedCount++ == 0 ? 1 : 0;
+    singleCount += queued.group().size() == 1 ? 1 : 0;
+    queue.add(queued);
   }
 
   private SubmissionGroup.QueuedSubmission dequeue(
       ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+    SubmissionGroup.QueuedSubmission queued = queue.remove();
     areAllLarge = false;
     queuedCount--;
-    countedCount -= queue.size() <= MAX_COUNTED_FOR_A_CLIENT ? 1 : 0;
-    return queue.remove();
+    nextTurnsCount -= queue.size() < TURN_COUNT ? 1 : 0;
+    groupCount -= --queued.group().queuedCount == 0 ? 1 : 0;
+    singleCount -= queued.group().size() == 1 ? 1 : 0;
+    return queued;
   }
 
   private long waitMillis(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
@@ -595,7 +532,6 @@ public final class AdmissionQueue {
     }
     if (group.resolve(queued, reply)) {
       groups.remove(group);
-      singleCount -= group.size() == 1 ? 1 : 0;
       heldBytes -= group.bytes();
       replyBytes -= group.replyBytes();
       noteWait(WaitStage.POST, group, clock.realMillis(), group.size());

@@ -4,8 +4,8 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.settings.AdmissionSettings;
 
 /**
- * How many submissions a cluster of some size takes at once. No worker may admit or queue much more
- * than an even share, so that overload is refused where it arrives.
+ * How many submissions a cluster of some size takes at once. No worker may admit much more than an
+ * even share, so that overload is refused where it arrives.
  *
  * @param batchCount in one batch, from all workers together
  * @param shareCount one worker's even share of a full batch
@@ -13,7 +13,7 @@ import baton.engine.cluster.settings.AdmissionSettings;
  * @param subBatchBytes about the most, likewise
  * @param underWayBytes a worker with large calls of this size under way holds further ones back.
  *     Those of all workers may go to one host, so this is a share of what that can hold
- * @param queueCount a worker with this many waiting for a batch refuses more
+ * @param internalCount how many wakes may wait for a batch
  */
 record Quotas(
     int batchCount,
@@ -21,7 +21,7 @@ record Quotas(
     int subBatchCount,
     long subBatchBytes,
     long underWayBytes,
-    int queueCount) {
+    int internalCount) {
   private static final int MIN_BATCH = 32_768;
   private static final int MAX_BATCH = 500_000;
 
@@ -30,7 +30,6 @@ record Quotas(
 
   private static final int MIN_SUB_BATCHES_IN_HELD_BYTES = 8;
   private static final int SHARES_IN_A_SUB_BATCH = 2;
-  private static final int SHARES_IN_A_QUEUE = 3;
 
   /** One host may be sent this many times what a worker holds for its own clients. */
   private static final int HELD_BYTES_ON_A_HOST = 2;
@@ -47,15 +46,11 @@ record Quotas(
     return new Quotas(
         batch,
         share,
-        Math.min(batch, shares(SHARES_IN_A_SUB_BATCH, share, settings)),
+        Math.min(batch, Math.max(SHARES_IN_A_SUB_BATCH * share, settings.minSubBatchLimit())),
         settings.maxHeldBytes()
             / Math.max(
                 MIN_SUB_BATCHES_IN_HELD_BYTES, 2 * new BroadcastTree(workerCount).groupSize()),
         Math.max(MIN_UNDER_WAY_BYTES, settings.maxHeldBytes() / workerCount * HELD_BYTES_ON_A_HOST),
-        shares(SHARES_IN_A_QUEUE, share, settings));
-  }
-
-  private static int shares(long howMany, int share, AdmissionSettings settings) {
-    return Math.clamp(howMany * share, settings.minSubBatchLimit(), Integer.MAX_VALUE);
+        Math.max(share, settings.minSubBatchLimit() / 3));
   }
 }

@@ -14,7 +14,7 @@ public interface ReplyListener {
    */
   void answered(int[] indexes, SubmissionReply[] replies);
 
-  /** Tells the client to retry all of its submissions. */
+  /** The worker has taken none of the submissions, so the client must retry them all. */
   default void refuseAll(int count) {
     answered(IntStream.range(0, count).toArray(), new SubmissionReply[count]);
   }

@@ -32,6 +32,9 @@ final class SubmissionGroup {
 
   private static final int OVERHEAD_BYTES = 64;
 
+  /** How many of its submissions are in their client's queue, which keeps this count. */
+  int queuedCount;
+
   private final long client;
   private final long admittedMillis;
   private final long maxWaitMillis;
@@ -51,7 +54,6 @@ final class SubmissionGroup {
   private final long bytes;
   private long lastTurnMillis;
   private long replyBytes;
-  private boolean hasHadTurn;
   private boolean isFull;
 
   SubmissionGroup(
@@ -109,12 +111,7 @@ final class SubmissionGroup {
     return lastTurnMillis;
   }
 
-  boolean hasHadTurn() {
-    return hasHadTurn;
-  }
-
   void hadTurn(long nowMillis) {
-    hasHadTurn = true;
     lastTurnMillis = nowMillis;
   }
 

@@ -9,7 +9,7 @@ import baton.engine.scheduler.common.SchedulerCounter;
 
 /**
  * Moves submissions from the admission queue to the shard, as far as time and memory allow. What
- * stays in the queue takes turns by client, and can still be refused or dropped.
+ * stays in the queue takes turns by client, and can still be dropped.
  */
 final class Intake {
   /** The worker's thread admits this many at a time, so that its other events get their turn. */
@@ -33,17 +33,11 @@ final class Intake {
   /** An assured turn takes this many, and more as far as requests have ended since the last. */
   private static final int MIN_ASSURED_COUNT = 4;
 
-  /** If even that is this late, the cluster has stalled, and is not merely overloaded. */
-  private static final long PAUSE_NANOS = 400_000_000;
-
   private final AdmissionQueue admission;
   private final Platform platform;
   private final long maxHeldBytes;
   private final Shard shard;
   private long assuredAtNanos = Long.MIN_VALUE;
-
-  /** Since when submissions have been admitted without a pause. */
-  private long movingSinceNanos;
 
   private long endedCountAtLastTurn;
 
@@ -67,17 +61,8 @@ final class Intake {
       for (ClientRequest request : admission.take(timely, shard.room() > 0 ? maxCount : timely)) {
         shard.submit(request, nowNanos);
       }
-      movingSinceNanos = isMoving(nowNanos) ? movingSinceNanos : nowNanos;
       assuredAtNanos = nowNanos + ASSURED_NANOS;
       endedCountAtLastTurn = endedCount();
-    } else if (admission.queuedCount() > 0) {
-      admission.heldBack();
-    }
-  }
-
-  void tick(long nowNanos) {
-    if (isMoving(nowNanos)) {
-      admission.refuseLongWaits(movingSinceNanos / 1_000_000);
     }
   }
 
@@ -91,10 +76,6 @@ final class Intake {
 
   private long endedCount() {
     return shard.counters().get(SchedulerCounter.TRANSACTIONS);
-  }
-
-  private boolean isMoving(long nowNanos) {
-    return nowNanos - PAUSE_NANOS < assuredAtNanos;
   }
 
   private int roomInMemory() {

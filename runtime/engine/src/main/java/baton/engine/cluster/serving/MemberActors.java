@@ -162,7 +162,6 @@ final class MemberActors implements HostDriver.Results {
 
   void tick() {
     appender.tick();
-    intake.tick(context.clock().monotonicNanos());
   }
 
   void addCountersTo(Map<String, Long> totals) {

@@ -10,15 +10,16 @@ import baton.steps.Range;
  *
  * @param minSubBatchLimit a sub-batch or a queue of this size holds nobody up, however small an
  *     even share is.
- * @param maxQueueMillis while its oldest submission has waited this long, a worker queues only for
- *     one batch. It then also refuses what would wait longer than this for other clients' calls.
+ * @param maxQueueMillis about the longest that a worker which is answering lets a newcomer queue.
+ *     The shorter times by which it notices a flood are parts of this.
  * @param queueTimeoutMillis submissions that came together are handed back, to be retried, if no
- *     batch has taken any of them for this long.
+ *     batch has taken any of them for this long. A worker also sheds load for at most this long at
+ *     a time.
  */
 public record AdmissionSettings(
     @Help(
-            "Each worker queues at most three times its share of this many requests, and runs at"
-                + " most four shares at once. Zero lets it grow with the cluster.")
+            "Each worker runs at most four times its share of this many requests at once."
+                + " Zero lets it grow with the cluster.")
         @Agreed
         @Range(min = 0, max = 1 << 24)
         int maxBatchSize,

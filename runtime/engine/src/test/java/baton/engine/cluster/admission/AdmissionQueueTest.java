@@ -24,8 +24,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionQueueTest {
   private static final int WORKERS = 128;
@@ -51,15 +49,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aBurstAtOneWorkerFillsNeitherItsQueueNorTheBatch() {
-    while (admission.room() > 0) {
-      admit(10);
-    }
-    assertThat(admission.queuedCount()).isEqualTo(3 * SHARE);
-    assertThat(admission.maxSubBatchSize()).isEqualTo(2 * SHARE);
-  }
-
-  @Test
   void theLastTurnIsFinishedAsFarAsThereIsRoom() {
     admit(100);
     admit(100);
@@ -67,20 +56,6 @@ class AdmissionQueueTest {
 
     assertThat(admission.take(32, 1_000)).hasSize(100);
     assertThat(admission.take(128, 150)).hasSize(150);
-  }
-
-  @Test
-  void aPostThatGetsNoTurnForASecondIsRefusedOnlyIfOthersGotTheirs() {
-    admit(200);
-    admit(100);
-    admission.take(1, 1_000);
-    nanos += 1_100_000_000L;
-    admit(10);
-
-    admission.refuseLongWaits(500);
-    assertThat(admission.queuedCount()).isEqualTo(72 + 100 + 10);
-    admission.refuseLongWaits(0);
-    assertThat(admission.queuedCount()).isEqualTo(72 + 10);
   }
 
   interface Before {
@@ -198,92 +173,6 @@ class AdmissionQueueTest {
     admit(3 * SHARE);
     assertThat(admission.take(admission.maxSubBatchSize())).hasSize(2 * SHARE);
     assertThat(admission.take(admission.maxSubBatchSize())).hasSize(SHARE);
-  }
-
-  @Test
-  void afterAStallThereIsStillRoomToFillTheNextBatch() {
-    admit(100);
-    nanos += (settings.admission().maxQueueMillis() + 1) * 1_000_000L;
-    assertThat(admission.room()).isEqualTo(SHARE - 100);
-  }
-
-  @Test
-  void underOverloadOnlyWhatCanBeServedSoonIsAdmitted() {
-    for (int client = 0; client < 6; client++) {
-      assertThat(admission.shedsLoad(250)).isFalse();
-      admit(250);
-    }
-    drainSlowly(12);
-    assertThat(admission.shedsLoad(250)).isTrue();
-
-    while (admission.shedsLoad(250)) {
-      drainSlowly(1);
-    }
-    assertThat(admission.queuedCount()).as("two seconds' worth").isBetween(1, 500);
-  }
-
-  @Test
-  void aLongPostThatIsShedHearsSoOnlyAfterAPause() {
-    List<Integer> refused = new ArrayList<>();
-    admit(250);
-    admission.shed(1_500, (_, replies) -> refused.add(replies.length), () -> true);
-    admission.shed(1, (_, replies) -> refused.add(replies.length), () -> true);
-    admission.shed(100, (_, replies) -> refused.add(replies.length), () -> true);
-
-    nanos += (settings.admission().maxQueueMillis() - 1) * 1_000_000L;
-    admission.tick();
-    assertThat(refused).containsExactly(1, 100);
-
-    nanos += 1_000_000L;
-    admission.tick();
-    assertThat(refused).containsExactly(1, 100, 1_500);
-  }
-
-  @Test
-  void thePauseEndsWithTheBacklogOrWithTheWorker() {
-    List<SubmissionReply[]> refusals = new ArrayList<>();
-    admit(250);
-    admission.shed(200, ReplyListener.gathering(200, refusals::add), () -> true);
-    assertThat(refusals).isEmpty();
-    admission.take(250);
-    admission.tick();
-    assertThat(refusals).hasSize(1);
-
-    admit(250);
-    admission.shed(200, ReplyListener.gathering(200, refusals::add), () -> true);
-    admission.handBackAll();
-    assertThat(refusals).hasSize(2);
-    assertThat(refusals.getLast()).hasSize(200).containsOnlyNulls();
-  }
-
-  /** The flood takes each place as soon as it is free. */
-  @ParameterizedTest
-  @CsvSource({"10, 1", "40, 1", "50, 1", "250, 1", "1, 10", "1, 250"})
-  void neitherPostsNorSingleCallsShutTheOthersOut(int floodSize, int otherSize) {
-    for (int queued = 0; queued < 1_500; queued += floodSize) {
-      admit(floodSize);
-    }
-    drainSlowly(40);
-
-    for (int batch = 0; batch < 100; batch++) {
-      for (int tries = 0; tries < 100; tries++) {
-        if (!admission.shedsLoad(floodSize)) {
-          admit(floodSize);
-        }
-      }
-      assertThat(admission.shedsLoad(otherSize)).as("in batch %d", batch).isFalse();
-      drainSlowly(1);
-    }
-    assertThat(admission.queuedCount()).as("about two seconds' worth").isLessThan(800);
-  }
-
-  @Test
-  void oneClientsBacklogHasNobodyRefused() {
-    admit(10_000);
-    drainSlowly(15);
-
-    assertThat(admission.shedsLoad(1)).isFalse();
-    assertThat(admission.shedsLoad(5_000)).isFalse();
   }
 
   @Test

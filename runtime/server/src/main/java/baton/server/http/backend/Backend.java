@@ -57,6 +57,11 @@ public interface Backend {
   /** False if a call group would be refused now, and so is not worth parsing. */
   boolean hasRoom();
 
+  /** Likewise, whether a post of many calls would be refused for the wait that it would have. */
+  default boolean shedsPost(long waitedMillis) {
+    return false;
+  }
+
   /** Takes all of the call group, or returns false and takes none of it. */
   boolean submit(CallGroup callGroup);
 

@@ -24,6 +24,8 @@ public final class CallGroup {
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
   private volatile boolean isAbandoned;
+  private volatile boolean isRefused;
+  private long waitedMillis;
 
   /** Null once it has run, since it leads to the response, and the worker may hold this longer. */
   private Consumer<CallGroup> onComplete;
@@ -62,6 +64,16 @@ public final class CallGroup {
     return readWith;
   }
 
+  /** How long ago its client first sent it. */
+  public long waitedMillis() {
+    return waitedMillis;
+  }
+
+  /** Call it before the worker has the group. */
+  public void setWaitedMillis(long millis) {
+    waitedMillis = millis;
+  }
+
   public void answer(int index, SubmissionReply reply) {
     filled(fill(index, reply));
   }
@@ -86,6 +98,16 @@ public final class CallGroup {
       count += fill(i, RETRY);
     }
     filled(count);
+  }
+
+  /** The worker has taken none of it after all. */
+  public void refuse() {
+    isRefused = true;
+    retryRest();
+  }
+
+  public boolean isRefused() {
+    return isRefused;
   }
 
   /**

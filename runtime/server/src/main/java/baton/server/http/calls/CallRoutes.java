@@ -32,6 +32,9 @@ public final class CallRoutes {
   public static final int MAX_CALL_BYTES = 1 << 20;
   public static final int MAX_BATCH_BYTES = 16 << 20;
 
+  /** Such a post may be a single call, which goes ahead of others, and it is cheap to find out. */
+  private static final int SHORT_POST_BYTES = 512;
+
   /** A stored reply does not say which workflow gave it, so a limited token may look up none. */
   static final Refusal NO_LOOKUPS =
       new Refusal(
@@ -150,10 +153,10 @@ public final class CallRoutes {
 
   public void batch(HttpExchange exchange) {
     exchange.id = null;
-    requireRoom();
+    requireRoom(exchange);
     run(
         exchange,
-        this::requireRoom, // It may have waited for a parser behind posts that took the room.
+        () -> requireRoom(exchange), // It may have waited for a parser behind others.
         (catalogue, unordered, isWanted) ->
             BatchReader.read(catalogue, exchange, unordered, isWanted),
         entries -> new BatchAnswer(exchange, entries));
@@ -205,8 +208,10 @@ public final class CallRoutes {
     return DatedIds.of(millis, UUID.randomUUID());
   }
 
-  private void requireRoom() {
-    if (!backend.hasRoom()) {
+  private void requireRoom(HttpExchange exchange) {
+    if (!backend.hasRoom()
+        || (exchange.bodyLength() > SHORT_POST_BYTES
+            && backend.shedsPost(exchange.waitedMillis()))) {
       throw turnAway(1); // Counting its entries would take the time that this saves.
     }
   }
@@ -276,11 +281,14 @@ public final class CallRoutes {
     List<Consumer<SubmissionReply>> spans = beginSpans(exchange, calls, program);
     Consumer<CallGroup> finish =
         callGroup -> {
-          metrics.answered(callGroup, exchange.arrivedNanos());
-          workflows.answered(callGroup, program, exchange.arrivedNanos());
           for (int i = 0; i < spans.size(); i++) {
             endSpan(spans, i, callGroup.reply(i));
           }
+          if (callGroup.isRefused()) {
+            throw turnAway(calls.size());
+          }
+          metrics.answered(callGroup, exchange.arrivedNanos());
+          workflows.answered(callGroup, program, exchange.arrivedNanos());
           for (int i = 0, next = 0; i < entries.length; i++) {
             replies[i] = entries[i].call() == null ? null : callGroup.reply(next++);
           }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class HttpExchange {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
   private static final Refusal NO_ROOM =
       Refusal.unavailable("this worker has no room for the reply");
+  private static final AsciiString WAITED = AsciiString.cached("baton-waited");
   private static final byte[] NO_BODY = {};
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -91,6 +93,7 @@ public final class HttpExchange {
   private List<byte[]> waitingReplies = List.of();
   private boolean isReleased;
   private boolean mayHaveRun;
+  private long waitedMillis;
   private boolean acceptsLines;
   private boolean hasSentPart;
   private long arrivedNanos;
@@ -122,6 +125,7 @@ public final class HttpExchange {
       announcedBytes = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
       checkLength(announcedBytes);
       isPacked = GzipBodies.isAnnounced(head.headers());
+      waitedMillis = waitedMillisIn(head.headers().get(WAITED));
       if (route.accessLevel() != AccessLevel.ANYONE) {
         hold(2L * head.uri().length()); // The path, and the key in it.
       }
@@ -132,6 +136,19 @@ public final class HttpExchange {
     tracestate = traceparent == null ? null : traceHeader("tracestate");
     acceptsLines = head.headers().containsValue(HttpHeaderNames.ACCEPT, Response.JSON_LINES, true);
     head.headers().clear();
+  }
+
+  private static long waitedMillisIn(String header) {
+    try {
+      return header == null ? 0 : Integer.toUnsignedLong(Integer.parseUnsignedInt(header));
+    } catch (NumberFormatException _) {
+      throw Refusal.malformed("Baton-Waited must be a whole number of milliseconds, below 2^32");
+    }
+  }
+
+  /** How long ago its client says that it first sent these calls. */
+  public long waitedMillis() {
+    return waitedMillis;
   }
 
   /** Whether its client asked for {@link Response#JSON_LINES}. */
@@ -285,6 +302,7 @@ public final class HttpExchange {
     hold((long) SUBMISSION_OVERHEAD_BYTES * callGroup.submissions().size());
     onTimeout = callGroup::retryRest;
     handed = callGroup;
+    callGroup.setWaitedMillis(waitedMillis);
     if (isAbandoned) {
       callGroup.abandon();
     }
