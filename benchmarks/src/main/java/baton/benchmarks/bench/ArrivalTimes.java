@@ -53,6 +53,10 @@ final class ArrivalTimes {
     return !hasMore() || sinceZero(nowNanos) > endNanos + graceNanos;
   }
 
+  long nanosUntilDue(long nowNanos) {
+    return isExhausted(nowNanos) ? Long.MAX_VALUE : dueNanos - sinceZero(nowNanos);
+  }
+
   boolean isDue(long nowNanos) {
     return sinceZero(nowNanos) >= dueNanos && !isExhausted(nowNanos);
   }

@@ -4,14 +4,16 @@ import baton.benchmarks.drive.DriverRequest;
 import baton.benchmarks.drive.RequestSource;
 import baton.benchmarks.report.RunSamples;
 import baton.workloads.Workload;
+import baton.workloads.WorkloadCall;
+import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * One sender's part of the buyers that a flood adds to an {@link OpenLoopLoad}. A buyer who is
- * refused goes away, or retries would prolong the flood. But a refused call may still have run, so
- * the audit needs each one {@linkplain #refused sent again} after the measured seconds.
+ * refused goes away, or retries would prolong the flood. A later arrival takes over its call, which
+ * spares the driver the work of making millions. A refused call may still have run, so the audit
+ * needs those that are left {@linkplain #refused sent again} after the measured seconds.
  */
 final class FloodLoad implements RequestSource {
   /** Before the measured seconds, so that the wait is not counted. */
@@ -21,7 +23,7 @@ final class FloodLoad implements RequestSource {
   private final Workload workload;
   private final LongSupplier indexes;
   private final Arrival.Recording recording;
-  private final LongStream.Builder refusedIndexes = LongStream.builder();
+  private final ArrayDeque<Arrival> refused = new ArrayDeque<>();
 
   FloodLoad(
       ArrivalTimes times, Workload workload, LongSupplier indexes, Arrival.Recording recording) {
@@ -36,12 +38,14 @@ final class FloodLoad implements RequestSource {
     if (!times.isDue(nowNanos)) {
       return null;
     }
-    long next = indexes.getAsLong();
-    return new Arrival(next, workload.request(next), times.take(), recording) {
+    Arrival earlier = refused.poll();
+    long next = earlier == null ? indexes.getAsLong() : earlier.index;
+    WorkloadCall call = earlier == null ? workload.request(next) : earlier.call();
+    return new Arrival(next, call, times.take(), recording) {
       @Override
       public void refused(long refusedNanos) {
         recording.samples().refused(dueNanos, recording.sinceZero(refusedNanos));
-        refusedIndexes.add(index);
+        refused.add(this);
       }
     };
   }
@@ -57,10 +61,8 @@ final class FloodLoad implements RequestSource {
 
   /** Call it once, after its sender has ended. */
   Stream<Arrival> refused() {
-    return refusedIndexes
-        .build()
-        .mapToObj(
-            index -> new Arrival(index, workload.request(index), UNMEASURED_NANOS, recording));
+    return refused.stream()
+        .map(each -> new Arrival(each.index, each.call(), UNMEASURED_NANOS, recording));
   }
 
   /** Call it once its sender has ended. */

@@ -103,7 +103,7 @@ final class OpenLoopLoad {
             .requests
             .start(senders, options)
             .thenCombine(drivers.views.start(viewSenders, options), Long::sum)
-            .thenCombine(drivers.flood.start(floodSenders, options.withoutRetries()), Long::sum);
+            .thenCombine(drivers.flood.start(floodSenders, options.ofAFlood()), Long::sum);
   }
 
   private int senderCount(double rate) {
@@ -228,6 +228,11 @@ final class OpenLoopLoad {
     @Override
     public boolean isExhausted(long now) {
       return times.isExhausted(now);
+    }
+
+    @Override
+    public long nanosUntilDue(long nowNanos) {
+      return times.nanosUntilDue(nowNanos);
     }
 
     RunSamples finish() {

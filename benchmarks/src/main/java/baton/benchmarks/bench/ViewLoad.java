@@ -43,6 +43,11 @@ final class ViewLoad implements RequestSource {
     return times.isExhausted(nowNanos);
   }
 
+  @Override
+  public long nanosUntilDue(long nowNanos) {
+    return times.nanosUntilDue(nowNanos);
+  }
+
   /** Call it once its sender has ended. */
   RunSamples finish() {
     while (times.hasMore()) {

@@ -2,10 +2,6 @@ package baton.benchmarks.drive;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * workers. It does one job at a time.
  */
 public final class Driver implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 4_096;
+  private static final int MAX_CONNECTIONS = 16_384;
   private static final int MAX_STREAMS_IN_A_SENDER = 16_000;
 
   private final EventLoopGroup loops;
@@ -29,9 +25,7 @@ public final class Driver implements AutoCloseable {
 
   public Driver(List<URI> workers, int threads, Protocol protocol) {
     int maxCalls = protocol.usesHttp2() ? MAX_STREAMS_IN_A_SENDER : MAX_CONNECTIONS / threads;
-    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    var daemons = new DefaultThreadFactory("sender", true);
-    loops = new MultiThreadIoEventLoopGroup(threads, daemons, NioIoHandler.newFactory());
+    loops = EventLoops.start(threads, "sender");
     loops.forEach(loop -> senders.add(new SendLoop((EventLoop) loop, workers, maxCalls, protocol)));
   }
 

@@ -1,6 +1,6 @@
 package baton.benchmarks.drive;
 
-import io.netty.bootstrap.Bootstrap;
+import baton.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -60,9 +59,7 @@ final class DriverConnection extends SimpleChannelInboundHandler<HttpObject>
       EventLoop loop, URI url, String protocol, ChannelHandler... handlers) {
     boolean isSecure = "https".equals(url.getScheme());
     int usualPort = isSecure ? 443 : 80;
-    return new Bootstrap()
-        .group(loop)
-        .channel(NioSocketChannel.class)
+    return Sockets.client(loop)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(
             new ChannelInitializer<>() {

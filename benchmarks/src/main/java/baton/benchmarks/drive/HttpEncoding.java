@@ -28,15 +28,19 @@ public final class HttpEncoding {
 
   static final AsciiString JSON_LINES = AsciiString.cached("application/x-ndjson");
 
-  static final Request READINESS = new Request("GET", "/readyz", null, false, new byte[0]);
+  static final AsciiString WAITED = AsciiString.cached("baton-waited");
+
+  static final Request READINESS = new Request("GET", "/readyz", null, false, 0, new byte[0]);
 
   /** The ID is for the header {@code Idempotency-Key}, and may be null. */
-  record Request(String method, String path, String id, boolean asksForLines, byte[] body) {
+  record Request(
+      String method, String path, String id, boolean asksForLines, long waitedMillis, byte[] body) {
     ByteBuf inHttp1(URI worker) {
       String head =
           (method + " " + path + " HTTP/1.1\r\nHost: " + worker.getAuthority())
               + (id == null ? "" : "\r\nIdempotency-Key: " + id)
               + (asksForLines ? "\r\nAccept: " + JSON_LINES : "")
+              + (waitedMillis > 0 ? "\r\n" + WAITED + ": " + waitedMillis : "")
               + ("\r\nContent-Type: application/json\r\nContent-Length: "
                   + body.length
                   + "\r\n\r\n");
@@ -64,18 +68,19 @@ public final class HttpEncoding {
     return "retry".equals(reply.path("status").textValue());
   }
 
-  static Request request(HttpBatch batch, boolean streams) {
+  static Request request(HttpBatch batch, boolean streams, long nowNanos) {
     if (batch.single()) {
       WorkloadCall call = batch.requests().getFirst().call();
       String key = call.key() == null ? "" : segment(call.key());
       String path = "/v1/call" + segment(call.type()) + key + segment(call.method());
-      return new Request("POST", path, call.id(), false, batch.body());
+      return new Request(
+          "POST", path, call.id(), false, batch.waitedMillis(nowNanos), batch.body());
     }
-    return batchRequest(batch.body(), streams);
+    return batchRequest(batch.body(), streams, batch.waitedMillis(nowNanos));
   }
 
-  static Request batchRequest(byte[] body, boolean streams) {
-    return new Request("POST", "/v1/batch", null, streams, body);
+  static Request batchRequest(byte[] body, boolean streams, long waitedMillis) {
+    return new Request("POST", "/v1/batch", null, streams, waitedMillis, body);
   }
 
   static byte[] body(List<DriverRequest> requests, boolean single) {

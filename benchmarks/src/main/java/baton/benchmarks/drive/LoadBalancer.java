@@ -15,15 +15,13 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One sender's view of the workers, doing what a load balancer would. It takes turns among them,
- * and leaves out one that fails or falls silent until its {@code /readyz} says yes.
+ * and leaves out one that fails or falls silent until its {@code /readyz} says yes. One that
+ * refuses is asked the same, and stays in if it is only busy.
  */
 final class LoadBalancer {
   interface Listener {
     /** That many requests have had their final replies. */
     void answered(int count, long nowNanos);
-
-    /** Returns whether a worker that refuses should be left out. */
-    boolean avoidsRefusers();
 
     /** Its requests were refused, or their connection broke. */
     void lost(HttpBatch batch);
@@ -66,7 +64,7 @@ final class LoadBalancer {
   void send(HttpBatch batch, long now) {
     turn = (turn + 1) % healthy.size();
     Worker worker = healthy.get(turn);
-    new Exchange(worker, batch, now).send(HttpEncoding.request(batch, protocol.streams()));
+    new Exchange(worker, batch, now).send(HttpEncoding.request(batch, protocol.streams(), now));
   }
 
   void watch(long now) {
@@ -87,6 +85,8 @@ final class LoadBalancer {
     CallCarrier multiplexed;
     final Set<Exchange> open = new LinkedHashSet<>();
     boolean excluded;
+    boolean hasRefused;
+    boolean isAsked;
     long answeredNanos = System.nanoTime();
 
     Worker(URI url) {
@@ -94,12 +94,12 @@ final class LoadBalancer {
     }
 
     void watch(long now) {
-      if (open.isEmpty()) {
-        if (excluded) {
-          new Exchange(this, null, now).send(HttpEncoding.READINESS);
-        }
-      } else if (isStuck(open.iterator().next(), now)) {
+      if (!open.isEmpty() && isStuck(open.iterator().next(), now)) {
         hangUp();
+      } else if ((excluded || hasRefused) && !isAsked) {
+        hasRefused = false;
+        isAsked = true;
+        new Exchange(this, null, now).send(HttpEncoding.READINESS);
       }
     }
 
@@ -208,18 +208,13 @@ final class LoadBalancer {
       parser.received(head, body, isLast);
       if (answeredCount > answeredBefore) {
         listener.answered(answeredCount - answeredBefore, receivedNanos);
-      }
-      boolean isProgress = answeredCount > answeredBefore || (isLast && !listener.avoidsRefusers());
-      if (isProgress) {
         worker.answeredNanos = receivedNanos;
         if (sentNanos - newestAnsweredSentNanos >= 0) {
           newestAnsweredSentNanos = sentNanos;
           newestAnsweredWaitNanos = receivedNanos - sentNanos;
         }
       }
-      if (isLast) {
-        worker.exclude(answeredCount == 0 && listener.avoidsRefusers());
-      }
+      worker.hasRefused |= isLast && answeredCount == 0;
       handBack(isLast);
     }
 
@@ -257,6 +252,7 @@ final class LoadBalancer {
     private void end() {
       calls--;
       worker.open.remove(this);
+      worker.isAsked &= batch != null;
     }
   }
 }

@@ -123,6 +123,9 @@ final class MultiplexedCarrier extends Http2EventAdapter implements CallCarrier 
       if (request.asksForLines()) {
         headers.add(HttpHeaderNames.ACCEPT, HttpEncoding.JSON_LINES);
       }
+      if (request.waitedMillis() > 0) {
+        headers.addLong(HttpEncoding.WAITED, request.waitedMillis());
+      }
       if (request.id() != null) {
         headers.add(ID_HEADER, request.id());
       }

@@ -9,6 +9,11 @@ public interface RequestSource {
 
   boolean isExhausted(long nowNanos);
 
+  /** How soon the next request is due, if the source knows. */
+  default long nanosUntilDue(long nowNanos) {
+    return Long.MAX_VALUE;
+  }
+
   /** Everything is due at once. Senders may share it. */
   static RequestSource of(Iterator<? extends DriverRequest> requests) {
     return new RequestSource() {

@@ -12,8 +12,8 @@ import java.util.BitSet;
  * Finds the replies in one response, of any form, as its parts arrive. It throws if the response
  * breaks the API.
  */
-final class ResponseParser {
-  interface Listener {
+public final class ResponseParser {
+  public interface Listener {
     /** Must read the whole reply, which begins at the parser's current token. */
     void read(int entry, JsonParser json) throws IOException;
   }
@@ -35,15 +35,25 @@ final class ResponseParser {
     return seen.get(entry);
   }
 
+  /** A proxy's 502 or 504 counts like a worker's 503. */
+  static boolean isRefusal(int status) {
+    return status >= 502 && status <= 504;
+  }
+
+  /** How much of what has come can be parsed: the whole body, or the lines that have ended. */
+  static int wholeBytesIn(CallCarrier.Head head, ByteBuf body, boolean isLast) {
+    if (isLast || !head.hasLines()) {
+      return isLast ? body.readableBytes() : 0;
+    }
+    int lastEnd = body.indexOf(body.writerIndex(), body.readerIndex(), (byte) '\n');
+    return lastEnd < 0 ? 0 : lastEnd + 1 - body.readerIndex();
+  }
+
   /** Takes what is whole from the body, which is on the heap. */
   void received(CallCarrier.Head head, ByteBuf body, boolean isLast) {
-    if ((head.status() >= 502 && head.status() <= 504) || !(isLast || head.hasLines())) {
-      return;
-    }
     int start = body.readerIndex();
-    int end =
-        isLast ? body.writerIndex() : body.indexOf(body.writerIndex(), start, (byte) '\n') + 1;
-    if (end <= start && head.hasLines()) {
+    int end = start + wholeBytesIn(head, body, isLast);
+    if (isRefusal(head.status()) || (end == start && (head.hasLines() || !isLast))) {
       return;
     }
     try (JsonParser json =

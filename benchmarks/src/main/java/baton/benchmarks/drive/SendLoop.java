@@ -16,6 +16,8 @@ final class SendLoop implements LoadBalancer.Listener {
   private record Retry(long dueNanos, HttpBatch batch) {}
 
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_TICK_NANOS = TICK_NANOS / 20;
   private static final int MAX_DOUBLINGS = 4;
 
   private final EventLoop loop;
@@ -45,7 +47,7 @@ final class SendLoop implements LoadBalancer.Listener {
           options = newOptions;
           done = result;
           progressNanos = System.nanoTime();
-          ticker = loop.scheduleWithFixedDelay(this::tick, 0, 1, TimeUnit.MILLISECONDS);
+          ticker = loop.schedule(this::tick, 0, TimeUnit.NANOSECONDS);
         });
     return result;
   }
@@ -61,17 +63,31 @@ final class SendLoop implements LoadBalancer.Listener {
         workers.send(retries.poll().batch(), now);
       }
       while (gather(now) && workers.canSend()) {
-        workers.send(new HttpBatch(gathered, options.batchSize() == 1), now);
+        workers.send(new HttpBatch(gathered, options.batchSize() == 1, now), now);
         gathered = new ArrayList<>(gathered.size());
       }
       if (inFlight == 0
           ? source.isExhausted(now)
           : now - progressNanos > options.timeout().toNanos()) {
         finish();
+      } else if (!done.isDone()) {
+        ticker = loop.schedule(this::tick, nanosUntilNextTick(), TimeUnit.NANOSECONDS);
       }
     } catch (RuntimeException | Error failure) {
       failed(failure);
     }
+  }
+
+  /**
+   * A request that waits for no company is sent when it is due, or half a tick would pass for
+   * latency.
+   */
+  private long nanosUntilNextTick() {
+    boolean isPunctual =
+        options.linger().isZero() && inFlight < options.inFlight() && workers.canSend();
+    return isPunctual
+        ? Math.clamp(source.nanosUntilDue(System.nanoTime()), MIN_TICK_NANOS, TICK_NANOS)
+        : TICK_NANOS;
   }
 
   /** Returns whether a batch is ready. */
@@ -95,11 +111,6 @@ final class SendLoop implements LoadBalancer.Listener {
   public void answered(int count, long nowNanos) {
     inFlight -= count;
     progressNanos = nowNanos;
-  }
-
-  @Override
-  public boolean avoidsRefusers() {
-    return options.retries();
   }
 
   @Override

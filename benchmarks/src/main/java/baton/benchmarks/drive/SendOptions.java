@@ -10,8 +10,7 @@ import java.time.Duration;
  * @param inFlight the most requests without a final answer; later ones wait, with their clocks
  *     running
  * @param timeout how long to go on without any final answer before giving up
- * @param retries whether a request that is refused or lost is sent again. If not, a worker that
- *     refuses keeps getting its turn
+ * @param retries whether a request that is refused or lost is sent again.
  */
 public record SendOptions(
     int batchSize, Duration linger, int inFlight, Duration timeout, boolean retries) {
@@ -21,8 +20,9 @@ public record SendOptions(
     this(batchSize, linger, inFlight, timeout, true);
   }
 
-  public SendOptions withoutRetries() {
-    return new SendOptions(batchSize, linger, inFlight, timeout, false);
+  /** For a flood, whose buyers come however many others wait, and leave if they are refused. */
+  public SendOptions ofAFlood() {
+    return new SendOptions(batchSize, linger, Integer.MAX_VALUE, timeout, false);
   }
 
   SendOptions sharedBy(int senders) {

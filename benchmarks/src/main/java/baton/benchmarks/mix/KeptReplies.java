@@ -8,8 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Reads replies in a form of which millions fit in memory. A result stays text, which is all that
@@ -18,23 +16,8 @@ import java.util.List;
 final class KeptReplies {
   private KeptReplies() {}
 
-  /** Throws unless the body is an array of objects. */
-  static List<JsonNode> parse(byte[] body) throws IOException {
-    List<JsonNode> replies = new ArrayList<>();
-    try (JsonParser json = HttpEncoding.JSON.createParser(body)) {
-      if (json.nextToken() == JsonToken.START_ARRAY) {
-        while (json.nextToken() == JsonToken.START_OBJECT) {
-          replies.add(reply(json, body));
-        }
-      }
-      if (json.currentToken() != JsonToken.END_ARRAY) {
-        throw new IOException("not an array of replies");
-      }
-    }
-    return replies;
-  }
-
-  private static JsonNode reply(JsonParser json, byte[] body) throws IOException {
+  /** Reads the reply that begins at the parser's current token, whose text is in the body. */
+  static JsonNode read(JsonParser json, byte[] body) throws IOException {
     ObjectNode reply = HttpEncoding.JSON.createObjectNode();
     for (String field; (field = json.nextFieldName()) != null; ) {
       JsonToken value = json.nextToken();

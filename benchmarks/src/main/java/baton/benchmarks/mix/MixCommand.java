@@ -28,11 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "mix",
     sortOptions = false,
-    description = {
-      "Drives mixed traffic at an empty cluster, measures it, and checks every reply.",
-      "A call is answered only when its slowest entry is, so a slow workflow raises the latency of"
-          + " those that share its call. --batch 1 keeps them apart."
-    })
+    description = "Drives mixed traffic at an empty cluster, measures it, and checks every reply.")
 public final class MixCommand implements Callable<Integer> {
   /**
    * One mix in the JSON report.
@@ -90,6 +86,12 @@ public final class MixCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "The most requests in one call, up to 100 (default: 100).")
   int batchSize = SendOptions.LARGEST_BATCH;
+
+  @Option(
+      names = "--whole-posts",
+      description =
+          "Have each call answered as one array, which waits for its slowest entry. Workers of 0.3 always do.")
+  boolean waitsForWholePosts;
 
   @Option(
       names = "--warmup",
@@ -189,17 +191,19 @@ public final class MixCommand implements Callable<Integer> {
   }
 
   private Result run(Mix mix, int number, Result control) throws IOException, InterruptedException {
+    PrintWriter progress = spec.commandLine().getErr();
+    progress.println("Getting the requests of " + mix.name() + ".");
     List<RequestLine> lines =
         mix.requests(seed, cache).stream().filter(line -> !(skipsTimed && line.isTimed())).toList();
     int openCalls = clients > 0 ? clients : rate > 0 ? OPEN_LOOP_CLIENTS : CLOSED_LOOP_CLIENTS;
     Pacing pacing = new Pacing(rate, openCalls, batchSize, Duration.ofSeconds(limitSeconds));
-    MixRun run = new MixRun(lines, pacing, warmupShare, !skipsCheck);
+    MixRun run = new MixRun(lines, pacing, warmupShare, !skipsCheck, progress::println);
     int workers;
     try (TargetCluster cluster =
         where.open(mix.app(), names.size() > 1 ? number + "-" + mix.name() : "")) {
       HttpGets.awaitReady(cluster.urls(), START_PATIENCE);
       workers = cluster.urls().size();
-      run.drive(cluster.urls());
+      run.drive(cluster.urls(), !waitsForWholePosts);
     }
     boolean checked = !skipsCheck && run.problem().isEmpty();
     run.check(mix.app());

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One mix on one empty cluster: its set-up, warm-up, measured load and reading back. */
 final class MixRun {
@@ -32,11 +33,18 @@ final class MixRun {
   private final Pacing pacing;
   private final double warmupShare;
   private final boolean checks;
+  private final Consumer<String> progress;
   private final List<Outcome> history = new ArrayList<>();
   private Measurement measurement;
   private String problem;
 
-  MixRun(List<RequestLine> lines, Pacing pacing, double warmupShare, boolean checks) {
+  MixRun(
+      List<RequestLine> lines,
+      Pacing pacing,
+      double warmupShare,
+      boolean checks,
+      Consumer<String> progress) {
+    this.progress = progress;
     phases = lines.stream().collect(groupingBy(RequestLine::phase, TreeMap::new, toList()));
     int[] loads =
         lines.stream()
@@ -54,9 +62,9 @@ final class MixRun {
   }
 
   /** Stops after the first stage in which a request is rejected or stays unanswered. */
-  void drive(List<URI> workers) throws IOException, InterruptedException {
+  void drive(List<URI> workers, boolean streams) throws IOException, InterruptedException {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    try (BatchClient client = new BatchClient(workers, threads)) {
+    try (BatchClient client = new BatchClient(workers, threads, streams)) {
       for (var phase : (checks ? phases : phases.headMap(loadPhase, true)).entrySet()) {
         if (phase.getKey() == loadPhase) {
           sendLoad(client, workers, phase.getValue());
@@ -75,6 +83,7 @@ final class MixRun {
     if (!checks || problem != null) {
       return;
     }
+    progress.accept("Comparing %,d replies with the serial run.".formatted(history.size()));
     List<Observation> seen =
         history.stream()
             .map(o -> new Observation(o.call(), o.sentNanos(), o.answeredNanos(), o.reply()))
@@ -132,6 +141,9 @@ final class MixRun {
   }
 
   private void record(String stage, MixSender.Span span, List<Outcome> outcomes) {
+    progress.accept(
+        "Sent %s: %,d requests in %.1f s."
+            .formatted(stage, outcomes.size(), (span.endNanos() - span.startNanos()) / 1e9));
     List<Outcome> open = outcomes.stream().filter(outcome -> !outcome.isAnswered()).toList();
     if (span.gaveUp() && !open.isEmpty()) {
       problem =

@@ -1,7 +1,6 @@
 package baton.benchmarks.mix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.benchmarks.drive.BatchClient;
 import baton.benchmarks.drive.HttpEncoding;
@@ -10,15 +9,15 @@ import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,6 +75,7 @@ final class MixSender {
 
   private final BatchClient client;
   private final Pacing pacing;
+  private final KeptParts keptParts = new KeptParts();
   private final List<Batch> batches;
   private final List<Batch> timed = new ArrayList<>();
   private final AtomicInteger nextBatch = new AtomicInteger();
@@ -164,7 +164,7 @@ final class MixSender {
     return Stream.concat(batches.stream(), timed.stream().limit(timedSent));
   }
 
-  private void sendBatches() throws InterruptedException, ExecutionException {
+  private void sendBatches() throws InterruptedException {
     for (int n = nextBatch.getAndIncrement();
         n < batches.size() && failure.get() == null;
         n = nextBatch.getAndIncrement()) {
@@ -178,7 +178,7 @@ final class MixSender {
   }
 
   private interface Task {
-    void run() throws InterruptedException, ExecutionException;
+    void run() throws InterruptedException;
   }
 
   private void guarded(Task task) {
@@ -186,7 +186,7 @@ final class MixSender {
       task.run();
     } catch (InterruptedException timeIsUp) {
       // What this client had open stays unanswered.
-    } catch (ExecutionException | RuntimeException problem) {
+    } catch (RuntimeException problem) {
       failure.compareAndSet(null, problem);
       while (allSent.getCount() > 0) {
         allSent.countDown();
@@ -194,41 +194,70 @@ final class MixSender {
     }
   }
 
-  private static List<JsonNode> parse(BatchClient.Response response, int count) {
-    try {
-      List<JsonNode> replies = KeptReplies.parse(response.body());
-      if (replies.size() != count) {
-        throw unexpected(response);
+  /** One sending of some of a batch's requests, which have those places in it. */
+  private final class Attempt implements BatchClient.Receiver {
+    private final int[] places;
+    private final Queue<KeptParts.Kept> parts = new ConcurrentLinkedQueue<>();
+    private final CountDownLatch end = new CountDownLatch(1);
+    private int replyCount;
+    private boolean needsParsing;
+
+    Attempt(int[] places) {
+      this.places = places;
+    }
+
+    @Override
+    public void received(BatchClient.Part part) {
+      if (!part.isRefusal()) {
+        parts.add(keptParts.keep(part));
+        // Searching is far cheaper than parsing. A result that holds the word only costs a parse.
+        String text = new String(part.bytes(), ISO_8859_1);
+        needsParsing |= part.status() != 200 || text.contains("\"retry\"");
+        replyCount += part.hasLines() ? lineCountOf(text) : places.length;
       }
-      return replies;
-    } catch (IOException malformed) {
-      throw unexpected(response);
+    }
+
+    private static int lineCountOf(String text) {
+      int count = 0;
+      for (int at = text.indexOf('\n'); at >= 0; at = text.indexOf('\n', at + 1)) {
+        count++;
+      }
+      return count;
+    }
+
+    @Override
+    public void ended() {
+      end.countDown();
+    }
+
+    /** Waits for the response's end, and returns the places that have no final reply. */
+    int[] awaitUnanswered() throws InterruptedException {
+      end.await();
+      if (replyCount == places.length && !needsParsing) {
+        return new int[0];
+      }
+      BitSet answered = new BitSet();
+      forEachFinalReply((place, _, _) -> answered.set(place));
+      return IntStream.of(places).filter(place -> !answered.get(place)).toArray();
+    }
+
+    void forEachFinalReply(ReplyConsumer consumer) {
+      for (KeptParts.Kept kept : parts) {
+        BatchClient.Part part = kept.part();
+        part.forEachReply(
+            places.length,
+            (entry, json) -> {
+              JsonNode reply = KeptReplies.read(json, part.bytes());
+              if (!HttpEncoding.isRetry(reply)) {
+                consumer.accept(places[entry], part.receivedNanos(), reply);
+              }
+            });
+      }
     }
   }
 
-  private static UncheckedIOException unexpected(BatchClient.Response response) {
-    String start = new String(response.body(), 0, Math.min(300, response.body().length), UTF_8);
-    String sentence = "A worker answered HTTP " + response.status() + " with " + start;
-    return new UncheckedIOException(sentence, new IOException(sentence));
-  }
-
-  /**
-   * A response of 200, and the places in its batch of the requests that it replies to. The body is
-   * kept outside the heap, or the pauses that copy it would pass for the cluster's latency.
-   */
-  private record Received(int[] places, ByteBuffer body, long receivedNanos) {
-    Received(int[] places, BatchClient.Response response) {
-      this(
-          places,
-          ByteBuffer.allocateDirect(response.body().length).put(0, response.body()),
-          response.receivedNanos());
-    }
-
-    BatchClient.Response response() {
-      byte[] bytes = new byte[body.capacity()];
-      body.get(0, bytes);
-      return new BatchClient.Response(200, bytes, receivedNanos);
-    }
+  private interface ReplyConsumer {
+    void accept(int place, long receivedNanos, JsonNode reply);
   }
 
   /** The requests that first go in one call. One thread has it during the run. */
@@ -237,7 +266,7 @@ final class MixSender {
     private final byte[] firstBody;
     private final long offsetNanos;
     private final double gapNanos;
-    private final List<Received> received = new ArrayList<>(1);
+    private final List<Attempt> attempts = new ArrayList<>(1);
     private long sentNanos = Outcome.NEVER;
     private long retries;
 
@@ -253,42 +282,27 @@ final class MixSender {
       return offsetNanos < 0 ? sentNanos : startNanos + offsetNanos + (long) (place * gapNanos);
     }
 
-    void deliver() throws InterruptedException, ExecutionException {
+    void deliver() throws InterruptedException {
       int[] open = IntStream.range(0, calls.size()).toArray();
       byte[] body = firstBody;
       sentNanos = System.nanoTime();
       for (int attempt = 0; failure.get() == null; attempt++) {
-        BatchClient.Response response = client.post(body).get();
-        int status = response.status();
-        if (status == 200) {
-          received.add(new Received(open, response));
-          int[] refused = refused(open, response);
-          if (refused.length == 0) {
-            return;
-          }
-          if (refused.length < open.length) {
-            body = HttpEncoding.batchBody(IntStream.of(refused).mapToObj(calls::get).toList());
-          }
-          open = refused;
-        } else if (status != BatchClient.BROKEN && (status < 502 || status > 504)) {
-          throw unexpected(response);
+        Attempt sending = new Attempt(open);
+        client.post(body, (System.nanoTime() - sentNanos) / 1_000_000, sending);
+        attempts.add(sending);
+        int[] refused = sending.awaitUnanswered();
+        if (refused.length == 0) {
+          return;
+        } else if (refused.length < open.length) {
+          body = HttpEncoding.batchBody(IntStream.of(refused).mapToObj(calls::get).toList());
+        } else {
+          attempts.removeLast();
         }
+        open = refused;
         retries += open.length;
         long backoff = FIRST_BACKOFF_MILLIS << Math.min(attempt, MAX_DOUBLINGS);
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoff / 2, backoff * 3 / 2));
       }
-    }
-
-    private static int[] refused(int[] places, BatchClient.Response response) {
-      // Searching is far cheaper than parsing. A result that holds the word only costs a parse.
-      if (!new String(response.body(), ISO_8859_1).contains("\"retry\"")) {
-        return new int[0];
-      }
-      List<JsonNode> replies = parse(response, places.length);
-      return IntStream.range(0, places.length)
-          .filter(i -> HttpEncoding.isRetry(replies.get(i)))
-          .map(i -> places[i])
-          .toArray();
     }
 
     List<Outcome> outcomes() {
@@ -296,14 +310,9 @@ final class MixSender {
       for (int place = 0; place < calls.size(); place++) {
         outcomes.add(outcome(place, Outcome.NEVER, NullNode.getInstance()));
       }
-      for (Received one : received) {
-        List<JsonNode> replies = parse(one.response(), one.places.length);
-        for (int i = 0; i < one.places.length; i++) {
-          if (!HttpEncoding.isRetry(replies.get(i))) {
-            int place = one.places[i];
-            outcomes.set(place, outcome(place, one.receivedNanos, replies.get(i)));
-          }
-        }
+      for (Attempt attempt : attempts) {
+        attempt.forEachFinalReply(
+            (place, nanos, reply) -> outcomes.set(place, outcome(place, nanos, reply)));
       }
       return outcomes;
     }

@@ -7,7 +7,7 @@ import baton.benchmarks.report.RunSummary.Percentiles;
  *
  * @param waits of those who arrived then, but for the flood's refused and unsent buyers
  * @param refusals from a buyer's arrival to its refusal
- * @param unsent buyers who were neither served nor refused, since the driver's window stayed full
+ * @param unsent buyers who were neither served nor refused, since the driver fell behind
  */
 public record FloodSummary(
     double soldPerSecond, Percentiles waits, Percentiles refusals, long unsent) {

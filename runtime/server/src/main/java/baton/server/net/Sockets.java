@@ -60,7 +60,7 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Bootstrap client(EventLoop loop) {
+  public static Bootstrap client(EventLoop loop) {
     return new Bootstrap()
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
