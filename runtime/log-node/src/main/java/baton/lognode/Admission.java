@@ -283,7 +283,7 @@ final class Admission {
     behind = Set.of();
   }
 
-  private boolean isHarmless(MetadataImage image, boolean inDoubt) {
+  private boolean isHarmless(MetadataImage image, boolean inDoubt) throws IOException {
     if (!isVouchedFor()) {
       // A replacement is behind even where no other node has more, since the lost disk may have
       // had.
@@ -296,7 +296,10 @@ final class Admission {
                 .collect(Collectors.toUnmodifiableSet());
       }
       boolean isWhole = !inDoubt && !isReplacement && behind.isEmpty();
-      return !hasTheOnlyCutRecords(behind) && (isWhole || isBarred(image));
+      // Workers tell from a spool's leader epoch whether its node has restarted, and so may be on
+      // an old disk. Kafka begins a new one when it fences the last run's broker.
+      boolean mayGoOn = isWhole && !folder.hasSpools() && LeaderElector.spools(image).isEmpty();
+      return !hasTheOnlyCutRecords(behind) && (mayGoOn || isBarred(image));
     }
     // Only Kafka can tell whether a voucher's copy of a stream is complete. If it is, the voucher
     // comes to lead it. If not, nobody does until the missing node is back.

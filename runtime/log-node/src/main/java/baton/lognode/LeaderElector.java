@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.StreamId;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -45,9 +47,22 @@ final class LeaderElector {
     controller = kafka.controllerRecords();
   }
 
+  /** Without the spools. One has no leader while its node is down, and may lack any record. */
   static Map<StreamId, Leadership> leaderships(MetadataImage image) {
+    return leadershipsIn(image, name -> !SpoolTopic.isNamed(name));
+  }
+
+  static Map<StreamId, Leadership> spools(MetadataImage image) {
+    return leadershipsIn(image, SpoolTopic::isNamed);
+  }
+
+  private static Map<StreamId, Leadership> leadershipsIn(
+      MetadataImage image, Predicate<String> isWanted) {
     Map<StreamId, Leadership> all = new HashMap<>();
     for (TopicImage topic : image.topics().topicsById().values()) {
+      if (!isWanted.test(topic.name())) {
+        continue;
+      }
       topic
           .partitions()
           .forEach(
@@ -86,6 +101,14 @@ final class LeaderElector {
     MetadataImage image = kafka.image();
     Map<StreamId, Leadership> streams = leaderships(image);
     Set<Integer> active = activeBrokers(image);
+    Map<StreamId, Leadership> reopened = new HashMap<>();
+    spools(image)
+        .forEach(
+            (id, spool) ->
+                spool.ledByItsOnlyReplica(active).ifPresent(led -> reopened.put(id, led)));
+    if (!reopened.isEmpty()) {
+      apply(reopened, image, "which is its spool");
+    }
     Map<StreamId, Leadership> due = handovers.due(streams, active, System.nanoTime() / 1_000_000);
     if (!due.isEmpty()) {
       apply(due, image, "whose leader nobody copied from");

@@ -60,6 +60,13 @@ record Leadership(
                     List.of()));
   }
 
+  /** For a spool that has no leader, once its broker runs. Kafka passes over one on a new disk. */
+  Optional<Leadership> ledByItsOnlyReplica(Set<Integer> active) {
+    return leader == NO_LEADER && replicas.size() == 1 && active.containsAll(replicas)
+        ? Optional.of(new Leadership(replicas, replicas.getFirst(), replicas, List.of(), List.of()))
+        : Optional.empty();
+  }
+
   /** If the stream takes no appends, and all its eligible replicas are fenced: those. */
   List<Integer> awaitedReplicas(Set<Integer> active) {
     return inSync.size() > 1 || eligible.stream().anyMatch(active::contains) ? List.of() : eligible;

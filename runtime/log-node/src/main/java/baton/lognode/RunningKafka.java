@@ -3,6 +3,7 @@ package baton.lognode;
 import baton.lognode.folder.Salvage;
 import baton.server.kafka.MonotonicTime;
 import baton.server.kafka.ResponseLimit;
+import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
@@ -139,10 +140,12 @@ final class RunningKafka {
     return logs == null ? Set.of() : logs.allLogs();
   }
 
+  /** Without the spools. */
   Map<StreamId, Replica> replicasByStream() {
     Map<StreamId, Replica> replicas = new HashMap<>();
     for (UnifiedLog log : logs()) {
       log.topicId()
+          .filter(_ -> !SpoolTopic.isNamed(log.topicPartition().topic()))
           .map(id -> new StreamId(id.toString(), log.topicPartition().partition()))
           .ifPresent(stream -> replicas.put(stream, describe(log)));
     }
@@ -279,6 +282,7 @@ final class RunningKafka {
 
   private static Stream<PartitionRegistration> partitionsIn(MetadataImage image) {
     return image.topics().topicsById().values().stream()
+        .filter(topic -> !SpoolTopic.isNamed(topic.name()))
         .flatMap(topic -> topic.partitions().values().stream());
   }
 

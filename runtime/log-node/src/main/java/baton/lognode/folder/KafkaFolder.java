@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
+import baton.server.kafka.SpoolTopic;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
@@ -283,6 +284,11 @@ public final class KafkaFolder {
         .toList();
   }
 
+  public boolean hasSpools() throws IOException {
+    return replicas().stream()
+        .anyMatch(replica -> SpoolTopic.isNamed(replica.getFileName().toString()));
+  }
+
   /** While the broker is stopped, and after {@link Scrubber#repair}: what it will find. */
   public Map<StreamId, Replica> survey() throws IOException {
     Map<String, Long> trims = new LogStartOffsets(this).read();
@@ -333,10 +339,13 @@ public final class KafkaFolder {
     file.writeSealed(cuts);
   }
 
+  /** Without the spools, which no other node has a copy of to compare or to mend from. */
   public Map<StreamId, Path> replicasByStream() throws IOException {
     Map<StreamId, Path> found = new HashMap<>();
     for (Path replica : replicas()) {
-      new ReplicaFolder(replica).stream().ifPresent(stream -> found.put(stream, replica));
+      if (!SpoolTopic.isNamed(replica.getFileName().toString())) {
+        new ReplicaFolder(replica).stream().ifPresent(stream -> found.put(stream, replica));
+      }
     }
     return found;
   }

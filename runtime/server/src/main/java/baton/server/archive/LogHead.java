@@ -15,7 +15,7 @@ import java.util.List;
  *
  * @param batches the settled ones after the snapshot
  * @param unsettled what follows those if the leader has died: see {@link
- *     ControlLogState#unsettledBatches}
+ *     ControlLogState#unsettledBatches}. It begins with the batches that only spools hold
  * @param version the cluster's
  */
 public record LogHead(

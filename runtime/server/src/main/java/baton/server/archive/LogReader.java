@@ -1,5 +1,6 @@
 package baton.server.archive;
 
+import baton.engine.cluster.control.AcknowledgedState;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.DeployedCode;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Reads a running cluster's log from outside the engine, for the feed, exports and backups. It
@@ -50,10 +52,13 @@ public final class LogReader {
   /** It holds all that was acknowledged before this call. */
   public LogHead head() {
     long askedAtNanos = System.nanoTime();
-    return insist(() -> headSince(askedAtNanos));
+    return insist(() -> wholeHeadSince(askedAtNanos));
   }
 
-  /** Waits a moment and reads the head. However many threads poll, the log is asked as by one. */
+  /**
+   * Waits a moment and reads the head, without the manifests that only spools hold. However many
+   * threads poll, the log is asked as by one.
+   */
   public LogHead poll() {
     long askedAtNanos = System.nanoTime();
     pause();
@@ -86,7 +91,7 @@ public final class LogReader {
     LogHead head = head();
     for (long wanted = head.nextPosition(); head.endPosition() < wanted; head = poll()) {
       if (System.nanoTime() - startNanos > Math.min(timeout.toNanos(), SNAPSHOT_TIMEOUT_NANOS)) {
-        return head;
+        return head();
       }
     }
     return head.withoutUnsettled();
@@ -192,13 +197,29 @@ public final class LogReader {
     if (logState.snapshot().isEmpty()) {
       throw new LogUnavailable("no cluster has run on this log");
     }
+    return headOf(new AcknowledgedState(logState, logState));
+  }
+
+  private synchronized LogHead wholeHeadSince(long nanos) {
+    var _ = headSince(nanos);
+    AcknowledgedState state = AcknowledgedState.after(logState, log);
+    logState = state.copied();
+    return headOf(state);
+  }
+
+  /** What only spools hold counts as unsettled, so that no reader takes it for final. */
+  private static LogHead headOf(AcknowledgedState state) {
+    ControlLogState whole = state.whole();
+    List<LoggedBatch> settled = List.copyOf(state.copied().batches());
     return new LogHead(
-        logState.snapshot().get(),
-        logState.code().orElseThrow(),
-        List.copyOf(logState.batches()),
-        logState.unsettledBatches(),
-        logState.timeline(),
-        logState.version());
+        whole.snapshot().orElseThrow(),
+        whole.code().orElseThrow(),
+        settled,
+        Stream.concat(
+                whole.batches().stream().skip(settled.size()), whole.unsettledBatches().stream())
+            .toList(),
+        whole.timeline(),
+        whole.version());
   }
 
   private <T> T insist(Supplier<T> work) {

@@ -31,6 +31,11 @@ public interface PurgeableLog extends Log {
    */
   long[] beginNewFiles() throws InterruptedException;
 
+  /** The log nodes that have a spool of this log, whether or not it is open. */
+  default List<Integer> nodesWithSpools() throws InterruptedException {
+    return List.of();
+  }
+
   /** The other topics of Baton's on the same log nodes, such as the one before a restore. */
   default List<String> otherTopics() throws InterruptedException {
     return List.of();

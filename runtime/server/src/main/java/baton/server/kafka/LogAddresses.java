@@ -39,6 +39,12 @@ public final class LogAddresses {
     }
   }
 
+  /** Where that broker was when it was last seen. */
+  synchronized Optional<Node> broker(int id) {
+    return Optional.ofNullable(lastByBroker.get(id))
+        .map(address -> new Node(id, Utils.getHost(address), Utils.getPort(address)));
+  }
+
   /** Takes the addresses that have just answered. */
   synchronized void reached(Collection<String> addresses) {
     reachable = List.copyOf(addresses);

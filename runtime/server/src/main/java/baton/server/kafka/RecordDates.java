@@ -127,7 +127,12 @@ final class RecordDates {
         find(admin, settings, OffsetSpec.maxTimestamp()).stream()
             .mapToLong(ListOffsetsResultInfo::timestamp)
             .reduce(USUAL_MILLIS, Math::max);
-    return latestMillis + 2 * SEGMENT_MILLIS;
+    return ofNewSegmentAfter(latestMillis);
+  }
+
+  /** Likewise in one partition, whose latest date that is. It is negative if there is none. */
+  static long ofNewSegmentAfter(long latestMillis) {
+    return Math.max(USUAL_MILLIS, latestMillis) + 2 * SEGMENT_MILLIS;
   }
 
   /**

@@ -79,7 +79,7 @@ final class ReplicaClient implements AutoCloseable {
   private long connectionCount;
   private Metrics metrics;
   private NetworkClient client;
-  private Uuid topicId;
+  private volatile Uuid topicId;
   private long deadlineMillis;
   private volatile boolean closed;
 
@@ -199,6 +199,23 @@ final class ReplicaClient implements AutoCloseable {
   /** How often a broker has answered over a new connection, as it does after each restart. */
   long connectionCount() {
     return connectionCount;
+  }
+
+  /** Asks only if no earlier call has shown it. */
+  Uuid topicId() {
+    if (topicId == null) {
+      var _ = inTurn(() -> latestView(Streams.CONTROL));
+    }
+    return topicId;
+  }
+
+  /** The brokers that a majority knows to be up, and any that were before. */
+  List<Node> brokers() {
+    return inTurn(
+        () -> {
+          var _ = latestView(Streams.CONTROL);
+          return List.copyOf(brokers.values());
+        });
   }
 
   private PartitionMetadata latestView(int stream) {
@@ -378,7 +395,7 @@ final class ReplicaClient implements AutoCloseable {
   }
 
   /** Those from that offset up to the first gap or damage. */
-  private static List<Entry> wholeRecords(FetchResponseData.PartitionData fetched, long offset) {
+  static List<Entry> wholeRecords(FetchResponseData.PartitionData fetched, long offset) {
     List<Entry> entries = new ArrayList<>();
     try {
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {

@@ -104,7 +104,13 @@ public final class Topic {
   /** It goes by the ID, so a topic that has taken the name meanwhile stays. */
   public static void delete(KafkaSettings settings, String id) throws InterruptedException {
     TopicCollection topic = TopicCollection.ofTopicIds(List.of(Uuid.fromString(id)));
-    var _ = once(settings, admin -> admin.deleteTopics(topic).all().get());
+    var _ =
+        once(
+            settings,
+            admin -> {
+              SpoolTopic.delete(admin, id); // First, since only the topic's ID leads to them.
+              return admin.deleteTopics(topic).all().get();
+            });
   }
 
   private static <T> T once(KafkaSettings settings, Lookup<T> lookup) throws InterruptedException {

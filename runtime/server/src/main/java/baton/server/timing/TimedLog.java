@@ -3,6 +3,7 @@ package baton.server.timing;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LostRecords;
+import baton.engine.cluster.port.Spool;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -75,5 +76,15 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   @Override
   public void trim(int stream, long beforeOffset) {
     log.trim(stream, beforeOffset);
+  }
+
+  @Override
+  public List<Integer> prepareSpools() {
+    return log.prepareSpools();
+  }
+
+  @Override
+  public Spool spool(int node) {
+    return log.spool(node);
   }
 }

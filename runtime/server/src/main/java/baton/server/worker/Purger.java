@@ -2,7 +2,9 @@ package baton.server.worker;
 
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.SpooledManifest;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Spool;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.server.archive.LogHead;
@@ -13,6 +15,7 @@ import baton.server.http.backend.Admin;
 import baton.steps.program.Program;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -117,6 +120,7 @@ final class Purger {
         .ifPresent(start -> engine.post(worker -> worker.startFeedAt(start)));
     long[] newFiles = log.beginNewFiles();
     engine.post(worker -> worker.renewLog(newFiles, needsBase));
+    var _ = emptySpools();
     droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
     var _ = droppedValues.renewFences();
   }
@@ -196,11 +200,34 @@ final class Purger {
               trim(newFiles);
               return log.otherTopics();
             });
+    List<Integer> unpurged = outlasting(this::emptySpools);
     log.eraseTrimmed();
     return report(start.horizonMillis(), otherTopics)
         + aboutSetAsideFiles()
         + aboutFences
-        + aboutProxies(stillConnected);
+        + aboutProxies(stillConnected)
+        + unpurged.stream()
+            .map("Log node %d has not emptied its spool. Purge again once it serves.\n"::formatted)
+            .collect(Collectors.joining());
+  }
+
+  /**
+   * Drops all that the spools hold now, and returns the log nodes where that failed. A seal makes
+   * the leader open that spool anew, so they take turns. Every manifest before the seal has been
+   * copied once a later snapshot is committed, or will never count.
+   */
+  private List<Integer> emptySpools() throws InterruptedException {
+    List<Integer> failed = new ArrayList<>();
+    for (int node : log.nodesWithSpools()) {
+      try (Spool spool = log.spool(node)) {
+        long offset = spool.appendInNewFile(SpooledManifest.seal());
+        var _ = snapshotOfNow();
+        spool.trim(offset);
+      } catch (LogUnavailable _) {
+        failed.add(node);
+      }
+    }
+    return failed;
   }
 
   private static String aboutProxies(List<String> stillConnected) {

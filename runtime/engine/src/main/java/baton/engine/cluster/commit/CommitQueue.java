@@ -1,11 +1,11 @@
 package baton.engine.cluster.commit;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.LoggedBatch;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.port.Log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,7 @@ import java.util.TreeMap;
  * <p>One manifest is in flight at a time, and whatever becomes ready meanwhile shares the next.
  */
 public final class CommitQueue {
-  /** The rest of a control record is left for a snapshot's entries, which may share it. */
-  static final int MAX_MANIFEST_BYTES = Log.MAX_RECORD_BYTES / 2;
+  static final int MAX_MANIFEST_BYTES = ControlLogWriter.MAX_MANIFEST_BYTES;
 
   // Upper bounds on what a listed batch, a part and an offset take besides inline bytes.
   private static final int BATCH_BYTES = 88;

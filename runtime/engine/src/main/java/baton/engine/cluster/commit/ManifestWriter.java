@@ -147,8 +147,7 @@ public final class ManifestWriter {
       long memoryBytes,
       int runner) {
     if (parts.size() == 1 && parts.getFirst() instanceof Payload.InlinePayload(byte[] input)) {
-      if (tailBudget.isHalfSpent()
-          || inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()) {
+      if (tailBudget.isHalfSpent() || wouldOverflow(input)) {
         context.telemetry().count("overflowed_input_bytes", input.length);
         overflow.add(
             input,
@@ -164,6 +163,12 @@ public final class ManifestWriter {
     }
     queue.reported(firstPosition, sources, parts, digest, memoryBytes, runner);
     queue.nextManifest().ifPresent(this::recordInTime);
+  }
+
+  /** With spools it rather waits for a later manifest, since an append waits for every replica. */
+  private boolean wouldOverflow(byte[] input) {
+    return inlineBytes + input.length > context.settings().batches().maxManifestInputBytes()
+        && !controlLog.isSpooling();
   }
 
   public void tick() {
@@ -237,7 +242,7 @@ public final class ManifestWriter {
         sinceMillis = Math.min(sinceMillis, reportedMillis.remove(listed.firstPosition()));
       }
     }
-    controlLog.record(entries, input, sinceMillis, () -> finish(manifest, startNanos));
+    controlLog.recordManifest(entries, input, sinceMillis, () -> finish(manifest, startNanos));
   }
 
   private static boolean hasBlob(List<Payload> parts) {

@@ -9,6 +9,7 @@ public sealed interface ControlEntry
         LastBlobs,
         LoggedBatch,
         Manifest,
+        OpenSpools,
         Quarantine,
         Restored,
         Roster,

@@ -63,7 +63,35 @@ public final class ControlLogState {
   private LastBlobs lastBlobs = LastBlobs.NONE;
   private LargestWorker largestWorker = LargestWorker.NONE;
 
+  private OpenSpools openSpools = OpenSpools.NONE;
+
   private ControlLogState() {}
+
+  /** One that tells the same, but cannot read on. */
+  ControlLogState copy() {
+    ControlLogState copy = new ControlLogState();
+    copy.batches.addAll(batches);
+    copy.unsettledBatches = unsettledBatches.copy();
+    copy.checkedSnapshot = checkedSnapshot;
+    copy.sinceChecked.addAll(sinceChecked);
+    copy.generation = generation;
+    copy.lastCommitted = lastCommitted;
+    copy.nextOffset = nextOffset;
+    copy.version = version;
+    copy.probedLeader = probedLeader;
+    copy.leader = leader;
+    copy.roster = roster;
+    copy.agreedSettings = agreedSettings;
+    copy.code = code;
+    copy.snapshot = snapshot;
+    copy.quarantine = quarantine;
+    copy.timeline = timeline;
+    copy.unfinishedBase = unfinishedBase;
+    copy.lastBlobs = lastBlobs;
+    copy.largestWorker = largestWorker;
+    copy.openSpools = openSpools;
+    return copy;
+  }
 
   /** Blocks. */
   public static ControlLogState read(Log log) {
@@ -269,6 +297,16 @@ public final class ControlLogState {
     return lastBlobs;
   }
 
+  /** Unless it is empty, manifests may have been acknowledged that this state lacks. */
+  public OpenSpools openSpools() {
+    return openSpools;
+  }
+
+  /** Takes in the manifests that follow the control stream's last. Do not read on after that. */
+  void adopt(List<SpooledManifest> spooled) {
+    spooled.forEach(manifest -> manifest.entries().forEach(this::take));
+  }
+
   public Timeline timeline() {
     return timeline;
   }
@@ -394,6 +432,7 @@ public final class ControlLogState {
       case Quarantine next -> quarantine = next;
       case LargestWorker next -> largestWorker = next;
       case LastBlobs next -> lastBlobs = next;
+      case OpenSpools next -> openSpools = next;
       case Timeline next -> timeline = next;
       case UnfinishedBase next -> unfinishedBase = next;
       case Roster next -> {

@@ -84,9 +84,14 @@ public final class UnsettledBatches {
 
   /** What {@link #closing} would settle. */
   List<LoggedBatch> ifClosed() {
+    return closing().map(copy()::add).orElse(List.of());
+  }
+
+  UnsettledBatches copy() {
     UnsettledBatches copy = new UnsettledBatches();
     copy.byPosition.putAll(byPosition);
-    return closing().map(copy::add).orElse(List.of());
+    copy.latest = latest;
+    return copy;
   }
 
   private static void addVoid(long position, Batch following, List<Manifest.Listed> voids) {

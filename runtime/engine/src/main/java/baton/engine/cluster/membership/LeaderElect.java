@@ -9,6 +9,7 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.SpoolTakeover;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -66,6 +67,7 @@ public final class LeaderElect {
   private final LocalSnapshotStore localStore;
   private final ControlLogState logState;
   private final ControlLogWriter controlLog;
+  private final SpoolTakeover spoolTakeover;
   private final Consumer<InitialState> founded;
   private final List<ClusterMember> lastMembers;
   private final Timeouts timeouts;
@@ -116,6 +118,12 @@ public final class LeaderElect {
     announcements = new Periodic(clock);
     code = logState.code().orElseThrow();
     version = logState.version();
+    spoolTakeover = new SpoolTakeover(telemetry, newJobs.get(), log, logState);
+    spoolTakeover.start(() -> begin(wonClaim, approvalsByHash));
+  }
+
+  /** The state now has all that the last leader acknowledged. */
+  private void begin(WonClaim wonClaim, Map<String, SwitchApproval> approvalsByHash) {
     switch (wonClaim) {
       case WonClaim.Cold cold -> {
         hasServed = cold.hasServed();
@@ -183,6 +191,7 @@ public final class LeaderElect {
 
   public boolean hasFailed() {
     return controlLog.hasEnded()
+        || spoolTakeover.troubleMillis() > settings.logTimeoutMillis()
         || Math.max(controlLog.troubleMillis(), jobs.troubleMillis()) > settings.logTimeoutMillis();
   }
 
@@ -213,6 +222,7 @@ public final class LeaderElect {
   public void tick() {
     jobs.tick();
     controlLog.tick();
+    spoolTakeover.tick();
     approval.ifPresent(SwitchApproval::tick);
     if (gathering && announcements.isDue(gatheringTimeoutMillis / ANNOUNCEMENT_COUNT)) {
       missing()
@@ -226,6 +236,7 @@ public final class LeaderElect {
   public void abandon() {
     jobs.close();
     controlLog.close();
+    spoolTakeover.close();
   }
 
   private void gather(long timeoutMillis) {
@@ -313,6 +324,7 @@ public final class LeaderElect {
     Snapshot snapshot = logState.snapshot().orElseThrow();
     List<ControlEntry> entries = new ArrayList<>(List.of(roster, agreedSettings));
     entries.addAll(logState.closeGaps(secretRandom));
+    spoolTakeover.recordIn(controlLog);
     controlLog.record(
         entries,
         () ->

@@ -95,4 +95,17 @@ public interface Log {
 
   /** Allows the records before that offset to be dropped, oldest first. */
   void trim(int stream, long beforeOffset);
+
+  /**
+   * Makes the log's {@link Spool}s unless they are there, and returns the log nodes that have one.
+   * Empty if this log can have none, or not yet.
+   */
+  default List<Integer> prepareSpools() {
+    return List.of();
+  }
+
+  /** Does not block. Returns a new connection to that log node's spool. */
+  default Spool spool(int node) {
+    throw new IllegalStateException("this log has no spools");
+  }
 }

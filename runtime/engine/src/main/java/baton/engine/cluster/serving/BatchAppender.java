@@ -5,6 +5,7 @@ import baton.engine.cluster.commit.InputAppends;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.scheduling.SchedulerContext;
+import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.scheduler.common.BatchReport;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,8 @@ final class BatchAppender {
    */
   private static final int INLINE_FACTOR_FOR_A_TICK = 5;
 
+  private static final int LARGEST_INLINE_BYTES = Log.MAX_RECORD_BYTES / 4;
+
   private final InputAppends appends;
   private final int maxInlineBytes;
   private final Consumer<SchedulerControl.Closed> leader;
@@ -34,8 +37,12 @@ final class BatchAppender {
   BatchAppender(SchedulerContext context, Consumer<SchedulerControl.Closed> leader) {
     this.leader = leader;
     appends = new InputAppends(context, context.channel().self(), 1);
+    BatchSettings settings = context.settings().batches();
+    // An append here waits for the slowest log node, which a spooled manifest does not.
     maxInlineBytes =
-        Math.min(context.settings().batches().maxInlineBytes(), Log.MAX_RECORD_BYTES / 4);
+        settings.usesSpoolsAt(context.channel().roster().version())
+            ? LARGEST_INLINE_BYTES
+            : Math.min(settings.maxInlineBytes(), LARGEST_INLINE_BYTES);
   }
 
   void add(BatchReport report) {

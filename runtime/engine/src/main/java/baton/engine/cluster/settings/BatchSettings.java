@@ -1,5 +1,6 @@
 package baton.engine.cluster.settings;
 
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.settings.Agreed;
 import baton.engine.settings.RangeCheck;
@@ -17,6 +18,9 @@ import baton.steps.Range;
  * @param minPipelinedBytes when this much comes for a busy host at once, other threads encode it.
  * @param hedgeMillis a batch that the log has not taken after this long, and far longer than usual,
  *     is sent twice.
+ * @param commitByMajority commits manifests through spools, so that one slow or dead log node
+ *     delays no reply. It is off until the protocol has had its independent readings. Turn it on
+ *     with Baton's own log nodes; see journal page 489.
  */
 public record BatchSettings(
     @Range(min = 1) int maxUnsnapshotted,
@@ -24,6 +28,11 @@ public record BatchSettings(
     @Range(min = 0, max = Log.MAX_RECORD_BYTES / 2) int maxManifestInputBytes,
     @Range(min = 0) int minPipelinedBytes,
     @Range(min = 1) int hedgeMillis,
+    @Help(
+            "Whether a reply waits only for the two quickest of three log nodes. It needs cluster "
+                + "version 17, and log nodes that `baton log` of 0.4.0 or later runs.")
+        @Agreed
+        boolean commitByMajority,
     @Help(
             "A request whose ID is a UUIDv7 expires when its date is at least this old. Zero "
                 + "keeps every reply for good, though what has already expired stays so.")
@@ -42,6 +51,7 @@ public record BatchSettings(
           /* maxManifestInputBytes= */ 400 << 10,
           /* minPipelinedBytes= */ 32 << 10,
           /* hedgeMillis= */ 75,
+          /* commitByMajority= */ false,
           /* keepRepliesSeconds= */ 0,
           /* datedIdsOnly= */ false);
 
@@ -53,7 +63,13 @@ public record BatchSettings(
         maxManifestInputBytes,
         minPipelinedBytes,
         hedgeMillis,
+        commitByMajority,
         keepRepliesSeconds,
         datedIdsOnly);
+  }
+
+  /** Whether a leader opens spools at that cluster version. */
+  public boolean usesSpoolsAt(int version) {
+    return commitByMajority && version >= ClusterVersion.V0_4_0;
   }
 }

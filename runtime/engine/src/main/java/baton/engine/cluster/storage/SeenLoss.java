@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.AcknowledgedState;
 import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
@@ -84,8 +85,7 @@ final class SeenLoss {
    */
   private boolean hasAllThatWasAcknowledged() {
     Optional<Acknowledgment> acknowledged = notes.latest();
-    log.confirmEnd(Streams.CONTROL);
-    ControlLogState logState = ControlLogState.read(log);
+    ControlLogState logState = AcknowledgedState.read(log).whole();
     return acknowledged.filter(each -> AcknowledgmentNotes.lacks(logState, each)).isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.AcknowledgedState;
 import baton.engine.cluster.control.Acknowledgment;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
@@ -100,8 +101,7 @@ public final class Witness {
    */
   public static void requireReplaceable(Disk disk, Log log, String worker) {
     Witness witness = new Witness(log, disk);
-    log.confirmEnd(Streams.CONTROL);
-    ControlLogState logState = ControlLogState.read(log);
+    ControlLogState logState = AcknowledgedState.read(log).whole();
     Optional<Objection> objection =
         witness.objection(held(disk), witness.lastDeploy(), witness.notes.latest(), logState);
     if (objection.isPresent()) {
@@ -124,12 +124,12 @@ public final class Witness {
       return accepted(logState, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
-    logState = readUnlessLossWasSeen(worker);
-    Optional<Objection> objection = objection(held, known, acknowledged, logState);
+    AcknowledgedState state = AcknowledgedState.after(readUnlessLossWasSeen(worker), log);
+    Optional<Objection> objection = objection(held, known, acknowledged, state.whole());
     if (objection.isEmpty()) {
-      return accepted(logState, worker);
+      return accepted(state.copied(), worker);
     }
-    throw raise(objection.get(), logState, worker);
+    throw raise(objection.get(), state.whole(), worker);
   }
 
   /** Notes the objection, tells the others even if that fails, and returns what to stop with. */

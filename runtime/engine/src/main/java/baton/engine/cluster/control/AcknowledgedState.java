@@ -1,0 +1,58 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.control.OpenSpools.Opened;
+import baton.engine.cluster.control.SpoolReadings.Reading;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Spool;
+import baton.engine.cluster.port.Streams;
+import java.util.List;
+
+/**
+ * All that had been acknowledged when a read began, of which the control stream may lack the last
+ * manifests (rule 9). The read writes nothing, so it disturbs no leader.
+ *
+ * @param copied the control stream's own state
+ * @param whole that with the manifests that only spools hold. The last of those may never be
+ *     committed, so nobody may lead from this state, read on with it, or call its batches settled.
+ */
+public record AcknowledgedState(ControlLogState copied, ControlLogState whole) {
+  /** Blocks. */
+  public static AcknowledgedState read(Log log) {
+    log.confirmEnd(Streams.CONTROL);
+    return after(ControlLogState.read(log), log);
+  }
+
+  /**
+   * Blocks, and may read on with that state.
+   *
+   * @param first read to a confirmed end. It lists every spool that an acknowledgment rested on
+   */
+  public static AcknowledgedState after(ControlLogState first, Log log) {
+    if (first.openSpools().isEmpty()) {
+      return new AcknowledgedState(first, first);
+    }
+    SpoolReadings readings = new SpoolReadings(first.openSpools());
+    String lastFailure = "";
+    for (Opened opened : first.openSpools().all()) {
+      try (Spool spool = log.spool(opened.node())) {
+        readings.add(Reading.of(opened, spool));
+      } catch (LogUnavailable failure) {
+        lastFailure = failure.getMessage();
+      }
+    }
+    if (!readings.areEnough()) {
+      throw new LogUnavailable("too few log nodes show the last manifests: " + lastFailure);
+    }
+    // The control stream comes last, since the spools may have been trimmed meanwhile.
+    log.confirmEnd(Streams.CONTROL);
+    ControlLogState copied = first.readOn(log);
+    List<SpooledManifest> spooled = readings.after(copied.openSpools());
+    if (!spooled.isEmpty() && !readings.mayHaveCommitted(spooled.getLast())) {
+      spooled.removeLast();
+    }
+    ControlLogState whole = copied.copy();
+    whole.adopt(spooled);
+    return new AcknowledgedState(copied, whole);
+  }
+}

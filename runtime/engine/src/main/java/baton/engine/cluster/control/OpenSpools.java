@@ -1,0 +1,30 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.port.ClusterVersion;
+import baton.engine.cluster.port.Spool;
+import baton.steps.bytes.Tag;
+import java.util.List;
+
+/**
+ * The spools that may hold committed manifests which the control stream lacks. While there are any,
+ * each of the leader's records ends with this entry, so no trim can hide it.
+ *
+ * @param series a random number that marks the manifests of the leader who opened them
+ * @param copiedCount how many of those are in the control stream, with this record's
+ */
+@Tag(value = 12, since = ClusterVersion.V0_4_0)
+public record OpenSpools(@Tag(1) long series, @Tag(2) long copiedCount, @Tag(3) List<Opened> all)
+    implements ControlEntry {
+  public static final OpenSpools NONE = new OpenSpools(0, 0, List.of());
+
+  /**
+   * @param node the log node that has the spool
+   * @param epoch the {@link Spool#epoch} of the leader's connection
+   * @param firstOffset every manifest before it has been copied
+   */
+  public record Opened(@Tag(1) int node, @Tag(2) long epoch, @Tag(3) long firstOffset) {}
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+}

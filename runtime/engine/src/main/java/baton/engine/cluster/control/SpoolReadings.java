@@ -1,0 +1,95 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.control.OpenSpools.Opened;
+import baton.engine.cluster.port.Spool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What has been read of the spools that the control stream lists, and whether that must include
+ * every manifest which they have committed. It has no clock and does no I/O.
+ */
+final class SpoolReadings {
+  /** All that one connection has shown of a spool. */
+  record Reading(int node, long epoch, List<SpooledManifest> records) {
+    /** Blocks. */
+    static Reading of(Opened opened, Spool spool) {
+      return new Reading(
+          opened.node(),
+          spool.epoch(),
+          spool.readFrom(opened.firstOffset()).stream().map(SpooledManifest::from).toList());
+    }
+  }
+
+  private final OpenSpools listed;
+  private final Map<Integer, Reading> byNode = new HashMap<>();
+
+  SpoolReadings(OpenSpools listed) {
+    this.listed = listed;
+  }
+
+  void add(Reading reading) {
+    byNode.put(reading.node(), reading);
+  }
+
+  /**
+   * Rule 6. Any two spools may have committed a manifest. Of each pair it takes one that has kept
+   * its epoch, or else both, since one that has restarted may be on an old disk.
+   */
+  boolean areEnough() {
+    for (Opened one : listed.all()) {
+      for (Opened other : listed.all()) {
+        if (one.node() < other.node()
+            && !isUnbroken(one)
+            && !isUnbroken(other)
+            && !(isRead(one) && isRead(other))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Rule 7. The unbroken run of that entry's series that follows what it calls copied. A leader
+   * sends a manifest only once the last is committed, so all but the last of them are.
+   */
+  List<SpooledManifest> after(OpenSpools latest) {
+    Map<Long, SpooledManifest> byNumber = new HashMap<>();
+    for (Reading reading : byNode.values()) {
+      for (SpooledManifest found : reading.records()) {
+        if (found.series() == latest.series()) {
+          byNumber.put(found.number(), found);
+        }
+      }
+    }
+    List<SpooledManifest> run = new ArrayList<>();
+    while (!latest.isEmpty() && byNumber.containsKey(latest.copiedCount() + run.size())) {
+      run.add(byNumber.get(latest.copiedCount() + run.size()));
+    }
+    return run;
+  }
+
+  /** Whether two spools have it, or may have had it, when they were read. */
+  boolean mayHaveCommitted(SpooledManifest manifest) {
+    return listed.all().stream()
+            .filter(opened -> !isUnbroken(opened) || holds(opened, manifest))
+            .count()
+        >= SpoolWriter.QUORUM;
+  }
+
+  private boolean holds(Opened opened, SpooledManifest manifest) {
+    return byNode.get(opened.node()).records().stream()
+        .anyMatch(each -> each.series() == manifest.series() && each.number() == manifest.number());
+  }
+
+  private boolean isRead(Opened opened) {
+    return byNode.containsKey(opened.node());
+  }
+
+  private boolean isUnbroken(Opened opened) {
+    return isRead(opened) && byNode.get(opened.node()).epoch() == opened.epoch();
+  }
+}
